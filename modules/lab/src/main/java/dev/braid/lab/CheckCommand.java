@@ -8,8 +8,9 @@ import dev.braid.lab.record.Records;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,8 +32,14 @@ final class CheckCommand implements Callable<Integer> {
             names = "--seconds",
             paramLabel = "FROM:UNTIL",
             converter = SpanReader.class,
-            description = "The windows to compare with DuckDB's.")
-    private @Nullable Span seconds;
+            description = "The windows to compare with DuckDB's. May be repeated.")
+    private List<Span> seconds = new ArrayList<>();
+
+    @Option(
+            names = "--phase",
+            paramLabel = "NAME=FROM:UNTIL",
+            description = "Prints the figures of these seconds on their own.")
+    private Map<String, String> phases = new LinkedHashMap<>();
 
     @Option(names = "--part", paramLabel = "I", description = "Compares only this part of them, counted from 0.")
     private int part;
@@ -62,7 +69,10 @@ final class CheckCommand implements Callable<Integer> {
         if (part < 0 || part >= parts) throw new IOException("--part must be from 0 up to --parts");
         var check = new Check(Plan.read(plan), Records.read(directories));
         faults.forEach(check::addFault);
-        Span compared = Objects.requireNonNullElseGet(seconds, check::usualSpan).part(part, parts);
+        phases.forEach((name, span) -> check.addPhase(name, Span.parse(span)));
+        if (seconds.isEmpty()) seconds.add(check.usualSpan());
+        List<Span> compared =
+                seconds.stream().map(span -> span.part(part, parts)).toList();
         Report report = check.run(compared, Path.of(System.getProperty("java.io.tmpdir")));
         if (reportFile != null) report.write(reportFile);
         report.print(System.out);

@@ -28,8 +28,16 @@ final class LoadCommand implements Callable<Integer> {
         Plan plan = Plan.read(host.directory);
         host.requirePart(plan.loadShares().keySet(), "sources");
         Clock clock = start.clock(plan);
+        Interrupt interrupt = Interrupt.catchSignals();
         try (var load = new Load(plan, host.name, clock, Tokens.in(host.directory))) {
-            LoadRecord record = load.finish();
+            while (System.currentTimeMillis() < load.endMillis()) {
+                if (interrupt.requested()) load.endSoon();
+                Thread.sleep(100);
+            }
+            LoadRecord record = load.settle();
+            // Without this record no answer can be checked, so it doesn't wait for the export, which can be slow.
+            new Records(List.of(record), List.of(), List.of()).write(host.out);
+            record = load.withExport(record);
             new Records(List.of(record), List.of(), List.of()).write(host.out);
             System.out.printf(
                     "%d requests, %d batches with no receipt, %d late, lag %d ms, findings %s%n",

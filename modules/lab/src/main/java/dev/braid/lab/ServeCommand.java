@@ -1,6 +1,7 @@
 package dev.braid.lab;
 
 import dev.braid.lab.plan.Plan;
+import dev.braid.lab.plan.Tokens;
 import dev.braid.lab.record.Records;
 import dev.braid.lab.run.Launcher;
 import dev.braid.lab.run.Nodes;
@@ -15,9 +16,11 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "serve",
-        description = "Runs this host's nodes until it is stopped, with a record of their CPU and memory.")
+        description = "Runs this host's nodes until it is stopped, with a record of their CPU, memory and traffic.")
 final class ServeCommand implements Callable<Integer> {
     private static final int RECORD_EVERY_MILLIS = 5000;
+    /** How far into a second a node is least busy: its last window is done, and its next batches have not come. */
+    private static final int QUIET_MILLIS = 650;
 
     @Mixin
     private HostOptions host;
@@ -32,11 +35,13 @@ final class ServeCommand implements Callable<Integer> {
         var launcher = new Launcher(LabCommand.home(), host.directory);
         var setup = new Nodes.Setup(
                 launcher, data, host.out, List.of(), plan.scenario().cluster().javaOptions());
+        String token = Tokens.in(host.directory).read();
         Interrupt interrupt = Interrupt.catchSignals();
         try (var nodes = new Nodes(plan, host.name, setup)) {
             nodes.start();
             while (!interrupt.requested()) {
-                Thread.sleep(RECORD_EVERY_MILLIS);
+                Thread.sleep(RECORD_EVERY_MILLIS - (System.currentTimeMillis() - QUIET_MILLIS) % RECORD_EVERY_MILLIS);
+                nodes.measureTraffic(token);
                 new Records(List.of(), List.of(), List.of(nodes.record(List.of(), new TreeMap<>()))).write(host.out);
             }
         }

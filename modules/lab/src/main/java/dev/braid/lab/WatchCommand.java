@@ -28,13 +28,16 @@ final class WatchCommand implements Callable<Integer> {
         host.requirePart(plan.watchShares().keySet(), "consoles");
         Clock clock = start.clock(plan);
         String main = Query.standing(plan.scenario()).getFirst().name();
+        Interrupt interrupt = Interrupt.catchSignals();
         try (var watch = new Watch(plan, host.name, clock, Tokens.in(host.directory), event -> {
             long window = event.path("window").asLong();
             long second = window - clock.firstMeasuredWindow();
             if (second % PROGRESS_WINDOWS == 0 && event.path("query").asText().equals(main))
                 System.out.printf("%d s: %d ms%n", second, System.currentTimeMillis() - Clock.endOf(window));
         })) {
-            new Records(List.of(), List.of(watch.finish(clock.endMillis())), List.of()).write(host.out);
+            while (System.currentTimeMillis() < clock.endMillis() && !interrupt.requested()) Thread.sleep(100);
+            long end = Math.min(clock.endMillis(), Clock.endOf(System.currentTimeMillis() / 1000 + 1));
+            new Records(List.of(), List.of(watch.finish(end)), List.of()).write(host.out);
         }
         return 0;
     }

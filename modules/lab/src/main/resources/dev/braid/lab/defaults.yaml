@@ -19,13 +19,15 @@ probes:
   site_skew: 0.5
   batch_ms: 250
   spread_ms: 0
+  join_over: 0
   binary: false
   hedge_ms: 50
   naive_pct: 10
   resend_pct: 1
   export_rows: 3000000
+  export_at: []
   groups: []
-  ramp: {steps: 1, every: 0, factor: 1}
+  ramp: {steps: 1, every: 0, factor: 1, by_rows: false}
 data: {prefixes: 20000, zipf: 1, ipv6_pct: 25, loss_pct: 0.3, odd_pct: 0.2, anomaly_pct: 1}
 routes: {feeds: 2, rows_per_second: 50, burst_rows_per_second: 750, burst_every: 20}
 consoles: {count: 10, sites: 3, queries_each: 3}

@@ -25,6 +25,7 @@ public final class Check {
     static final int MOST_LAG_MILLIS = 400;
 
     private final Evidence evidence;
+    private final Map<String, Timing> timings = new TreeMap<>();
 
     public Check(Plan plan, Records records) throws IOException {
         evidence = new Evidence(plan, records);
@@ -37,6 +38,11 @@ public final class Check {
                 "outside", clock.millisAt((double) seconds.from()), clock.millisAt((double) seconds.until()), "*"));
     }
 
+    /** Asks for the figures of some seconds on their own. */
+    public void addPhase(String name, Span seconds) {
+        evidence.phases.put(name, seconds);
+    }
+
     /** The seconds whose windows the scenario wants compared with the oracle's: the last ones. */
     public Span usualSpan() {
         long until = evidence.lastWindow() + 1 - evidence.clock.firstMeasuredWindow();
@@ -47,16 +53,17 @@ public final class Check {
                 until);
     }
 
-    /** Everything but the comparison with the oracle covers the whole run. A check can be run once. */
     public Report run(Span compared, Path scratch) throws IOException {
-        long zero = evidence.clock.firstMeasuredWindow();
+        return run(List.of(compared), scratch);
+    }
+
+    /** Everything but the comparison with the oracle covers the whole run. A check can be run once. */
+    public Report run(List<Span> compared, Path scratch) throws IOException {
         var results = new ResultCheck(evidence);
         long comparedAnswers;
         try {
-            long last = Math.min(evidence.lastWindow(), zero + compared.until() - 1);
             comparedAnswers = results.run(
-                    zero + compared.from(),
-                    last,
+                    compared,
                     scratch.resolve("oracle-" + ProcessHandle.current().pid()));
         } catch (SQLException e) {
             throw new IOException("the oracle failed: " + e.getMessage(), e);
@@ -84,7 +91,7 @@ public final class Check {
                 .flatMap(watch -> watch.subscriptions().stream())
                 .collect(Collectors.groupingBy(stream -> stream.console() + " " + stream.query()));
         var streams = new StreamCheck(evidence);
-        var timings = new TreeMap<String, Timing>();
+        timings.clear();
         List<Query> standing = Query.standing(evidence.scenario);
         for (int console = 0; console < evidence.scenario.consoles().count(); console++)
             for (Following following :
@@ -134,6 +141,9 @@ public final class Check {
                 lag,
                 Query.standing(evidence.scenario).getFirst().name(),
                 delays,
-                usage);
+                usage,
+                evidence.phases.keySet().stream()
+                        .map(name -> Phase.of(name, evidence, timings, usage))
+                        .toList());
     }
 }

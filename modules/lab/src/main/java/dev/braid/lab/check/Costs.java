@@ -2,10 +2,8 @@ package dev.braid.lab.check;
 
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.record.ClusterRecord;
-import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** What a run used after its warm-up. */
@@ -30,11 +27,11 @@ final class Costs {
         var metered = new HashSet<String>();
         long resident = 0;
         for (ClusterRecord cluster : evidence.records.clusters()) {
-            cluster.cpuMillis()
+            cluster.use()
                     .subMap(from, until)
-                    .forEach((second, millis) -> cpuMillis.merge(second - from, millis, Long::sum));
+                    .forEach((second, use) -> cpuMillis.merge(second - from, use.cpuMillis(), Long::sum));
             metered.add(cluster.host());
-            resident = Math.max(resident, cluster.mostResidentBytes());
+            for (ClusterRecord.Use use : cluster.use().values()) resident = Math.max(resident, use.residentMib());
             for (ClusterRecord.Traffic traffic :
                     cluster.traffic().subMap(from, until).values()) {
                 if (traffic.dropped() > 0) evidence.seen.add("dropped_packets");
@@ -45,7 +42,7 @@ final class Costs {
         var rows = new TreeMap<Long, Long>();
         for (long window = from; window < until; window++)
             rows.put(window - from, evidence.input.measurementsBetween(1000 * window, Clock.endOf(window)));
-        Histogram receipts = receiptMicros(evidence.records.loads());
+        Histogram receipts = evidence.receipts.between(0, Long.MAX_VALUE);
         return new Report.Usage(
                 total(rows.values()) / (until - from),
                 receipts.getValueAtPercentile(50) / 1000.0,
@@ -54,7 +51,7 @@ final class Costs {
                         .filter(node -> metered.contains(node.host()))
                         .count(),
                 total(cpuMillis.values()) / 1000.0 / (until - from),
-                Math.round(resident / MIB),
+                resident,
                 regionMbit.values().stream().mapToDouble(Double::doubleValue).sum(),
                 regionMbit,
                 rows,
@@ -75,17 +72,6 @@ final class Costs {
                 evidence.findings.add(Promise.HEAP, node + " went through " + sizes + " MiB");
         });
         return heaps;
-    }
-
-    private static Histogram receiptMicros(List<LoadRecord> loads) throws IOException {
-        var all = new Histogram(2);
-        try {
-            for (LoadRecord load : loads)
-                all.add(Histogram.decodeFromCompressedByteBuffer(ByteBuffer.wrap(load.receiptMicros()), 0));
-        } catch (DataFormatException e) {
-            throw new IOException("a load record is damaged", e);
-        }
-        return all;
     }
 
     static long total(Collection<Long> values) {

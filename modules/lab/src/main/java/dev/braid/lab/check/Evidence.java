@@ -8,10 +8,12 @@ import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.Lag;
 import dev.braid.lab.record.LoadRecord;
+import dev.braid.lab.record.ReceiptTimes;
 import dev.braid.lab.record.Records;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +36,9 @@ final class Evidence {
     final long endMillis;
     final Input input;
     final List<ClusterRecord.Fault> faults = new ArrayList<>();
+    final Map<String, Span> phases = new LinkedHashMap<>();
     final SortedMap<Long, Integer> lag = new TreeMap<>();
+    final ReceiptTimes receipts = new ReceiptTimes();
     final Findings findings = new Findings();
     final SortedSet<String> seen = new TreeSet<>();
 
@@ -58,6 +62,7 @@ final class Evidence {
         input = new Input(plan, clock, records.loads());
         plan.nodes().forEach(node -> nodes.put(node.name(), node));
         records.loads().forEach(load -> absorb(load.lag(), load.findings()));
+        for (LoadRecord load : records.loads()) receipts.addEncoded(load.receiptMicros());
         records.watches().forEach(watch -> absorb(watch.lag(), watch.findings()));
         for (ClusterRecord cluster : records.clusters()) {
             faults.addAll(cluster.faults());

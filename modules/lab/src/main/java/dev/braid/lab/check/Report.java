@@ -28,7 +28,8 @@ public record Report(
         int labLagMs,
         String mainQuery,
         Map<String, Delays> delays,
-        Usage usage) {
+        Usage usage,
+        List<Phase> phases) {
     private static final int MOST_EXAMPLE_CHARACTERS = 300;
 
     public enum Verdict {
@@ -127,6 +128,7 @@ public record Report(
                 usage.meteredNodes(),
                 usage.mostResidentMib(),
                 usage.mbitByRegions().isEmpty() ? "" : ", %.1f Mbit/s between regions".formatted(usage.wanMbit()));
+        if (!phases.isEmpty()) Phase.print(phases, out);
         out.println(verdict.sentence);
     }
 }

@@ -35,15 +35,16 @@ final class ResultCheck {
     }
 
     /** Returns how many answers were compared with the oracle's. */
-    long run(long firstWindow, long lastWindow, Path spillDirectory) throws SQLException {
+    long run(List<Span> spans, Path spillDirectory) throws SQLException {
         answers.values().forEach(byQuery -> byQuery.values().forEach(this::checkAgreement));
         long compared = 0;
-        long last = Math.min(lastWindow, evidence.input.firstUncertainWindow() - 1);
+        long last = Math.min(evidence.lastWindow(), evidence.input.firstUncertainWindow() - 1);
 
         try (var oracle =
                 new Oracle(evidence.plan, evidence.clock, evidence.input, List.copyOf(leftOut), spillDirectory)) {
-            for (var window :
-                    answers.subMap(firstWindow, Math.max(firstWindow, last + 1)).entrySet()) {
+            for (var window : answers.headMap(last + 1).entrySet()) {
+                long second = window.getKey() - evidence.clock.firstMeasuredWindow();
+                if (spans.stream().noneMatch(span -> span.contains(second))) continue;
                 oracle.advanceTo(window.getKey());
                 for (Set<WatchRecord.Answer> copies : window.getValue().values())
                     for (WatchRecord.Answer answer : copies) {

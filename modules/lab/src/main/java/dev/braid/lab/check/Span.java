@@ -9,6 +9,10 @@ public record Span(long from, long until) {
         return new Span(Long.parseLong(ends[0]), Long.parseLong(ends[1]));
     }
 
+    boolean contains(long second) {
+        return second >= from && second < until;
+    }
+
     /** One of so many nearly equal parts, counted from 0. */
     public Span part(int index, int parts) {
         return new Span(from + (until - from) * index / parts, from + (until - from) * (index + 1) / parts);

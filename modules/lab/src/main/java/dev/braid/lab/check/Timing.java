@@ -7,6 +7,7 @@ import dev.braid.lab.record.WatchRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
@@ -19,6 +20,7 @@ final class Timing {
     private final Histogram all = new Histogram(3);
     private final Histogram underFaults = new Histogram(3);
     private final SortedMap<Long, Integer> worstBySecond = new TreeMap<>();
+    private final Map<Span, Histogram> byPhase = new HashMap<>();
     private long demanded;
     private long onTime;
     private int worstConsole;
@@ -26,6 +28,7 @@ final class Timing {
 
     Timing(Evidence evidence) {
         this.evidence = evidence;
+        for (Span phase : evidence.phases.values()) byPhase.put(phase, new Histogram(3));
     }
 
     void add(int console, Following following, List<WatchRecord.Subscription> copies) {
@@ -48,10 +51,16 @@ final class Timing {
             own.recordValue(Math.max(0, delay));
             if (isUnderFault(Clock.endOf(window))) underFaults.recordValue(Math.max(0, delay));
             worstBySecond.merge(second, delay, Math::max);
+            for (var phase : byPhase.entrySet())
+                if (phase.getKey().contains(second)) phase.getValue().recordValue(Math.max(0, delay));
         }
         if (own.getValueAtPercentile(99) <= worstConsoleP99) return;
         worstConsole = console;
         worstConsoleP99 = own.getValueAtPercentile(99);
+    }
+
+    Histogram during(Span phase) {
+        return Objects.requireNonNull(byPhase.get(phase));
     }
 
     Report.Delays summary() {

@@ -4,6 +4,7 @@ import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Dice;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.Source;
+import java.util.Arrays;
 
 /** Makes any batch of any source, as a pure function of the seed and the start. Threads may share one. */
 public final class RowMaker {
@@ -21,6 +22,7 @@ public final class RowMaker {
     private final long seed;
     private final Zipf popularity;
     private final Zipf instability;
+    private final double[] probeRates;
 
     public RowMaker(Scenario scenario, Clock clock) {
         this.scenario = scenario;
@@ -28,6 +30,13 @@ public final class RowMaker {
         seed = Dice.roll(scenario.seed(), -2);
         popularity = new Zipf(scenario.data().prefixes(), scenario.data().zipf());
         instability = new Zipf(scenario.data().prefixes(), 0.4);
+        Scenario.Probes probes = scenario.probes();
+        probeRates = new double[probes.ramp().byRows() ? probes.ramp().steps() : 1];
+        Arrays.setAll(
+                probeRates,
+                step -> probes.rowsPerSecond()
+                        / probes.count()
+                        * (probes.ramp().byRows() ? probes.ramp().share(step) : 1));
     }
 
     public int rowCount(Source source, int batch) {
@@ -52,8 +61,11 @@ public final class RowMaker {
     }
 
     private double rowsPerSecond(Source source, int batch) {
-        if (!source.feed())
-            return scenario.probes().rowsPerSecond() / scenario.probes().count();
+        if (!source.feed()) {
+            long step = (source.from(batch) / 1000 - scenario.warmUp())
+                    / Math.max(1, scenario.probes().ramp().every());
+            return probeRates[Math.clamp(step, 0, probeRates.length - 1)];
+        }
         Scenario.Routes routes = scenario.routes();
         long period = 1000L * routes.burstEvery();
         boolean burst = period > 0 && source.from(batch) % period >= period - BURST_MILLIS;

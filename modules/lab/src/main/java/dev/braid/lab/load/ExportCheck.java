@@ -5,10 +5,12 @@ import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.Step;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -51,9 +53,7 @@ final class ExportCheck {
         for (LoadRecord.Sent one : sent) {
             Source source = sources.get(one.source());
             if (one.batches() > 0)
-                byLog.computeIfAbsent(
-                                source.site().name() + " " + source.trio() + " " + source.stream(),
-                                _ -> new ArrayList<>())
+                byLog.computeIfAbsent(source.site().name() + " " + source.stream(), _ -> new ArrayList<>())
                         .add(one);
         }
         List<Long> ranges = sample(sent.size(), endMillis);
@@ -63,6 +63,8 @@ final class ExportCheck {
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
             for (List<LoadRecord.Sent> log : byLog.values()) {
                 var comparison = new ExportComparison(sources, log, clock, maker, findings);
+                // A node exports all of its site's trios, so one trio's members are asked, and hosts choose
+                // differently.
                 Source any = sources.get(log.getFirst().source());
                 int answering = 0;
                 for (Plan.Node node : any.ingestNodes()) {
@@ -88,8 +90,10 @@ final class ExportCheck {
         var others = new ArrayList<Long>();
         for (long w = clock.firstWindow(); w <= endMillis / 1000; w += WINDOWS_PER_REQUEST) others.add(w);
         Collections.shuffle(others, new SplittableRandom(scenario.seed()));
-        return Stream.concat(
-                        scenario.steps().stream().map(step -> clock.millisAt(step.at()) / 1000 - 1), others.stream())
+        Stream<Double> faults = Stream.concat(
+                scenario.steps().stream().map(Step::at),
+                scenario.probes().exportAt().stream().map(Integer::doubleValue));
+        return Stream.concat(faults.map(at -> clock.millisAt(at) / 1000 - 1), others.stream())
                 .filter(window -> window <= endMillis / 1000)
                 .distinct()
                 .limit(Math.max(1, Math.round(scenario.probes().exportRows() / rowsPerRange)))
@@ -112,14 +116,17 @@ final class ExportCheck {
                     .build();
             String trouble;
             try {
-                HttpResponse<byte[]> response = http.send(request, HttpResponse.BodyHandlers.ofByteArray());
-                if (response.statusCode() == 421) return OptionalLong.empty();
-                if (response.statusCode() == 200) {
-                    found += comparison.compare(node.name(), first, last, response.body());
-                    i++;
-                    continue;
+                HttpResponse<InputStream> response = http.send(request, HttpResponse.BodyHandlers.ofInputStream());
+                try (InputStream body = response.body()) {
+                    if (response.statusCode() == 421) return OptionalLong.empty();
+                    if (response.statusCode() == 200) {
+                        found += comparison.compare(node.name(), first, last, body);
+                        i++;
+                        continue;
+                    }
+                    trouble = response.statusCode() + " "
+                            + new String(body.readAllBytes(), StandardCharsets.UTF_8).strip();
                 }
-                trouble = response.statusCode() + " " + new String(response.body(), StandardCharsets.UTF_8).strip();
             } catch (ConnectException e) {
                 return OptionalLong.empty();
             } catch (IOException e) {

@@ -1,7 +1,6 @@
 package dev.braid.lab.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MappingIterator;
 import dev.braid.lab.data.MadeRows;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
@@ -11,17 +10,26 @@ import dev.braid.lab.plan.Source;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the export of one site's stream with what some of its sources sent. Other sources' batches are ignored. */
 final class ExportComparison {
+    /** Most of a busy site's lines are other hosts', and are not worth parsing. */
+    private static final Pattern SOURCE = Pattern.compile("\"source\": ?\"([^\"]*)\"");
+
     private record Expected(Source source, LoadRecord.Sent sent) {}
 
     private final Map<String, Expected> byName = new TreeMap<>();
@@ -41,17 +49,17 @@ final class ExportComparison {
     }
 
     /** Returns how many batches were right. */
-    long compare(String node, long firstWindow, long lastWindow, byte[] lines) throws IOException {
+    long compare(String node, long firstWindow, long lastWindow, InputStream lines) throws IOException {
         long from = 1000 * firstWindow - startMillis;
         long until = Clock.endOf(lastWindow) - startMillis;
         var seen = new HashSet<String>();
         long right = 0;
-        try (MappingIterator<JsonNode> batches =
-                Json.MAPPER.readerFor(JsonNode.class).readValues(lines)) {
-            while (batches.hasNextValue()) {
-                JsonNode exported = batches.nextValue();
-                Expected expected = byName.get(exported.path("source").asText());
+        try (var reader = new BufferedReader(new InputStreamReader(lines, StandardCharsets.UTF_8), 1 << 16)) {
+            for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                Matcher source = SOURCE.matcher(line);
+                Expected expected = source.find() ? byName.get(source.group(1)) : null;
                 if (expected == null) continue;
+                JsonNode exported = Json.MAPPER.readTree(line);
                 int batch = expected.source().batchAt(exported.path("from").asLong() - startMillis);
                 String name = nameOf(expected.source(), batch);
                 String flaw = seen.add(name) ? flaw(expected, batch, exported, from, until) : "twice";

@@ -8,14 +8,17 @@ import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.Source;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.Lag;
+import dev.braid.lab.record.ReceiptTimes;
 import io.netty.channel.EventLoop;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** One thread of the load generator, and what its sources share. */
 final class Lane {
@@ -26,13 +29,15 @@ final class Lane {
     final BatchEncoder encoder;
     final Findings findings;
     final Lag lag;
-    final Histogram receiptMicros = new Histogram(2);
+    final ReceiptTimes receiptTimes = new ReceiptTimes();
     final List<Sender> senders = new ArrayList<>();
     long requests;
     long endMillis;
 
     private final String token;
     private final Map<String, NodeClient> clients = new HashMap<>();
+    private byte[] lastReceiptJson = {};
+    private @Nullable Receipt lastReceipt;
 
     Lane(EventLoop loop, Scenario scenario, Clock clock, String token, Findings findings, Lag lag) {
         this.loop = loop;
@@ -44,6 +49,15 @@ final class Lane {
         maker = new RowMaker(scenario, clock);
         encoder = new BatchEncoder(scenario, clock, maker);
         endMillis = clock.endMillis();
+    }
+
+    /** Most receipts of a second are the same bytes, which are parsed once. */
+    Receipt receiptOf(byte[] json) throws IOException {
+        if (lastReceipt == null || !Arrays.equals(json, lastReceiptJson)) {
+            lastReceipt = Receipt.parse(json);
+            lastReceiptJson = json;
+        }
+        return lastReceipt;
     }
 
     NodeClient clientOf(Plan.Node node) {

@@ -8,16 +8,14 @@ import dev.braid.lab.plan.Tokens;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.Lag;
 import dev.braid.lab.record.LoadRecord;
+import dev.braid.lab.record.ReceiptTimes;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.Histogram;
 
 /** Plays one host's share of the sources, from the moment it is made. */
 public final class Load implements AutoCloseable {
@@ -73,29 +71,37 @@ public final class Load implements AutoCloseable {
 
     /** Waits for the input's end and the receipts, then reads back a sample of what the sites saved. */
     public LoadRecord finish() throws InterruptedException {
+        return withExport(settle());
+    }
+
+    /** Waits for the input's end and the receipts. */
+    public LoadRecord settle() throws InterruptedException {
         long drainMillis = 1000L * plan.scenario().drain();
         while (System.currentTimeMillis() < endMillis) Thread.sleep(100);
         while (!settled() && System.currentTimeMillis() < endMillis + drainMillis) Thread.sleep(100);
         close();
-        var receiptMicros = new Histogram(2);
-        lanes.forEach(lane -> receiptMicros.add(lane.receiptMicros));
-        ByteBuffer encoded = ByteBuffer.allocate(receiptMicros.getNeededByteBufferCapacity());
-        int length = receiptMicros.encodeIntoCompressedByteBuffer(encoded);
+        var receipts = new ReceiptTimes();
+        lanes.forEach(lane -> receipts.addAll(lane.receiptTimes));
         List<LoadRecord.Sent> sent = lanes.stream()
                 .flatMap(lane -> lane.senders.stream())
                 .map(Sender::record)
                 .toList();
-        long exported = new ExportCheck(plan, clock, tokens.read(), findings).run(sent, endMillis);
         return new LoadRecord(
                 host,
                 clock.firstWindow(),
                 endMillis,
                 sent,
-                Arrays.copyOf(encoded.array(), length),
+                receipts.encode(),
                 lanes.stream().mapToLong(lane -> lane.requests).sum(),
-                exported,
+                0,
                 lag.bySecond(),
                 findings.list());
+    }
+
+    /** Reads back a sample of what the sites saved. */
+    public LoadRecord withExport(LoadRecord record) throws InterruptedException {
+        long exported = new ExportCheck(plan, clock, tokens.read(), findings).run(record.sources(), endMillis);
+        return record.withExport(exported, findings.list());
     }
 
     private boolean settled() {

@@ -33,6 +33,7 @@ final class Sender {
     private final Set<Integer> inFlight = new HashSet<>();
     private final List<Integer> refused = new ArrayList<>();
     private final Map<Integer, List<Long>> lateWindows = new TreeMap<>();
+    private byte @Nullable [] nextBody;
     private int favourite;
     private int made;
     private int sent;
@@ -76,7 +77,14 @@ final class Sender {
         ended = dueMillis(made) >= lane.endMillis || time >= life.stopsAt();
         made++;
         if (ended || time < life.silentFrom() || time >= life.silentUntil()) sendBacklog();
-        if (!ended) lane.at(dueMillis(made), this::tick);
+        if (ended) return;
+        lane.at(dueMillis(made), this::tick);
+        lane.at(dueMillis(made) - source.batchMs() / 2, this::prepare);
+    }
+
+    /** A host's sources all send at once, so their rows are made in the quiet before. */
+    private void prepare() {
+        if (sent == made) nextBody = lane.encoder.encode(source, sent, false);
     }
 
     private void sendBacklog() {
@@ -99,7 +107,8 @@ final class Sender {
 
         Flight(int batch) {
             this.batch = batch;
-            body = lane.encoder.encode(source, batch, isLast(batch));
+            body = nextBody == null || isLast(batch) ? lane.encoder.encode(source, batch, isLast(batch)) : nextBody;
+            nextBody = null;
         }
 
         void offer() {
@@ -125,7 +134,7 @@ final class Sender {
             askedNodes &= ~(1 << node);
             if (status == 200) {
                 try {
-                    accept(node, Receipt.parse(reply));
+                    accept(node, lane.receiptOf(reply));
                 } catch (IOException e) {
                     giveUp(status, reply);
                 }
@@ -147,8 +156,9 @@ final class Sender {
             favourite = node;
             if (batch == 0) openFrom = got.openFrom();
             if (!got.lateWindows().isEmpty()) lateWindows.put(batch, got.lateWindows());
-            if (dueMillis(batch) >= lane.clock.millisAt(0))
-                lane.receiptMicros.recordValue((System.nanoTime() - firstSentNanos) / 1000);
+            lane.receiptTimes.add(
+                    Math.floorDiv(dueMillis(batch) - lane.clock.millisAt(0), 1000),
+                    (System.nanoTime() - firstSentNanos) / 1000);
             if (Dice.hits(Dice.roll(source.index(), batch), lane.settings.resendPct())) ask(nextNode);
             land();
         }

@@ -42,11 +42,13 @@ public record Scenario(
             double siteSkew,
             int batchMs,
             int spreadMs,
+            int joinOver,
             boolean binary,
             int hedgeMs,
             double naivePct,
             double resendPct,
             long exportRows,
+            List<Integer> exportAt,
             List<Group> groups,
             Ramp ramp) {}
 
@@ -60,8 +62,13 @@ public record Scenario(
         FALL_SILENT
     }
 
-    /** Probes join in steps, each with {@code factor} times as many as the one before. */
-    public record Ramp(int steps, int every, double factor) {}
+    /** Each step has {@code factor} times the load of the one before: as more probes, or as more rows from each. */
+    public record Ramp(int steps, int every, double factor, boolean byRows) {
+        /** A step's share of the full load. */
+        public double share(int step) {
+            return StrictMath.pow(factor, step + 1 - steps);
+        }
+    }
 
     public record Data(int prefixes, double zipf, int ipv6Pct, double lossPct, double oddPct, double anomalyPct) {}
 

@@ -53,6 +53,7 @@ public final class ScenarioFile {
         require(scenario.consoles().count() > 0 && scenario.consoles().sites() > 0, "there must be a console");
         require(scenario.cluster().nodesPerSite() > 0, "cluster.nodes_per_site must be above 0");
         require(scenario.cluster().probesPerTrio() > 0, "cluster.probes_per_trio must be above 0");
+        require(scenario.probes().ramp().steps() > 0, "probes.ramp.steps must be above 0");
         return scenario;
     }
 

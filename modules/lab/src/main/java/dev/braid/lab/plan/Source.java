@@ -64,7 +64,7 @@ public record Source(
                 index,
                 site.name() + "-probe-" + number,
                 site,
-                (int) (place * site.trios()),
+                number % site.trios(),
                 false,
                 naive,
                 probes.batchMs(),
@@ -74,12 +74,13 @@ public record Source(
 
     private static long joinOnRamp(Scenario scenario, double place) {
         Scenario.Ramp ramp = scenario.probes().ramp();
+        int joinOver = scenario.probes().joinOver();
+        if (ramp.byRows() || ramp.steps() == 1) return 1000L * (long) (place * joinOver);
         int step = 0;
-        while (place > StrictMath.pow(ramp.factor(), step + 1 - ramp.steps())) step++;
+        while (place > ramp.share(step)) step++;
         if (step > 0) return 1000L * (scenario.warmUp() + (long) step * ramp.every());
         // Cold nodes can't take what warm ones can, so the first step's probes come over the whole warm-up.
-        double share = place * StrictMath.pow(ramp.factor(), ramp.steps() - 1);
-        return ramp.steps() == 1 ? 0 : 1000L * (long) (share * scenario.warmUp());
+        return 1000L * (long) (place / ramp.share(0) * (joinOver > 0 ? joinOver : scenario.warmUp()));
     }
 
     public List<Plan.Node> ingestNodes() {

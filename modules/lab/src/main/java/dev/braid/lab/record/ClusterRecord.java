@@ -8,11 +8,13 @@ import java.util.SortedMap;
 public record ClusterRecord(
         String host,
         List<Fault> faults,
-        SortedMap<Long, Long> cpuMillis,
-        long mostResidentBytes,
+        SortedMap<Long, Use> use,
         List<Map<String, Long>> liveHeaps,
         SortedMap<Long, Traffic> traffic,
         List<Finding> findings) {
+
+    /** One second of all the host's nodes. The memory is the largest node's. Bytes are what they say they sent to other regions. */
+    public record Use(long cpuMillis, long residentMib, long regionBytes) {}
 
     /** The places are those whose nodes may have been unable to serve their clients. */
     public record Fault(String what, long fromMillis, long untilMillis, String places) {}

@@ -6,18 +6,22 @@ import java.util.SortedMap;
 
 /**
  * What one host's sources sent. Rows can be made again, so it holds only how many batches there were, and those whose
- * receipts were not the usual. Receipt times are a compressed histogram of microseconds.
+ * receipts were not the usual. Receipt times are as {@link ReceiptTimes} encodes them.
  */
 public record LoadRecord(
         String host,
         long firstWindow,
         long endMillis,
         List<Sent> sources,
-        byte[] receiptMicros,
+        SortedMap<Long, byte[]> receiptMicros,
         long requests,
         long exportedBatches,
         SortedMap<Long, Integer> lag,
         List<Finding> findings) {
+
+    public LoadRecord withExport(long batches, List<Finding> found) {
+        return new LoadRecord(host, firstWindow, endMillis, sources, receiptMicros, requests, batches, lag, found);
+    }
 
     /** The late windows are by batch. Nobody knows whether a batch with no receipt was saved. */
     public record Sent(

@@ -12,14 +12,17 @@ import java.util.stream.Stream;
 
 /** All the records of one run. */
 public record Records(List<LoadRecord> loads, List<WatchRecord> watches, List<ClusterRecord> clusters) {
-    private static final String ENDING = ".v1.json.gz";
+    private static final String ENDING = ".v2.json.gz";
 
     public void write(Path directory) throws IOException {
         Files.createDirectories(directory);
         for (var load : loads) Json.writeCompressed(directory.resolve("load-" + load.host() + ENDING), load);
         for (var watch : watches) Json.writeCompressed(directory.resolve("watch-" + watch.host() + ENDING), watch);
-        for (var cluster : clusters)
-            Json.writeCompressed(directory.resolve("cluster-" + cluster.host() + ENDING), cluster);
+        for (var cluster : clusters) {
+            // A host that lost power starts another record, which must not replace the first.
+            long since = cluster.use().isEmpty() ? 0 : cluster.use().firstKey();
+            Json.writeCompressed(directory.resolve("cluster-" + cluster.host() + "-" + since + ENDING), cluster);
+        }
     }
 
     /** Finds records at any depth. Of two with one name, the one in the later directory counts. */

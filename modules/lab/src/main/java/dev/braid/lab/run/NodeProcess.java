@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcess {
     private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s+(\\d+) kB");
     private static final Pattern HEAP_TOTAL = Pattern.compile("Total\\s+\\d+\\s+(\\d+)");
+    private static final Pattern REGION_BYTES = Pattern.compile("(?m)^braid_overlay_region_bytes_total\\S* (\\S+)");
     private static final int STOP_SECONDS = 30;
 
     final Plan.Node node;
@@ -36,6 +38,7 @@ final class NodeProcess {
     private volatile @Nullable Process process;
     private volatile boolean paused;
     private long countedCpuMillis;
+    private long countedRegionBytes;
 
     NodeProcess(Plan.Node node, Nodes.Setup setup, Reaper reaper, Findings findings) {
         this.node = node;
@@ -155,6 +158,16 @@ final class NodeProcess {
         long used = total - countedCpuMillis;
         countedCpuMillis = total;
         return used;
+    }
+
+    /** The bytes sent to other regions since the node last answered this call. */
+    long takeRegionBytes(String token) {
+        Matcher line =
+                REGION_BYTES.matcher(new String(get("/metrics", token).orElse(new byte[0]), StandardCharsets.UTF_8));
+        if (!line.find()) return 0;
+        long before = countedRegionBytes;
+        countedRegionBytes = (long) Double.parseDouble(line.group(1));
+        return Math.max(0, countedRegionBytes - before);
     }
 
     /** 0 where the system has no {@code /proc}. */

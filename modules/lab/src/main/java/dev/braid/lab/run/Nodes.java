@@ -30,9 +30,9 @@ public final class Nodes implements AutoCloseable {
     private final Path logs;
     private final Map<Plan.Node, NodeProcess> processes = new LinkedHashMap<>();
     private final ScheduledExecutorService meter = Executors.newSingleThreadScheduledExecutor();
-    private final SortedMap<Long, Long> cpuMillis = new TreeMap<>();
+    private final SortedMap<Long, ClusterRecord.Use> use = new TreeMap<>();
     private final List<Map<String, Long>> liveHeaps = new ArrayList<>();
-    private long mostResidentBytes;
+    private long regionBytes;
 
     public Nodes(Plan plan, String host, Setup setup) throws IOException {
         this.plan = plan;
@@ -83,22 +83,28 @@ public final class Nodes implements AutoCloseable {
 
     private synchronized void measure() {
         long second = System.currentTimeMillis() / 1000 - 1;
+        long cpuMillis = use.containsKey(second) ? use.get(second).cpuMillis() : 0;
+        long resident = 0;
         for (NodeProcess process : processes.values()) {
-            cpuMillis.merge(second, process.takeCpuMillis(), Long::sum);
-            mostResidentBytes = Math.max(mostResidentBytes, process.residentBytes());
+            cpuMillis += process.takeCpuMillis();
+            resident = Math.max(resident, process.residentBytes());
+        }
+        use.put(second, new ClusterRecord.Use(cpuMillis, resident >> 20, regionBytes));
+        regionBytes = 0;
+    }
+
+    /** Asks the nodes what they have sent to other regions, for runs with no emulator to count it. */
+    public void measureTraffic(String token) {
+        long bytes = 0;
+        for (NodeProcess process : processes.values()) bytes += process.takeRegionBytes(token);
+        synchronized (this) {
+            regionBytes += bytes;
         }
     }
 
     public synchronized ClusterRecord record(
             List<ClusterRecord.Fault> faults, SortedMap<Long, ClusterRecord.Traffic> traffic) {
-        return new ClusterRecord(
-                host,
-                faults,
-                new TreeMap<>(cpuMillis),
-                mostResidentBytes,
-                List.copyOf(liveHeaps),
-                traffic,
-                findings.list());
+        return new ClusterRecord(host, faults, new TreeMap<>(use), List.copyOf(liveHeaps), traffic, findings.list());
     }
 
     void saveMetrics(String token) throws IOException {

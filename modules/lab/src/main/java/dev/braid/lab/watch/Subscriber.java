@@ -15,12 +15,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** One of a console's two streams of a query. When its connection ends, it resumes at the site's next node. */
+/** One of a console's two streams of a query. When its connection ends, it resumes at the site's next node that
+ * the other stream is not at. */
 final class Subscriber implements EventStream.Listener {
     private static final int RECONNECT_MILLIS = 100;
     private static final int MOST_RECONNECT_MILLIS = 1000;
     private static final int NOTABLE_SILENCE_MILLIS = 1200;
+    /** After about 15 s the twin's node is taken for the only one left, so that this stream too can be checked to its end. */
+    private static final int MOST_FAILURES_ALONE = 20;
 
     /** What the subscribers of one host share. */
     record Desk(EventLoop loop, String token, Answers answers, Findings findings) {}
@@ -36,8 +40,11 @@ final class Subscriber implements EventStream.Listener {
     private final List<WatchRecord.Connection> connections = new ArrayList<>();
     private final List<WatchRecord.Alarm> alarms = new ArrayList<>();
     private final List<WatchRecord.Silence> silences = new ArrayList<>();
+    private @Nullable Subscriber twin;
     private int node;
     private int failures;
+    private int failuresAlone;
+    private boolean open;
     private long latest;
     private boolean stale;
     private long statusMillis;
@@ -50,6 +57,11 @@ final class Subscriber implements EventStream.Listener {
         this.nodes = nodes;
         node = firstNode % nodes.size();
         latest = from - 1;
+    }
+
+    void pairWith(Subscriber other) {
+        twin = other;
+        other.twin = this;
     }
 
     void connect() {
@@ -68,7 +80,9 @@ final class Subscriber implements EventStream.Listener {
     @Override
     public void opened(int status) {
         if (status != 200) return;
+        open = true;
         failures = 0;
+        failuresAlone = 0;
         stale = false;
         statusMillis = System.currentTimeMillis();
         connections.add(new WatchRecord.Connection(nodes.get(node).name(), statusMillis));
@@ -108,8 +122,11 @@ final class Subscriber implements EventStream.Listener {
     public void closed() {
         if (desk.loop().isShuttingDown()) return;
         long now = System.currentTimeMillis();
-        if (failures == 0 && statusMillis > 0) status(now, false);
+        if (open) status(now, false);
+        open = false;
         node = (node + 1) % nodes.size();
+        failuresAlone = twin != null && twin.open ? failuresAlone + 1 : 0;
+        if (twin != null && twin.node == node && failuresAlone < MOST_FAILURES_ALONE) node = (node + 1) % nodes.size();
         failures++;
         long wait = Math.min(MOST_RECONNECT_MILLIS, RECONNECT_MILLIS * (1 + failures / nodes.size()));
         desk.loop().schedule(this::connect, wait, TimeUnit.MILLISECONDS);

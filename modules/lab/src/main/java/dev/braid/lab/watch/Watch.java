@@ -14,6 +14,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,13 +50,18 @@ public final class Watch implements AutoCloseable {
     private void follow(int console, Following following) {
         long dice = Dice.roll(plan.scenario().seed(), console);
         List<Plan.Node> nodes = plan.siteOfConsole(console).nodes();
+        var copies = new ArrayList<Subscriber>();
         for (int copy = 0; copy < 2; copy++) {
             int firstNode = Dice.below(dice, nodes.size()) + copy;
             var subscriber =
                     new Subscriber(desk, console, following.query(), following.firstWindow(), nodes, firstNode);
             subscribers.put(subscriber, following);
+            copies.add(subscriber);
+        }
+        copies.getFirst().pairWith(copies.getLast());
+        for (int copy = 0; copy < 2; copy++) {
             long at = following.atMillis() - Dice.below(Dice.roll(dice, copy), CONNECT_SPREAD_MILLIS);
-            loop.schedule(subscriber::connect, at - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
+            loop.schedule(copies.get(copy)::connect, at - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
         }
     }
 

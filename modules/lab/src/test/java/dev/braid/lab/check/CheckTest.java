@@ -14,11 +14,11 @@ import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
+import dev.braid.lab.record.ReceiptTimes;
 import dev.braid.lab.record.Records;
 import dev.braid.lab.record.RowsDigest;
 import dev.braid.lab.record.WatchRecord;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +81,20 @@ class CheckTest {
         assertThat(report.comparedAnswers()).isEqualTo(2 * WINDOWS);
         assertThat(report.mainDelays().p99Ms()).isEqualTo(300);
         assertThat(report.usage().rowsPerSecond()).isEqualTo(2000);
+    }
+
+    @Test
+    void aPhaseHasOnlyItsOwnFigures() throws IOException {
+        delays[WINDOWS - 1] = 900;
+        var check = new Check(plan, records());
+        check.addPhase("calm", new Span(0, 5));
+        check.addPhase("slow", new Span(5, 7));
+        Report report = check.run(List.of(new Span(0, 1), new Span(5, 7)), scratch);
+        assertThat(report.comparedAnswers()).isEqualTo(6);
+        assertThat(report.phases()).extracting(Phase::maxMs).containsExactly(300L, 900L);
+        assertThat(report.phases())
+                .extracting(phase -> Math.round(phase.receiptP99Ms()))
+                .containsExactly(2L, 90L);
     }
 
     @Test
@@ -209,7 +222,7 @@ class CheckTest {
                 List.of(load()),
                 List.of(new WatchRecord(Hosts.LOOPBACK, START, answers, streams, lag, List.of())),
                 List.of(new ClusterRecord(
-                        Hosts.LOOPBACK, List.of(), new TreeMap<>(), 0, heaps, new TreeMap<>(), List.of())));
+                        Hosts.LOOPBACK, List.of(), new TreeMap<>(), heaps, new TreeMap<>(), List.of())));
     }
 
     private LoadRecord load() {
@@ -218,10 +231,11 @@ class CheckTest {
                         ? new LoadRecord.Sent(0, 4 * WINDOWS + 1, true, 1000 * START, lateWindows, withoutReceipt)
                         : new LoadRecord.Sent(source.index(), 4 * WINDOWS + 1, true, 1000 * START, Map.of(), List.of()))
                 .toList();
-        ByteBuffer histogram = ByteBuffer.allocate(256);
-        new Histogram(2).encodeIntoCompressedByteBuffer(histogram);
+        var receipts = new ReceiptTimes();
+        receipts.add(0, 2000);
+        receipts.add(5, 90_000);
         return new LoadRecord(
-                Hosts.LOOPBACK, START, 1000 * (START + WINDOWS), sent, histogram.array(), 1, 1, lag, List.of());
+                Hosts.LOOPBACK, START, 1000 * (START + WINDOWS), sent, receipts.encode(), 1, 1, lag, List.of());
     }
 
     private static WatchRecord.Answer changed(WatchRecord.Answer right, long digestChange, List<String> leftOut) {

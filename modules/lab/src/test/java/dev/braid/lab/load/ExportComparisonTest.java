@@ -13,6 +13,7 @@ import dev.braid.lab.plan.ScenarioFile;
 import dev.braid.lab.plan.Source;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.LoadRecord;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -93,6 +94,10 @@ class ExportComparisonTest {
     private long compare(int source, List<String> lines) throws IOException {
         var sent = new LoadRecord.Sent(source, 9, true, 0, Map.of(), List.of());
         return new ExportComparison(Source.allOf(plan), List.of(sent), clock, maker, findings)
-                .compare("ams-1", START, START, String.join("\n", lines).getBytes(StandardCharsets.UTF_8));
+                .compare(
+                        "ams-1",
+                        START,
+                        START,
+                        new ByteArrayInputStream(String.join("\n", lines).getBytes(StandardCharsets.UTF_8)));
     }
 }

@@ -3,6 +3,7 @@ package dev.braid.lab.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.lab.data.RowMaker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,23 @@ class LayoutTest {
         plan.loadShares()
                 .forEach((host, share) -> assertThat(share)
                         .allMatch(i -> host.startsWith(sources.get(i).site().region())));
+    }
+
+    @Test
+    void aRampByRowsKeepsItsProbesAndRaisesTheirRows() throws IOException {
+        String yaml = """
+                {warm_up: 10, cluster: {sites: 1}, routes: {feeds: 0},
+                 probes: {count: 4, rows_per_second: 6400, join_over: 8, ramp: {steps: 3, every: 5, factor: 2, by_rows: true}}}
+                """;
+        Scenario scenario = ScenarioFile.parse(yaml, List.of());
+        List<Source> probes = Source.allOf(Layout.of(scenario, Hosts.thisMachine(), 7000, true));
+        var maker = new RowMaker(scenario, Clock.of(scenario, 0));
+        Source last = probes.getLast();
+
+        assertThat(probes).extracting(Source::joinsAt).containsExactly(1000L, 3000L, 5000L, 7000L);
+        assertThat(IntStream.of(7000, 14_999, 15_000, 20_000, 99_000)
+                        .map(time -> maker.rowCount(last, last.batchAt(time))))
+                .containsExactly(100, 100, 200, 400, 400);
     }
 
     @Test
