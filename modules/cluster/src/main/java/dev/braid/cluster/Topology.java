@@ -15,6 +15,9 @@ public final class Topology {
     private final SortedMap<String, Site> sites = new TreeMap<>();
     private final SortedMap<String, Trio> trios = new TreeMap<>();
     private final Map<Integer, Node> nodesByCode = new HashMap<>();
+    private final List<Site> siteList;
+    private final List<Trio> trioList;
+    private final List<Node> nodeList;
 
     public Topology(Collection<Site> sites) {
         for (Site site : sites) {
@@ -28,20 +31,23 @@ public final class Topology {
                             "the nodes " + clash.id() + " and " + node.id() + " can't be told apart: rename one");
             }
         }
+        siteList = List.copyOf(this.sites.values());
+        trioList = List.copyOf(trios.values());
+        nodeList = nodesByCode.values().stream()
+                .sorted(Comparator.comparing(Node::id))
+                .toList();
     }
 
     public List<Site> sites() {
-        return List.copyOf(sites.values());
+        return siteList;
     }
 
     public List<Trio> trios() {
-        return List.copyOf(trios.values());
+        return trioList;
     }
 
     public List<Node> nodes() {
-        return nodesByCode.values().stream()
-                .sorted(Comparator.comparing(Node::id))
-                .toList();
+        return nodeList;
     }
 
     public List<String> regions() {

@@ -50,6 +50,7 @@ public final class ControlPlane implements Control {
     private final Voter voter;
     private final Succession succession;
     private final Founder founder;
+    private final Vitals vitals;
     private final Reporter reporter;
     private final ClusterView view;
     private final Placer placer;
@@ -68,7 +69,8 @@ public final class ControlPlane implements Control {
             Routes routes,
             Ingest ingest,
             Replicas replicas,
-            Results results) {
+            Results results,
+            long heapBytes) {
         loop = platform.loop();
         this.self = self;
         this.file = file;
@@ -80,8 +82,8 @@ public final class ControlPlane implements Control {
         var proposer = new Proposer(loop, post, shelf, voter, changes -> spreader.publish(changes, this::mayListen));
         succession = new Succession(loop, post, shelf, voter, proposer);
         founder = new Founder(loop, post, shelf, voter, proposer, succession, file, planner);
-        reporter =
-                new Reporter(loop, post, new Vitals(platform, self, routes, ingest, replicas, results, this::warnings));
+        vitals = new Vitals(platform, self, routes, ingest, replicas, results, this::warnings, heapBytes);
+        reporter = new Reporter(loop, post, vitals);
         placer = new Placer(loop, self, shelf, view, voter, proposer, succession);
         api = new Api(new Office(loop, post, shelf, spreader, view, placer, planner, routes, ingest, this::warnings));
         post.onStranger(this::meetStranger);
@@ -148,7 +150,12 @@ public final class ControlPlane implements Control {
         if (shelf.edition() == null) founder.tick();
         reporter.tick();
         placer.tick();
-        loop.schedule(shelf.edition() == null ? FORMING_TICK_NANOS : TICK_NANOS, this::tick);
+        long gapNanos = shelf.edition() == null ? FORMING_TICK_NANOS : TICK_NANOS;
+        long dueNanos = loop.nanos() + gapNanos;
+        loop.schedule(gapNanos, () -> {
+            vitals.noteLateTimer(loop.nanos() - dueNanos);
+            tick();
+        });
     }
 
     private void announce() {

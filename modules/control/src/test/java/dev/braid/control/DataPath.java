@@ -118,7 +118,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     rig.workNanos.applyAsLong(partition, self),
                     1000,
                     100,
-                    1 << 20,
+                    rig.stateBytes / partition.slices(),
                     Math.max(0, next - 30),
                     rig.failures.get(self)));
         });

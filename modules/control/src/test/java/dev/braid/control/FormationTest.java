@@ -83,6 +83,17 @@ class FormationTest {
                                 .contains("script, line 1, column 14: what is oops?"));
     }
 
+    private static void assertEachConsoleSiteHasAFinalAndOneNearby(Topology topology, List<Site> finals) {
+        assertThat(finals).hasSizeLessThanOrEqualTo(2 * 12);
+        for (Site site : topology.sites()) {
+            if (!site.consoles()) continue;
+            double nearest = site.kilometresTo(topology.nearestTo(site).getFirst());
+            assertThat(finals)
+                    .contains(site)
+                    .anyMatch(other -> !other.equals(site) && site.kilometresTo(other) <= nearest + 1501);
+        }
+    }
+
     @Test
     void twinsAreApartAndEveryConsoleSiteHasTheFinalStage() {
         Catalog catalog = Rig.formed(6, Maps.topology(60, 3, 12)).catalog();
@@ -100,7 +111,7 @@ class FormationTest {
                             .stages()
                             .get(partition.stage())
                             .scope()) {
-                        case FINAL -> assertThat(sites).hasSize(12).allMatch(Site::consoles);
+                        case FINAL -> assertEachConsoleSiteHasAFinalAndOneNearby(topology, sites);
                         case REGION ->
                             assertThat(sites)
                                     .hasSize(2)

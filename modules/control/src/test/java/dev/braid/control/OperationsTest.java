@@ -35,7 +35,7 @@ class OperationsTest {
         rig.ok("POST", "queries?from=-4", "view:v light:extra");
         Query first = rig.query("extra");
         assertThat(first.firstWindow()).isLessThanOrEqualTo(window() - 4);
-        assertThat(replicasOf(first)).hasSize(5 * 2 + 4);
+        assertThat(replicasOf(first)).hasSize(5 * 2 + 4 * 2);
         assertThat(rig.request("POST", "queries", "global:extra").status()).isEqualTo(409);
 
         long asked = window();

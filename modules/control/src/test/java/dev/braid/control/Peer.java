@@ -22,7 +22,7 @@ final class Peer implements Messenger {
         loop = platform.loop();
         topology = rig.file.topology();
         data = new DataPath(rig, id, loop);
-        control = new ControlPlane(platform, id, rig.file, new Plans(), this, data, data, data, data);
+        control = new ControlPlane(platform, id, rig.file, new Plans(), this, data, data, data, data, rig.heapBytes);
         control.watch(catalog -> {
             rig.witness(catalog);
             topology = catalog.topology();

@@ -50,6 +50,8 @@ final class Rig {
     ClusterFile file;
     ToDoubleBiFunction<Site, Site> oneWayMillis = Maps::oneWayMillis;
     ToLongFunction<NodeId> catchUpMillis = _ -> 2000;
+    long heapBytes = 384L << 20;
+    long stateBytes = 1 << 20;
     double loss;
     double jitterMillis = 1;
 

@@ -34,7 +34,8 @@ public record Member(
         var ingest = new TrioIngest(platform, self, overlay);
         var replicas = new ReplicaHost(platform, self, overlay, overlay, ingest, Engine::compile, heapBytes);
         var results = new ResultKeeper(platform, self, overlay, overlay, Engine::compile);
-        var control = new ControlPlane(platform, self, file, planner, overlay, overlay, ingest, replicas, results);
+        var control =
+                new ControlPlane(platform, self, file, planner, overlay, overlay, ingest, replicas, results, heapBytes);
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
             ingest.catalog(catalog);

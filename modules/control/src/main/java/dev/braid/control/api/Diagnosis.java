@@ -154,10 +154,10 @@ final class Diagnosis {
         if (limping != null)
             add(
                     "node-limping",
-                    node + " is slower than its twins",
+                    node + " is slower than its peers",
                     view.millisAt(limping),
-                    "Its replicas are moved, and it gets none for ten minutes",
-                    "Check its CPU, disk and uplink");
+                    "Its replicas move to nodes that have room, and it gets none for ten minutes",
+                    "Check its CPU, disk and uplink. If `braid nodes list` shows that all are busy, add nodes");
         NodeReport report = view.report(node);
         if (report == null) return;
         if (Math.abs(view.clockErrorMillis(node)) > CLOCK_ERROR_MILLIS)

@@ -7,6 +7,7 @@ import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Finds the best nodes for one slot, with all else as it stands. Costs are in milliseconds: the delay at the worst
@@ -20,7 +21,6 @@ final class Chooser {
     private static final double OUTSIDE_ITS_REGION = 120;
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
-    private static final double TWINS_AT_ONE_SITE = 5000;
 
     /** Among near equals, a replica stays where it is. */
     private static final double STAYING = 3;
@@ -33,7 +33,7 @@ final class Chooser {
     private final Layout layout;
     private final Slot slot;
     private final Paths paths;
-    private final double weight;
+
     private final List<NodeId> present;
 
     /** The slot's present replicas must already have been taken out of the loads. */
@@ -42,7 +42,6 @@ final class Chooser {
         this.slot = slot;
         this.present = present;
         paths = layout.pathsOf(slot.query());
-        weight = layout.loads().weightOf(slot.query(), slot.partition());
     }
 
     double costOfPresent() {
@@ -51,33 +50,45 @@ final class Chooser {
 
     /** The kept nodes, and the best others to go with them: as many as the slot wants, if there are enough. */
     Choice choose(List<NodeId> kept) {
-        List<Candidate> candidates = candidates();
+        return choose(kept, candidates(_ -> true));
+    }
+
+    /** The same for a move that can be done without: it never goes to a node that is busy. */
+    Choice chooseWithRoom(List<NodeId> kept) {
+        return choose(
+                kept,
+                candidates(node -> present.contains(node) || layout.loads().hasRoom(node, slot.partition())));
+    }
+
+    private Choice choose(List<NodeId> kept, List<Candidate> candidates) {
         List<Candidate> firsts = kept.isEmpty() ? candidates : List.of(candidate(kept.getFirst()));
         var best = new Choice(kept, Double.MAX_VALUE);
         double least = Double.MAX_VALUE;
-        for (int i = 0; i < firsts.size(); i++) {
+        for (int i = 0; i < firsts.size() && slot.copies() > 1; i++) {
             Candidate one = firsts.get(i);
-            boolean alone = slot.copies() == 1 || candidates.size() == (kept.isEmpty() ? 1 : 0);
-            for (Candidate other :
-                    alone ? List.of(one) : candidates.subList(kept.isEmpty() ? i + 1 : 0, candidates.size())) {
-                if (!alone && other.node().equals(one.node())) continue;
+            for (Candidate other : candidates.subList(kept.isEmpty() ? i + 1 : 0, candidates.size())) {
+                if (one.node().equals(other.node()) || !layout.mayHoldTwins(one.site(), other.site())) continue;
                 double cost = cost(one, other);
                 if (cost - one.bonus() - other.bonus() >= least) continue;
                 least = cost - one.bonus() - other.bonus();
-                best = new Choice(alone ? List.of(one.node()) : List.of(one.node(), other.node()), cost);
+                best = new Choice(List.of(one.node(), other.node()), cost);
             }
         }
-        return best;
+        if (best.nodes().size() > 1) return best;
+        return firsts.stream()
+                .min(Comparator.comparingDouble(one -> cost(one, one) - 2 * one.bonus()))
+                .map(one -> new Choice(List.of(one.node()), cost(one, one)))
+                .orElse(best);
     }
 
-    private List<Candidate> candidates() {
+    private List<Candidate> candidates(Predicate<NodeId> allowed) {
         List<List<NodeId>> usableBySite = new ArrayList<>();
         for (int index = slot.sites().nextSetBit(0);
                 index >= 0;
                 index = slot.sites().nextSetBit(index + 1)) {
             var usable = new ArrayList<NodeId>();
             for (Node node : layout.delays().sites().get(index).nodes())
-                if (layout.isUsable(node.id())) usable.add(node.id());
+                if (layout.isUsable(node.id()) && allowed.test(node.id())) usable.add(node.id());
             if (!usable.isEmpty()) usableBySite.add(usable);
         }
         usableBySite = atHome(usableBySite);
@@ -85,8 +96,7 @@ final class Chooser {
         var candidates = new ArrayList<Candidate>();
         for (List<NodeId> usable : usableBySite) {
             usable.sort(
-                    Comparator.<NodeId>comparingDouble(node -> layout.loads().costMillis(node, weight))
-                            .thenComparing(node -> node));
+                    Comparator.<NodeId>comparingDouble(node -> loadMillis(node)).thenComparing(node -> node));
             for (int i = 0; i < usable.size(); i++)
                 if (i < perSite || present.contains(usable.get(i))) candidates.add(candidate(usable.get(i)));
         }
@@ -104,11 +114,14 @@ final class Chooser {
         return home.size() >= 3 ? home : usableBySite;
     }
 
+    private double loadMillis(NodeId node) {
+        return layout.loads().costMillis(node, slot.query(), slot.partition());
+    }
+
     private Candidate candidate(NodeId node) {
         Site site = layout.topology().siteOf(node);
         int index = layout.delays().indexOf(site.name());
-        double own = layout.loads().costMillis(node, weight)
-                + PER_MILLI_OF_INPUT * paths.meanInputMillis(slot.partition(), index);
+        double own = loadMillis(node) + PER_MILLI_OF_INPUT * paths.meanInputMillis(slot.partition(), index);
         Stage.Scope scope = slot.stage().scope();
         if (scope == Stage.Scope.REGION
                 && !site.region().equals(slot.partition().zone())) own += OUTSIDE_ITS_REGION;
@@ -137,7 +150,7 @@ final class Chooser {
     }
 
     private double closeness(Site one, Site other) {
-        if (one.name().equals(other.name())) return TWINS_AT_ONE_SITE;
+
         return slot.stage().scope() == Stage.Scope.GLOBAL && one.region().equals(other.region())
                 ? TWINS_IN_ONE_REGION
                 : 0;

@@ -5,6 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Copy;
@@ -41,14 +42,15 @@ public final class Layout {
         slots = new Slots(delays);
         loads = new Loads(survey);
         var leavers = new HashSet<Copy>();
-        for (Move move : state.moves()) if (move.cause() != Move.Cause.RESLICE) leavers.addAll(move.leavers());
+        for (Move move : state.moves()) leavers.addAll(move.leavers());
         for (Replica replica : state.catalog().replicas()) {
             if (replica.serving())
                 sliceCounts.put(
                         ZoneKey.of(replica.partition()), replica.partition().slices());
             Query query = state.findQuery(replica.partition().query());
-            if (query != null && !leavers.contains(Copy.of(replica)))
-                add(query, replica.partition(), List.of(replica.node()));
+            if (query == null) continue;
+            if (replica.serving()) loads.discount(replica.node(), replica.partition());
+            if (!leavers.contains(Copy.of(replica))) add(query, replica.partition(), List.of(replica.node()));
         }
     }
 
@@ -141,20 +143,25 @@ public final class Layout {
         List<NodeId> present = nodesIn(slot);
         for (NodeId node : present) {
             Objects.requireNonNull(nodes.get(slot.partition())).remove(node);
-            loads.add(node, -loads.weightOf(slot.query(), slot.partition()));
+            loads.remove(node, slot.query(), slot.partition());
         }
         return present;
     }
 
     void add(Query query, Partition partition, List<NodeId> added) {
         nodes.computeIfAbsent(partition, _ -> new ArrayList<>()).addAll(added);
-        for (NodeId node : added) loads.add(node, loads.weightOf(query, partition));
+        for (NodeId node : added) loads.add(node, query, partition);
         Paths known = paths.get(query.id());
         if (known != null) known.forget();
     }
 
     Paths pathsOf(Query query) {
         return paths.computeIfAbsent(query.id(), _ -> new Paths(this, query, slots.consoles()));
+    }
+
+    /** Twins share a site only if there is no other: a final replica doesn't read a producer at its own site. */
+    boolean mayHoldTwins(Site one, Site other) {
+        return !one.name().equals(other.name()) || delays.sites().size() == 1;
     }
 
     boolean isUsable(NodeId node) {

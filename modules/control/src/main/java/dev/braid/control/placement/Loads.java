@@ -19,38 +19,88 @@ final class Loads {
     /** Stages on one node end their windows together, so two stateful ones cost each other about 15 ms. */
     private static final double SHARING_MILLIS = 250;
 
+    /** Stages may have half of a node's time, so one that would fill that share makes the node half busy. */
+    private static final double BUSY_PER_WEIGHT = 0.5;
+
+    /** Replicas leave a node above the first load only for one that stays below the second, so none comes back. */
+    private static final double OVERLOADED = 0.8;
+
+    private static final double ROOMY = 0.65;
+
     private static final double OVERFULL_MILLIS = 2000;
+
+    /** One failure only breaks ties, so that it is not followed by a round of moves. */
+    private static final double FIRST_FAILURE_MILLIS = 5;
+
     private static final double FAILURE_MILLIS = 25;
     private static final double MOST_FAILURES = 8;
 
     private final Survey survey;
-    private final Map<NodeId, Double> loads = new HashMap<>();
+    private final Map<Partition, Double> measured;
+
+    /** By the weights of what is placed there. */
+    private final Map<NodeId, Double> crowding = new HashMap<>();
+
+    /** By what the node reported, ingest and all, and by the replicas that have come or gone since. */
+    private final Map<NodeId, Double> busy;
 
     Loads(Survey survey) {
         this.survey = survey;
-        for (Trio trio : survey.state().topology().trios()) for (NodeId member : trio.members()) add(member, PER_TRIO);
-        add(survey.state().placer(), PLACER);
+        measured = new HashMap<>(survey.weights());
+        busy = new HashMap<>(survey.loads());
+        for (Trio trio : survey.state().topology().trios())
+            for (NodeId member : trio.members()) crowding.merge(member, PER_TRIO, Double::sum);
+        crowding.merge(survey.state().placer(), PLACER, Double::sum);
+    }
+
+    /** Takes a running replica out of its node's reported load, so that adding it doesn't count it twice. */
+    void discount(NodeId node, Partition partition) {
+        busy.merge(node, -busyOf(partition), Double::sum);
+    }
+
+    /** Gives a new slice its share of what an old one of the same zone weighs. */
+    void expect(Partition slice, Partition old) {
+        Double weight = measured.get(old);
+        if (weight != null) measured.put(slice, weight * old.slices() / slice.slices());
+    }
+
+    void add(NodeId node, Query query, Partition partition) {
+        crowding.merge(node, weightOf(query, partition), Double::sum);
+        busy.merge(node, busyOf(partition), Double::sum);
+    }
+
+    void remove(NodeId node, Query query, Partition partition) {
+        crowding.merge(node, -weightOf(query, partition), Double::sum);
+        discount(node, partition);
+    }
+
+    boolean hasRoom(NodeId node, Partition partition) {
+        return busy.getOrDefault(node, 0.0) + busyOf(partition) <= ROOMY;
+    }
+
+    double costMillis(NodeId node, Query query, Partition partition) {
+        double weight = weightOf(query, partition);
+        double load = crowding.getOrDefault(node, 0.0);
+        double excess = Math.max(
+                load + weight - 1, (busy.getOrDefault(node, 0.0) + busyOf(partition) - OVERLOADED) / BUSY_PER_WEIGHT);
+        double failures = Math.min(MOST_FAILURES, survey.condition(node).failures());
+        return SHARING_MILLIS * load * weight
+                + OVERFULL_MILLIS * Math.clamp(excess, 0, weight)
+                + FIRST_FAILURE_MILLIS * Math.min(1, failures)
+                + FAILURE_MILLIS * Math.max(0, failures - 1);
     }
 
     /** A guess from the plan, until the measured weight exceeds it. */
-    double weightOf(Query query, Partition partition) {
+    private double weightOf(Query query, Partition partition) {
         Stage stage = query.plan().stages().get(partition.stage());
         double guess = stage.scope() == Stage.Scope.FINAL
                 ? FINAL_STAGE
                 : stage.historyWindows() > 0 ? STATEFUL_STAGE : STATELESS_STAGE;
-        Double measured = survey.weights().get(partition);
-        return measured == null ? guess : Math.max(guess / 2, measured);
+        Double weight = measured.get(partition);
+        return weight == null ? guess : Math.max(guess / 2, weight);
     }
 
-    void add(NodeId node, double weight) {
-        loads.merge(node, weight, Double::sum);
-    }
-
-    double costMillis(NodeId node, double weight) {
-        double load = loads.getOrDefault(node, 0.0);
-        return SHARING_MILLIS * load * weight
-                + OVERFULL_MILLIS * Math.clamp(load + weight - 1, 0, weight)
-                + FAILURE_MILLIS
-                        * Math.min(MOST_FAILURES, survey.condition(node).failures());
+    private double busyOf(Partition partition) {
+        return BUSY_PER_WEIGHT * measured.getOrDefault(partition, 0.0);
     }
 }

@@ -79,10 +79,19 @@ final class Paths {
             for (Source source : sources(producer)) {
                 double first = Double.MAX_VALUE;
                 for (int i = 0; i < source.sites().length; i++)
-                    first = Math.min(first, source.readyMillis()[i] + delays.between(source.sites()[i], site));
+                    if (source.sites().length == 1 || reads(zone, site, source.sites()[i]))
+                        first = Math.min(first, source.readyMillis()[i] + delays.between(source.sites()[i], site));
                 latest = Math.max(latest, first);
             }
         return latest;
+    }
+
+    /** So that a site that is cut off can't finish a window alone, a final replica there reads only the twin elsewhere. */
+    private boolean reads(Zone consumer, int site, int producerSite) {
+        return site != producerSite
+                || delays.sites().size() == 1
+                || consumer.stage() < query.plan().stages().size() - 1
+                || delays.sites().get(site).trios().isEmpty();
     }
 
     private List<Source> sources(Zone zone) {
@@ -117,6 +126,7 @@ final class Paths {
                 double[] first = new double[consoles.length];
                 Arrays.fill(first, Double.MAX_VALUE);
                 for (int twin : twins) {
+                    if (twins.length > 1 && !reads(consumer, twin, site)) continue;
                     double[] onward = remaining(consumer, twin);
                     double hop = delays.between(site, twin);
                     for (int c = 0; c < first.length; c++) first[c] = Math.min(first[c], hop + onward[c]);

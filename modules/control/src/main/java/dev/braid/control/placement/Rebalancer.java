@@ -40,16 +40,28 @@ public final class Rebalancer {
                 if (isBusy(slot)) continue;
                 var kept = new ArrayList<NodeId>();
                 String reason = "it has too few replicas";
+                boolean needed = layout.nodesIn(slot).size() < slot.copies();
                 for (NodeId node : layout.nodesIn(slot)) {
                     String leaveBecause = survey.condition(node).leaveBecause();
+                    if (leaveBecause == null
+                            && !kept.isEmpty()
+                            && slot.copies() > 1
+                            && !areApart(kept.getFirst(), node)) leaveBecause = "is at its twin's site";
                     if (leaveBecause == null) kept.add(node);
                     else reason = node + " " + leaveBecause;
+                    needed |= survey.condition(node).mustLeave();
                 }
                 if (kept.size() >= slot.copies()) continue;
                 List<NodeId> present = layout.takeOut(slot);
-                List<NodeId> chosen =
-                        new Chooser(layout, slot, present).choose(kept).nodes();
-                settle(slot, present, present.containsAll(chosen) ? present : chosen, Move.Cause.REPAIR, reason, moves);
+                var chooser = new Chooser(layout, slot, present);
+                List<NodeId> chosen = (needed ? chooser.choose(kept) : chooser.chooseWithRoom(kept)).nodes();
+                settle(
+                        slot,
+                        present,
+                        needed || chosen.size() == slot.copies() ? chosen : present,
+                        Move.Cause.REPAIR,
+                        reason,
+                        moves);
             }
         return moves;
     }
@@ -66,10 +78,10 @@ public final class Rebalancer {
                         || !present.stream().allMatch(layout::isUsable)) continue;
                 layout.takeOut(slot);
                 var chooser = new Chooser(layout, slot, present);
-                Chooser.Choice best = chooser.choose(List.of());
+                Chooser.Choice best = chooser.chooseWithRoom(List.of());
                 double gain = chooser.costOfPresent() - best.costMillis();
-                boolean worthIt =
-                        gain >= Math.max(LEAST_GAIN_MILLIS, LEAST_GAIN_SHARE * Math.min(500, best.costMillis()));
+                boolean worthIt = best.nodes().size() == slot.copies()
+                        && gain >= Math.max(LEAST_GAIN_MILLIS, LEAST_GAIN_SHARE * Math.min(500, best.costMillis()));
                 String reason = "it costs " + Math.round(gain) + " ms less there";
                 settle(slot, present, worthIt ? best.nodes() : present, Move.Cause.IMPROVEMENT, reason, moves);
             }
@@ -99,14 +111,16 @@ public final class Rebalancer {
         return surplus;
     }
 
-    /** Runs a partition's zone as so many slices instead. Null if some slice would have too few replicas. */
+    /** Runs a partition's zone as so many slices instead. Null if too few nodes have room. */
     public @Nullable Move reslice(Query query, Partition old, int slices, String reason) {
         var joiners = new ArrayList<Copy>();
         for (int slice = 0; slice < slices; slice++) {
             var partition = new Partition(old.query(), old.stage(), old.zone(), slice, slices);
+            layout.loads().expect(partition, old);
             Slot slot = layout.slotsOf(query, partition).getFirst();
-            List<NodeId> chosen =
-                    new Chooser(layout, slot, List.of()).choose(List.of()).nodes();
+            List<NodeId> chosen = new Chooser(layout, slot, List.of())
+                    .chooseWithRoom(List.of())
+                    .nodes();
             if (chosen.size() < slot.copies()) return null;
             layout.add(query, partition, chosen);
             for (NodeId node : chosen) joiners.add(new Copy(partition, node));
@@ -129,6 +143,11 @@ public final class Rebalancer {
                 .filter(node -> !except.contains(node))
                 .map(node -> new Copy(slot.partition(), node))
                 .toList();
+    }
+
+    private boolean areApart(NodeId one, NodeId other) {
+        return layout.mayHoldTwins(
+                layout.topology().siteOf(one), layout.topology().siteOf(other));
     }
 
     private void note(Move move) {

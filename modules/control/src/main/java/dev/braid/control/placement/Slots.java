@@ -17,16 +17,24 @@ final class Slots {
     /** Every final replica reads every last frame, so with more console sites than this they share by region. */
     private static final int MOST_CONSOLE_SITES = 16;
 
+    /** About 10 ms, which is not worth another replica. */
+    private static final int NEARLY_AS_NEAR_KM = 1500;
+
     private final List<Site> sites;
     private final BitSet everywhere = new BitSet();
     private final BitSet consoleSites = new BitSet();
     private final int[] consoles;
+
+    /** The sites of each slot of a final stage. Empty if its two replicas may be anywhere. */
+    private final List<BitSet> finalGroups;
 
     Slots(Delays delays) {
         sites = delays.sites();
         everywhere.set(0, sites.size());
         for (int site = 0; site < sites.size(); site++) if (sites.get(site).consoles()) consoleSites.set(site);
         consoles = consoleSites.isEmpty() ? new int[] {0} : farApart(delays);
+        if (consoleSites.cardinality() < 2) finalGroups = List.of();
+        else finalGroups = consoleSites.cardinality() > MOST_CONSOLE_SITES ? byRegion() : withStandbys();
     }
 
     /** The console sites that stand for them all. */
@@ -37,24 +45,61 @@ final class Slots {
     List<Slot> of(Query query, Partition partition) {
         int[] all = IntStream.range(0, consoles.length).toArray();
         boolean last = query.plan().stages().get(partition.stage()).scope() == Stage.Scope.FINAL;
-        if (!last || consoleSites.cardinality() <= 2) return List.of(new Slot(query, partition, 2, everywhere, all));
-        boolean many = consoleSites.cardinality() > MOST_CONSOLE_SITES;
+        if (!last || finalGroups.isEmpty()) return List.of(new Slot(query, partition, 2, everywhere, all));
+        return finalGroups.stream()
+                .map(group -> {
+                    int[] served = Arrays.stream(all)
+                            .filter(c -> group.get(consoles[c]))
+                            .toArray();
+                    return new Slot(
+                            query,
+                            partition,
+                            Math.min(2, group.cardinality()),
+                            group,
+                            served.length == 0 ? all : served);
+                })
+                .toList();
+    }
+
+    private List<BitSet> byRegion() {
         var groups = new TreeMap<String, BitSet>();
         consoleSites.stream()
-                .forEach(site -> groups.computeIfAbsent(
-                                many
-                                        ? sites.get(site).region()
-                                        : sites.get(site).name(),
-                                _ -> new BitSet())
+                .forEach(site -> groups.computeIfAbsent(sites.get(site).region(), _ -> new BitSet())
                         .set(site));
-        var slots = new ArrayList<Slot>();
-        for (BitSet group : groups.values()) {
-            int[] served =
-                    Arrays.stream(all).filter(c -> group.get(consoles[c])).toArray();
-            slots.add(new Slot(
-                    query, partition, Math.min(2, group.cardinality()), group, served.length == 0 ? all : served));
-        }
-        return slots;
+        return List.copyOf(groups.values());
+    }
+
+    /**
+     * Each console site, and a neighbour to stand by for it. Gateways race the two nearest by the map, and without the
+     * neighbour the second could be an ocean away.
+     */
+    private List<BitSet> withStandbys() {
+        var chosen = (BitSet) consoleSites.clone();
+        consoleSites.stream().forEach(site -> {
+            int nearest = nearestOther(site, everywhere);
+            if (kilometres(site, nearestOther(site, chosen)) > kilometres(site, nearest) + NEARLY_AS_NEAR_KM)
+                chosen.set(nearest);
+        });
+        return chosen.stream()
+                .mapToObj(site -> {
+                    var group = new BitSet();
+                    group.set(site);
+                    return group;
+                })
+                .toList();
+    }
+
+    private int nearestOther(int site, BitSet among) {
+        return among.stream()
+                .filter(other -> other != site)
+                .boxed()
+                .min(Comparator.comparingDouble(other -> kilometres(site, other)))
+                .orElseThrow();
+    }
+
+    /** Rounded, so that every machine's trigonometry gives the same order. */
+    private long kilometres(int one, int other) {
+        return Math.round(sites.get(one).kilometresTo(sites.get(other)));
     }
 
     /** Each next one is the farthest from those before it, since the worst delay is at the edges. */

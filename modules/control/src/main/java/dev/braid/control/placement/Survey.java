@@ -11,28 +11,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param conditions nodes that are not listed are sound
  * @param weights the measured share of a node that each partition takes, where known
+ * @param loads how busy each node is, from 0 to 1, where known
  */
 public record Survey(
-        ClusterState state, Delays.Measured delays, Map<NodeId, Condition> conditions, Map<Partition, Double> weights) {
+        ClusterState state,
+        Delays.Measured delays,
+        Map<NodeId, Condition> conditions,
+        Map<Partition, Double> weights,
+        Map<NodeId, Double> loads) {
 
     /**
      * A node's fitness.
      *
      * @param usable whether it may get new replicas
      * @param leaveBecause why its replicas should go elsewhere, or null
+     * @param mustLeave whether they should go even to nodes that have no room
      * @param failures its score of recent failures
      */
-    public record Condition(boolean usable, @Nullable String leaveBecause, double failures) {
-        static final Condition SOUND = new Condition(true, null, 0);
+    public record Condition(boolean usable, @Nullable String leaveBecause, boolean mustLeave, double failures) {
+        static final Condition SOUND = new Condition(true, null, false, 0);
     }
 
     /** Before anything has been measured. */
     public static Survey guess(ClusterState state) {
-        return new Survey(state, (_, _) -> Double.NaN, Map.of(), Map.of());
+        return new Survey(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of());
     }
 
     public Survey of(ClusterState other) {
-        return new Survey(other, delays, conditions, weights);
+        return new Survey(other, delays, conditions, weights, loads);
     }
 
     Condition condition(NodeId node) {

@@ -4,15 +4,12 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Site;
-import dev.braid.cluster.Topology;
 import dev.braid.control.placement.Survey;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.post.Shelf;
 import dev.braid.control.report.ClusterView;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
 import dev.braid.control.state.Mishap;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -25,58 +22,50 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Judges which nodes can be trusted with replicas, and whether this is a time to move any. */
+/** Judges which nodes can be trusted with replicas. */
 public final class Fitness {
     private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
     private static final long STARTING_NANOS = Seconds.nanos(30);
-    private static final long CALM_NANOS = Seconds.nanos(30);
+
     private static final long LIMP_NANOS = Seconds.nanos(30);
     private static final long REST_NANOS = Seconds.nanos(600);
     private static final long LIMP_WORK_NANOS = Seconds.nanos(0.15);
     private static final int LIMP_WORK_RATIO = 4;
     private static final int LIMP_WINDOWS = 2;
-    private static final int OVERLOAD_PERCENT = 90;
+
     private static final double FORGOTTEN_SCORE = 0.05;
     private static final int MOST_MISHAPS = 200;
 
-    /** A node has this much time for stages in each window, and this much memory. */
+    /** A node has this much time for stages in each window, and this share of its heap. */
     private static final double CAPACITY_NANOS = 5e8;
 
-    private static final double CAPACITY_BYTES = 200e6;
+    private static final double CAPACITY_SHARE_OF_HEAP = 0.5;
 
     private final Loop loop;
     private final Shelf shelf;
     private final ClusterView view;
+    private final Trouble trouble;
     private final Map<NodeId, Long> slowSince = new HashMap<>();
     private final SortedMap<NodeId, Long> limpingSince = new TreeMap<>();
     private final SortedMap<NodeId, Mishap> mishaps = new TreeMap<>();
     private final Set<NodeId> failed = new HashSet<>();
-    private SortedSet<String> cutOff = new TreeSet<>();
-    private long troubleNanos;
 
-    Fitness(Loop loop, Shelf shelf, ClusterView view) {
+    Fitness(Loop loop, Shelf shelf, ClusterView view, Trouble trouble) {
         this.loop = loop;
         this.shelf = shelf;
         this.view = view;
-        troubleNanos = loop.nanos();
+        this.trouble = trouble;
         for (Mishap mishap : shelf.state().mishaps()) mishaps.put(mishap.node(), mishap);
     }
 
     void tick() {
         ClusterState state = shelf.state();
-        var silent = new TreeSet<String>();
-        for (Site site : state.topology().sites())
-            if (!state.suspendedSites().contains(site.name())
-                    && site.nodes().stream().allMatch(node -> view.isOverdue(node.id()))) silent.add(site.name());
-        if (!silent.equals(cutOff)) troubleNanos = loop.nanos();
-        cutOff = silent;
         failed.removeIf(node -> view.isUp(node) || !state.topology().contains(node));
         for (Node node : state.topology().nodes())
             // A node that was down before this term was counted then.
@@ -86,25 +75,6 @@ public final class Fitness {
         findLimpers(state);
     }
 
-    /** Many sites silent at once are a cut, not deaths: their replicas still serve their side, and moves would only add load. */
-    public boolean isStorm() {
-        Topology topology = shelf.state().topology();
-        if (cutOff.size() > Math.max(1, topology.sites().size() / 50)) return true;
-        for (String name : cutOff) {
-            String region = topology.site(name).region();
-            if (topology.sites().stream()
-                    .noneMatch(site -> site.region().equals(region) && !cutOff.contains(site.name()))) return true;
-        }
-        return false;
-    }
-
-    /** Whether nothing has broken or healed for a while, so that measurements can be believed. */
-    boolean isCalm() {
-        return !isStorm()
-                && loop.nanos() - troubleNanos >= CALM_NANOS
-                && !view.links().changedSince(loop.nanos() - CALM_NANOS);
-    }
-
     /** Whether a node is to be taken for dead. */
     boolean isLost(NodeId node) {
         // When a cluster forms, some nodes are still starting.
@@ -112,7 +82,7 @@ public final class Fitness {
         return switch (view.health(node)) {
             case DOWN -> true;
             case UNREACHABLE ->
-                !isStorm()
+                !trouble.isStorm()
                         || shelf.state()
                                 .suspendedSites()
                                 .contains(shelf.state().topology().node(node).site());
@@ -142,7 +112,13 @@ public final class Fitness {
             // In steps, so that a fading score doesn't count as news.
             double failures = mishap == null ? 0 : Math.round(4 * mishap.scoreAt(view.millis())) / 4.0;
             if (failures > 0 || !isUsable(node.id()))
-                conditions.put(node.id(), new Survey.Condition(isUsable(node.id()), leaveBecause(node.id()), failures));
+                conditions.put(
+                        node.id(),
+                        new Survey.Condition(
+                                isUsable(node.id()),
+                                leaveBecause(node.id()),
+                                isLost(node.id()) || shelf.state().draining().contains(node.id()),
+                                failures));
         }
         return conditions;
     }
@@ -151,14 +127,17 @@ public final class Fitness {
         ClusterState state = shelf.state();
         var weights = new HashMap<Partition, Double>();
         for (Replica replica : state.catalog().replicas()) {
-            Replicas.Report report = view.report(Copy.of(replica));
-            if (report == null || !report.caughtUp()) continue;
+            NodeReport node = view.report(replica.node());
+            Replicas.Report report = node == null ? null : node.replica(replica.partition());
+            if (node == null || report == null || !report.caughtUp()) continue;
             double weight = Math.max(
                     (double) report.workNanosPerWindow() / CAPACITY_NANOS,
-                    (double) report.stateBytes() / CAPACITY_BYTES);
+                    (double) report.stateBytes() / (double) node.heapBytes() / CAPACITY_SHARE_OF_HEAP);
             weights.merge(replica.partition(), Math.min(1, weight), Math::min);
         }
-        return new Survey(state, view.links().snapshot(state.topology()), conditions(), weights);
+        var loads = new HashMap<NodeId, Double>();
+        for (Node node : state.topology().nodes()) loads.put(node.id(), view.load(node.id()));
+        return new Survey(state, view.links().snapshot(state.topology()), conditions(), weights, loads);
     }
 
     /** The failures worth remembering, worst first. */
@@ -174,8 +153,9 @@ public final class Fitness {
     }
 
     private void noteFailure(NodeId node) {
-        troubleNanos = loop.nanos();
-        if (shelf.state().draining().contains(node)) return;
+        trouble.noteFailure(node);
+        // When many fail together, it says little about any of them.
+        if (shelf.state().draining().contains(node) || trouble.isStrained()) return;
         Mishap earlier = mishaps.get(node);
         mishaps.put(node, new Mishap(node, 1 + (earlier == null ? 0 : earlier.scoreAt(view.millis())), view.millis()));
     }
@@ -192,12 +172,13 @@ public final class Fitness {
         for (NodeId node : slow) {
             long since = slowSince.computeIfAbsent(node, _ -> loop.nanos());
             if (loop.nanos() - since < LIMP_NANOS
-                    || isStorm()
+                    || trouble.isStorm()
+                    || trouble.isStrained()
                     || slow.size() > most
                     || limpingSince.size() >= most
                     || limpingSince.containsKey(node)) continue;
             LOG.warn(
-                    "{} has been slower than its twins for {} s, so its replicas will move",
+                    "{} has been slower than its peers for {} s, so its replicas will move to nodes that have room",
                     node,
                     Seconds.toMillis(LIMP_NANOS) / 1000);
             limpingSince.put(node, loop.nanos());
@@ -205,9 +186,9 @@ public final class Fitness {
         }
     }
 
-    /** Twins do the same work, so a replica that lags or toils beside its twin points to its machine. */
+    /** Twins do the same work, so a replica that lags or toils beside its twin points to its machine. So do stalls. */
     private Set<NodeId> slowNodes(ClusterState state) {
-        record Pace(NodeId node, long behind, long workNanos, int loadPercent) {}
+        record Pace(NodeId node, long behind, long workNanos) {}
         var paces = new HashMap<Partition, List<Pace>>();
         for (Replica replica : state.catalog().replicas()) {
             NodeReport node = view.report(replica.node());
@@ -217,10 +198,9 @@ public final class Fitness {
                     .add(new Pace(
                             replica.node(),
                             view.windowsBehind(replica.node(), report.nextWindow()),
-                            report.workNanosPerWindow(),
-                            node.loadPercent()));
+                            report.workNanosPerWindow()));
         }
-        var slow = new TreeSet<NodeId>();
+        var slow = new TreeSet<>(trouble.stallingNodes());
         for (List<Pace> twins : paces.values())
             for (Pace pace : twins)
                 for (Pace twin : twins) {
@@ -228,9 +208,7 @@ public final class Fitness {
                     boolean toils = pace.workNanos() > LIMP_WORK_NANOS
                             && pace.workNanos() > LIMP_WORK_RATIO * twin.workNanos()
                             && twin.workNanos() > 0;
-                    boolean swamped =
-                            pace.loadPercent() >= OVERLOAD_PERCENT && twin.loadPercent() < OVERLOAD_PERCENT / 2;
-                    if (lags || toils || swamped) slow.add(pace.node());
+                    if (lags || toils) slow.add(pace.node());
                 }
         return slow;
     }

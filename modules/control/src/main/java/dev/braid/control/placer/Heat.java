@@ -5,12 +5,13 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.report.ClusterView;
+import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
 import dev.braid.control.state.Draft;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.Map;
 /** Finds the zones whose work no longer suits their number of slices. */
 final class Heat {
     private static final double HOT_NANOS = 3e8;
-    private static final double HOT_BYTES = 96e6;
+    private static final double HOT_SHARE_OF_HEAP = 0.25;
 
     /** Two merged slices must stay far from hot. */
     private static final double COLD = 0.15;
@@ -33,13 +34,14 @@ final class Heat {
     private static final int MOST_SLICES = 64;
 
     /** A zone, named by one of its partitions, that should run as so many slices. */
-    record Reslice(Query query, Partition partition, int slices, String reason) {}
+    record Reslice(Query query, Partition partition, int slices, double heat, String reason) {}
 
     private record Spell(boolean hot, long sinceNanos) {}
 
-    private record Effort(long workNanos, long stateBytes) {
+    private record Effort(long workNanos, long stateBytes, long heapBytes) {
         double heat() {
-            return Math.max((double) workNanos / HOT_NANOS, (double) stateBytes / HOT_BYTES);
+            return Math.max(
+                    (double) workNanos / HOT_NANOS, (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP);
         }
     }
 
@@ -58,6 +60,7 @@ final class Heat {
         knownBeforeId = state.nextQueryId();
     }
 
+    /** The hottest first. */
     List<Reslice> wanted() {
         return wanted;
     }
@@ -80,7 +83,7 @@ final class Heat {
                     + (effort.stateBytes() >> 20) + " MiB";
             int slices = hot ? Math.min(mostSlices, zone.slices() * (effort.heat() > 2 ? 4 : 2)) : zone.slices() / 2;
             if (query.plan().stages().get(zone.stage()).splittable() && (!hot || slices > zone.slices()))
-                reslices.add(new Reslice(query, zone, slices, reason));
+                reslices.add(new Reslice(query, zone, slices, effort.heat(), reason));
             else if (effort.workNanos() > HOPELESS_WORK_NANOS && createdNanos.containsKey(query.id()))
                 handovers.stop(
                         state,
@@ -89,6 +92,7 @@ final class Heat {
                         state.describe(zone) + " can't keep up or be split further: " + reason);
         });
         spells = next;
+        reslices.sort(Comparator.comparingDouble(Reslice::heat).reversed());
         wanted = reslices;
     }
 
@@ -104,11 +108,12 @@ final class Heat {
     private Map<Partition, Effort> hottestSlices(ClusterState state) {
         var slices = new LinkedHashMap<Partition, Effort>();
         for (Replica replica : state.catalog().replicas()) {
-            Replicas.Report report = replica.serving() ? view.report(Copy.of(replica)) : null;
-            if (report != null && report.workNanosPerWindow() > 0)
+            NodeReport node = replica.serving() ? view.report(replica.node()) : null;
+            Replicas.Report report = node == null ? null : node.replica(replica.partition());
+            if (node != null && report != null && (report.workNanosPerWindow() > 0 || report.caughtUp()))
                 slices.merge(
                         replica.partition(),
-                        new Effort(report.workNanosPerWindow(), report.stateBytes()),
+                        new Effort(report.workNanosPerWindow(), report.stateBytes(), node.heapBytes()),
                         (a, b) -> a.heat() <= b.heat() ? a : b);
         }
         var zones = new LinkedHashMap<Partition, Effort>();

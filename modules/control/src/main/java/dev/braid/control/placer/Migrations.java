@@ -33,10 +33,12 @@ final class Migrations {
     private final Loop loop;
     private final ClusterView view;
     private final Fitness fitness;
+    private final Pacing pacing;
     private final Handovers handovers;
     private final Map<Copy, Long> caughtUpSince = new HashMap<>();
 
-    Migrations(Loop loop, ClusterView view, Fitness fitness, Handovers handovers) {
+    Migrations(Loop loop, ClusterView view, Fitness fitness, Pacing pacing, Handovers handovers) {
+        this.pacing = pacing;
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
@@ -44,12 +46,16 @@ final class Migrations {
     }
 
     void advance(ClusterState state, Draft draft) {
-        caughtUpSince.keySet().removeIf(copy -> !state.catalog().replicas().contains(copy.serving(false)));
+        caughtUpSince
+                .keySet()
+                .removeIf(copy ->
+                        state.moves().stream().noneMatch(move -> move.joiners().contains(copy)));
         for (Move move : state.moves()) {
             if (!draft.moves.contains(move)) continue;
             if (isPointless(move, state)) {
                 LOG.info("Giving up the move of {} to {}", state.describe(move.partition()), nodes(move.joiners()));
                 draft.cancel(move);
+                pacing.ended(move, false);
                 continue;
             }
             boolean ready = true;
@@ -61,6 +67,7 @@ final class Migrations {
                     nodes(move.joiners()),
                     nodes(move.leavers()));
             draft.finish(move);
+            pacing.ended(move, true);
         }
     }
 
@@ -81,7 +88,7 @@ final class Migrations {
             if (fitness.isLost(joiner.node()) || state.draining().contains(joiner.node())) return true;
         if (move.cause() == Move.Cause.REPAIR)
             return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isBack);
-        return fitness.isStorm() || view.millis() - move.sinceMillis() > GIVE_UP_MILLIS;
+        return pacing.mustYield(state, move) || view.millis() - move.sinceMillis() > GIVE_UP_MILLIS;
     }
 
     private boolean mayServe(Copy joiner, Move move, ClusterState state, Draft draft) {

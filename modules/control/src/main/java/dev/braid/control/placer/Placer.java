@@ -23,11 +23,13 @@ public final class Placer {
 
     /** The chores' memory, which lasts for one term of office. */
     private final class Term {
-        final Fitness fitness = new Fitness(loop, shelf, view);
+        final Trouble trouble = new Trouble(loop, shelf, view);
+        final Fitness fitness = new Fitness(loop, shelf, view, trouble);
+        final Pacing pacing = new Pacing(loop, fitness, trouble);
         final Handovers handovers = new Handovers(loop, view);
         final Heat heat = new Heat(loop, view, handovers, shelf.state());
-        final Migrations migrations = new Migrations(loop, view, fitness, handovers);
-        final Steering steering = new Steering(loop, view, fitness, heat, Placer.this::workSoon);
+        final Migrations migrations = new Migrations(loop, view, fitness, pacing, handovers);
+        final Steering steering = new Steering(loop, view, fitness, trouble, pacing, heat, Placer.this::workSoon);
         final Upkeep upkeep = new Upkeep(loop, view, fitness, succession);
     }
 
@@ -98,6 +100,7 @@ public final class Placer {
         actedNanos = loop.nanos();
         view.tick();
         if (term == null) term = new Term();
+        term.trouble.tick();
         term.fitness.tick();
         work(true);
     }

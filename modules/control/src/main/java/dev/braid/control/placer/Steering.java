@@ -4,7 +4,6 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Trio;
 import dev.braid.control.placement.Rebalancer;
 import dev.braid.control.placement.Survey;
 import dev.braid.control.post.Seconds;
@@ -24,20 +23,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides which moves to begin. Repairs begin at once; anything else needs calm, a lasting gain, and room. */
+/** Decides which moves to begin. An improvement needs calm and a lasting gain, and every move needs its turn. */
 final class Steering {
     private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
     private static final long REVIEW_NANOS = Seconds.nanos(10);
     private static final long LASTING_NANOS = Seconds.nanos(20);
     private static final long REST_NANOS = Seconds.nanos(300);
-    private static final int LEAST_ROOM = 4;
-    private static final int NODES_PER_MOVE = 10;
 
     private record Plan(List<Move> repairs, List<Move> reslices, List<Move> improvements, List<Copy> surplus) {}
 
     private final Loop loop;
     private final ClusterView view;
     private final Fitness fitness;
+    private final Trouble trouble;
+    private final Pacing pacing;
     private final Heat heat;
     private final Runnable planned;
     private final Map<Partition, Long> improvableSince = new HashMap<>();
@@ -48,7 +47,10 @@ final class Steering {
     private boolean planning;
     private @Nullable Plan plan;
 
-    Steering(Loop loop, ClusterView view, Fitness fitness, Heat heat, Runnable planned) {
+    Steering(
+            Loop loop, ClusterView view, Fitness fitness, Trouble trouble, Pacing pacing, Heat heat, Runnable planned) {
+        this.trouble = trouble;
+        this.pacing = pacing;
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
@@ -67,9 +69,9 @@ final class Steering {
         reviewedConditions = conditions;
         reviewedVersion = state.catalog().version();
         if (due) reviewedNanos = loop.nanos();
-        if (!fitness.isCalm()) improvableSince.clear();
-        boolean improve = fitness.isCalm() && isOnTime(state) && (due || (changed && !improvableSince.isEmpty()));
-        List<Heat.Reslice> reslices = due && !fitness.isStorm() ? heat.wanted() : List.of();
+        if (!trouble.isCalm()) improvableSince.clear();
+        boolean improve = trouble.isCalm() && (due || (changed && !improvableSince.isEmpty()));
+        List<Heat.Reslice> reslices = due ? pacing.nextReslices(state, heat.wanted()) : List.of();
         Survey survey = fitness.survey();
         long now = view.millis();
         planning = true;
@@ -86,20 +88,12 @@ final class Steering {
         Plan ready = plan;
         plan = null;
         if (ready == null) return;
-        int room = Math.max(LEAST_ROOM, state.topology().nodes().size() / NODES_PER_MOVE);
-        for (Move move : ready.repairs()) {
-            boolean dire = move.leavers().stream().allMatch(leaver -> fitness.isLost(leaver.node()));
-            if (dire || draft.moves.size() < room) begin(state, draft, move);
-        }
-        for (Move move : ready.reslices())
-            if (draft.moves.stream()
-                            .noneMatch(other -> other.cause() == Move.Cause.RESLICE
-                                    && Draft.sameZone(other.partition(), move.partition()))
-                    && draft.moves.size() < room) begin(state, draft, move);
+        for (Move move : ready.repairs()) begin(state, draft, move);
+        for (Move move : ready.reslices()) begin(state, draft, move);
         arrivals.values().removeIf(nanos -> loop.nanos() - nanos > REST_NANOS);
         for (Move move : ready.improvements()) {
             Long since = improvableSince.get(move.partition());
-            if (since == null || loop.nanos() - since < LASTING_NANOS || draft.moves.size() >= room) continue;
+            if (since == null || loop.nanos() - since < LASTING_NANOS) continue;
             if (isResting(move) || !begin(state, draft, move)) continue;
             for (Copy joiner : move.joiners()) arrivals.put(joiner, loop.nanos());
         }
@@ -130,13 +124,6 @@ final class Steering {
         return move.leavers().stream().anyMatch(arrivals::containsKey);
     }
 
-    private boolean isOnTime(ClusterState state) {
-        for (Trio trio : state.topology().trios())
-            if (!state.suspendedSites().contains(trio.site())
-                    && Progress.sealsBehind(view, trio).orElse(0) > 2) return false;
-        return true;
-    }
-
     private boolean begin(ClusterState state, Draft draft, Move move) {
         Partition partition = move.partition();
         Query query = state.findQuery(partition.query());
@@ -144,6 +131,7 @@ final class Steering {
         if (!query.isOpen()
                 && draft.replicas.stream()
                         .noneMatch(replica -> replica.partition().query() == query.id())) return false;
+        if (!pacing.admits(state, draft, move)) return false;
         for (Replica replica : draft.replicas) {
             if (move.joiners().contains(Copy.of(replica))) return false;
             boolean otherSlicing = replica.serving()

@@ -42,6 +42,7 @@ public final class ClusterView {
         /** What its clock would have said when this node's monotonic clock read zero. */
         long originMillis;
 
+        double load;
         Health said = Health.UNKNOWN;
 
         @Nullable
@@ -139,6 +140,12 @@ public final class ClusterView {
     public @Nullable NodeReport lastReport(NodeId node) {
         Seen seen = nodes.get(node);
         return seen == null ? null : seen.report;
+    }
+
+    /** How busy it has been over its last few reports, from 0 to 1. */
+    public double load(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null ? 0 : seen.load;
     }
 
     public long reportAgeNanos(NodeId node) {
@@ -244,6 +251,7 @@ public final class ClusterView {
     }
 
     private void absorb(NodeId node, Seen seen, NodeReport report, long thenNanos) {
+        seen.load += (report.loadPercent() / 100.0 - seen.load) / (seen.report == null ? 1 : 4);
         seen.report = report;
         seen.reportNanos = thenNanos;
         seen.originMillis = report.wallMillis() - Seconds.toMillis(thenNanos);

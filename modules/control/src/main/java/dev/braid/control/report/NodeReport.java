@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param settled whether its trios' batches all have their copies
  * @param sealedBefore for each of its trios
  * @param details sent less often than the rest
+ * @param stallMillis how late its timers have run lately, on average
  */
 public record NodeReport(
         long version,
@@ -28,7 +29,9 @@ public record NodeReport(
         SortedMap<String, Long> sealedBefore,
         List<Replicas.Report> replicas,
         List<Results.Standing> standings,
-        @Nullable Details details) {
+        @Nullable Details details,
+        long stallMillis,
+        long heapBytes) {
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}

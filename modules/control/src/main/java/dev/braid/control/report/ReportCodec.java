@@ -15,6 +15,9 @@ import java.util.function.Function;
 final class ReportCodec {
     private static final double PARTS = 1000;
 
+    /** A report of release 0.1 ends after its details. */
+    private static final long ASSUMED_HEAP_BYTES = 384L << 20;
+
     private ReportCodec() {}
 
     static byte[] write(NodeReport report) {
@@ -35,7 +38,7 @@ final class ReportCodec {
             Fields.writeOptional(out, standing.failure(), WireWriter::text);
         });
         Fields.writeOptional(out, report.details(), ReportCodec::writeDetails);
-        return out.toBytes();
+        return out.varint(report.stallMillis()).varint(report.heapBytes()).toBytes();
     }
 
     static NodeReport read(byte[] bytes) {
@@ -52,7 +55,9 @@ final class ReportCodec {
                 in.list(ReportCodec::readReplica),
                 in.list(_ -> new Results.Standing(
                         in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text))),
-                Fields.readOptional(in, ReportCodec::readDetails));
+                Fields.readOptional(in, ReportCodec::readDetails),
+                in.remaining() > 0 ? in.varint() : 0,
+                in.remaining() > 0 ? in.varint() : ASSUMED_HEAP_BYTES);
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

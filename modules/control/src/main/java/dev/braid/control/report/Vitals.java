@@ -4,6 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.post.Seconds;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Copy;
 import dev.braid.control.state.Move;
@@ -27,6 +28,9 @@ public final class Vitals {
     private static final int MOST_WARNINGS = 6;
     private static final int MOST_DETOURS = 12;
 
+    /** So that one long pause is soon forgotten. */
+    private static final long LONGEST_STALL_NANOS = Seconds.nanos(2);
+
     private final Platform platform;
     private final NodeId self;
     private final Routes routes;
@@ -34,11 +38,13 @@ public final class Vitals {
     private final Replicas replicas;
     private final Results results;
     private final Supplier<List<Warning>> ownWarnings;
+    private final long heapBytes;
     private final Set<Partition> compared = new HashSet<>();
     private final Set<Long> running = new HashSet<>();
 
     private long version;
     private boolean awaited;
+    private long stallNanos;
 
     public Vitals(
             Platform platform,
@@ -47,7 +53,9 @@ public final class Vitals {
             Ingest ingest,
             Replicas replicas,
             Results results,
-            Supplier<List<Warning>> ownWarnings) {
+            Supplier<List<Warning>> ownWarnings,
+            long heapBytes) {
+        this.heapBytes = heapBytes;
         this.platform = platform;
         this.self = self;
         this.routes = routes;
@@ -69,6 +77,11 @@ public final class Vitals {
         for (Replica replica : state.replicasOn(self))
             awaited |=
                     compared.contains(replica.partition()) || !state.handovers().isEmpty();
+    }
+
+    /** Call once a second. */
+    public void noteLateTimer(long lateNanos) {
+        stallNanos += (Math.clamp(lateNanos, 0, LONGEST_STALL_NANOS) - stallNanos) / 8;
     }
 
     /** Whether the placer is waiting to hear from this node. */
@@ -100,7 +113,9 @@ public final class Vitals {
                 sealedBefore,
                 reports,
                 standings,
-                detailed ? details() : null);
+                detailed ? details() : null,
+                Seconds.toMillis(stallNanos),
+                heapBytes);
     }
 
     private NodeReport.Details details() {

@@ -1,0 +1,156 @@
+package dev.braid.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The placer must not make a busy or troubled cluster worse. */
+class PacingTest {
+    private static final Partition EUROPE = new Partition(1, 1, "europe", 0, 1);
+
+    private final Rig rig = Rig.formed(1, Maps.topology(15, 3, 6));
+
+    private void heatEveryRegion() {
+        rig.workNanos = (partition, _) ->
+                partition.query() == 1 && partition.stage() == 1 ? 400_000_000 / partition.slices() : 5_000_000;
+    }
+
+    private List<String> zonesWithNewSlices(boolean serving) {
+        return rig.catalog().replicas().stream()
+                .filter(replica ->
+                        replica.serving() == serving && replica.partition().slices() > 1)
+                .map(replica -> replica.partition().zone())
+                .distinct()
+                .toList();
+    }
+
+    private void loadAll(double load) {
+        rig.world.machines().forEach(machine -> machine.load = load);
+    }
+
+    private void stutter(Machine machine, int stoppedMillis, int runningMillis) {
+        machine.pause();
+        rig.world.after(Duration.ofMillis(stoppedMillis), machine::resume);
+        rig.world.after(
+                Duration.ofMillis(stoppedMillis + runningMillis), () -> stutter(machine, stoppedMillis, runningMillis));
+    }
+
+    @Test
+    void splitsOneZoneAtATime() {
+        heatEveryRegion();
+        rig.await("five splits", 200, () -> {
+            assertThat(zonesWithNewSlices(false)).hasSizeLessThan(2);
+            return zonesWithNewSlices(true).size() == 5;
+        });
+    }
+
+    @Test
+    void callsOffASplitWhenANodeOfItsRegionDiesAndTriesAgainLater() {
+        heatEveryRegion();
+        rig.catchUpMillis = _ -> 15_000;
+        rig.await("a split to begin", 60, () -> !zonesWithNewSlices(false).isEmpty());
+        String zone = zonesWithNewSlices(false).getFirst();
+        NodeId bystander = rig.catalog().topology().nodes().stream()
+                .map(Node::id)
+                .filter(node -> node.name().startsWith(zone)
+                        && !rig.catalog().members().contains(node)
+                        && rig.catalog().replicas().stream()
+                                .noneMatch(replica -> replica.node().equals(node) && !replica.serving()))
+                .findFirst()
+                .orElseThrow();
+        rig.machine(bystander).kill();
+        rig.await("it to be called off", 8, () -> zonesWithNewSlices(false).isEmpty());
+        rig.run(30);
+        assertThat(zonesWithNewSlices(false)).isEmpty();
+        assertThat(zonesWithNewSlices(true)).isEmpty();
+        rig.await("another try", 300, () -> zonesWithNewSlices(true).contains(zone));
+    }
+
+    @Test
+    void splitsForMemoryOnlyAtAQuarterOfTheHeap() {
+        var roomy = new Rig(1, Maps.topology(15, 3, 6), Plans.LANTERNET);
+        roomy.heapBytes = 2L << 30;
+        roomy.stateBytes = 140 << 20;
+        roomy.world.machines().forEach(Machine::start);
+        roomy.run(120);
+        assertThat(roomy.catalog().replicas())
+                .allMatch(replica -> replica.partition().slices() == 1);
+        rig.stateBytes = 140 << 20;
+        rig.await("a split", 60, () -> !zonesWithNewSlices(true).isEmpty());
+    }
+
+    @Test
+    void movesNothingWhenNoNodeHasRoom() {
+        loadAll(0.75);
+        rig.run(20);
+        long version = rig.catalog().version();
+        NodeId swamped = rig.serving(EUROPE).getFirst();
+        rig.machine(swamped).load = 1;
+        rig.workNanos = (partition, node) ->
+                node.equals(swamped) ? 400_000_000 : partition.zone().equals("asia") ? 350_000_000 : 5_000_000;
+        rig.run(300);
+        assertThat(rig.catalog().version()).isEqualTo(version);
+
+        loadAll(0.2);
+        rig.await("relief once there is room", 60, () -> !rig.hosts(swamped));
+    }
+
+    @Test
+    void anOverloadedNodeShedsWorkOnlyToOneWithRoom() {
+        loadAll(0.7);
+        NodeId swamped = rig.serving(EUROPE).getFirst();
+        NodeId idle = rig.catalog().topology().siteOf(swamped).nodes().stream()
+                .map(Node::id)
+                .filter(node -> !node.equals(swamped))
+                .findFirst()
+                .orElseThrow();
+        rig.machine(swamped).load = 0.97;
+        rig.machine(idle).load = 0.2;
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 200_000_000 : 1_000_000;
+        rig.await("a move", 90, () -> rig.serving(EUROPE).contains(idle));
+        assertThat(rig.serving(EUROPE)).doesNotContain(swamped);
+        assertThat(rig.get("status").findValuesAsText("code")).isEmpty();
+    }
+
+    @Test
+    void emptiesAMachineThatStalls() {
+        NodeId limper = rig.serving(EUROPE).getFirst();
+        stutter(rig.machine(limper), 600, 300);
+        rig.await("an empty machine", 60, () -> !rig.hosts(limper));
+    }
+
+    @Test
+    void movesNothingWhenEveryMachineStalls() {
+        List<Replica> before = rig.catalog().replicas();
+        heatEveryRegion();
+        for (Machine machine : rig.world.machines())
+            stutter(machine, rig.random.nextInt(200, 1300), rig.random.nextInt(300, 1500));
+        rig.run(300);
+        assertThat(rig.catalog().replicas()).isEqualTo(before);
+    }
+
+    @Test
+    void aDrainCatchesUpOneReplicaOfARegionAtATime() {
+        for (int i = 0; i < 12; i++) rig.ok("POST", "queries", "regional:extra" + i);
+        NodeId drained = rig.serving(EUROPE).getFirst();
+        rig.ok("POST", "nodes/" + drained + "/drain", "");
+        rig.await("an empty machine", 60, () -> {
+            assertThat(rig.catalog().replicas())
+                    .filteredOn(replica -> !replica.serving()
+                            && replica.partition().zone().equals("europe")
+                            && rig.catalog().queries().stream()
+                                    .anyMatch(query ->
+                                            query.id() == replica.partition().query()
+                                                    && query.sql().startsWith("regional")))
+                    .hasSizeLessThan(2);
+            return !rig.hosts(drained);
+        });
+    }
+}
