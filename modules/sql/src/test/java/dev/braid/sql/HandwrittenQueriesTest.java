@@ -159,6 +159,22 @@ public class HandwrittenQueriesTest {
     }
 
     @Test
+    void aNumberTooLargeForTheCommonTypeIsNotSkippedAsANull() throws SQLException {
+        agree(
+                "SELECT n, COALESCE(n * 1000000000000, 0.00000001), GREATEST(n * 1000000000000, 0.00000001) FROM m",
+                "SELECT n, v, GREATEST(v, 0.00000001) + v * 0 FROM (SELECT n, CASE WHEN n IS NULL THEN 0.00000001"
+                        + " WHEN n = 0 THEN 0 END AS v FROM ms(@, @))");
+        agree("SELECT COALESCE(n, d, 0.5), GREATEST(n, d, NULL), LEAST(n, 2.5) FROM m");
+    }
+
+    @Test
+    void bareNullsAndRemaindersOfDoubles() throws SQLException {
+        agree("SELECT n, NULL AS tag FROM m UNION ALL SELECT NULL, tag FROM r");
+        agree("SELECT n, NULLIF(n, NULL), n NOT IN (1, NULL) FROM m");
+        agree("SELECT x % 2, MOD(x, 0.5), n % 3, COUNT(NULL) FROM m GROUP BY x % 2, MOD(x, 0.5), n % 3");
+    }
+
+    @Test
     void usersFunctions() throws SQLException {
         agree(
                 """

@@ -49,6 +49,11 @@ class RefusalsTest {
             CREATE QUERY q AS SELECT n FROM m WHERE ^target = tag | don't go together
             CREATE QUERY q AS SELECT n FROM m GROUP BY ^ROLLUP(n) | not supported
             CREATE QUERY q AS SELECT ^SUM(n) OVER (PARTITION BY tag) FROM m | HOP or LAGGED
+            CREATE QUERY q AS SELECT n FROM m ORDER BY ^-1 | from 1 to 1
+            CREATE QUERY q AS SELECT n FROM m ORDER BY tag, ^2 NULLS FIRST | from 1 to 1
+            CREATE QUERY q AS SELECT ^CAST(ts AS VARCHAR FORMAT 'YYYY') FROM m | no FORMAT
+            CREATE QUERY q AS SELECT (SELECT ^SUM(m.n) FROM (VALUES (1)) v(k)) FROM m | only the outer row
+            CREATE QUERY q AS SELECT a.n FROM m a LEFT JOIN m b USING (n) RIGHT JOIN r USING (^n) | needs ON
             CREATE QUERY q AS SELECT n FROM m LIMIT ^1000000 | from 0 to 10000
             CREATE QUERY q AS SELECT n FROM m WHERE n = ^(SELECT n FROM r) | needs an aggregate
             CREATE QUERY q AS SELECT m.n FROM m, ^r | every row with every other
@@ -57,6 +62,7 @@ class RefusalsTest {
             CREATE QUERY q AS SELECT m.n FROM m JOIN r ON ^LONGEST_MATCH(target, prefix) | write LONGEST_MATCH
             CREATE QUERY q AS SELECT n FROM HOP(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, ^INTERVAL '2' HOUR) | to 3600
             CREATE QUERY q AS SELECT n FROM TUMBLE(TABLE m, DESCRIPTOR(ts), ^INTERVAL '0.5' SECOND) | whole seconds
+            CREATE QUERY q AS SELECT n FROM ^TUMBLE(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '0.5' SECOND) | whole seconds
             CREATE QUERY q AS SELECT n FROM ^LAGGED(TABLE m, DESCRIPTOR(ts), INTERVAL '5' MINUTE) | keeps every row
             CREATE QUERY q AS SELECT n FROM LAGGED(TABLE m, ^DESCRIPTOR(n), INTERVAL '5' SECOND) | own ts
             CREATE QUERY q AS SELECT COUNT(*) FROM ^TUMBLE(TABLE m, DESCRIPTOR(ts), INTERVAL '5' SECOND) | GROUP BY window_start

@@ -46,6 +46,8 @@ final class CalciteOperators implements SqlOperatorTable {
         Functions.BY_NAME.forEach((name, function) -> addScalar(name, function.result()));
         names.functions().forEach((name, function) -> addScalar(name, function.result()));
         addScalar(JoinBinder.LONGEST_MATCH, Type.BOOLEAN);
+        // Calcite's own takes no doubles.
+        own.put("MOD", new SqlFunction("MOD", SqlKind.MOD, ReturnTypes.LEAST_RESTRICTIVE, null, OperandTypes.NUMERIC_NUMERIC, SqlFunctionCategory.NUMERIC));
         for (String name : List.of("BOOL_AND", "BOOL_OR", "MEDIAN"))
             own.put(name, SqlBasicAggFunction.create(name, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0, OperandTypes.ANY));
         for (String name : List.of("QUANTILE_DISC", "QUANTILE_CONT"))
@@ -78,6 +80,7 @@ final class CalciteOperators implements SqlOperatorTable {
         if (node instanceof SqlBasicCall call) {
             String name = Nodes.name(call);
             if (name.equals("CONTAINS")) call.setOperator(Objects.requireNonNull(own.get(name)));
+            if (name.equals("%")) call.setOperator(Objects.requireNonNull(own.get("MOD")));
             if (Nodes.is(call, SqlKind.WITHIN_GROUP)) toQuantile(call);
             if (name.startsWith("PERCENTILE_"))
                 throw Nodes.refuse(call, "write " + name + "(fraction) WITHIN GROUP (ORDER BY value)");

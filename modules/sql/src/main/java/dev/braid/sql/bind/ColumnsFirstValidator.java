@@ -1,5 +1,7 @@
 package dev.braid.sql.bind;
 
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -31,6 +33,13 @@ final class ColumnsFirstValidator extends SqlValidatorImpl {
             select.setGroupBy((SqlNodeList) select.getGroup().accept(qualifier));
         if (select.getHaving() != null) select.setHaving(select.getHaving().accept(qualifier));
         if (select.getQualify() != null) select.setQualify(select.getQualify().accept(qualifier));
+    }
+
+    /** Calcite refuses a bare NULL unless it may add casts of its own. {@link Typing} gives it a type later. */
+    @Override
+    protected void inferUnknownTypes(RelDataType inferred, SqlValidatorScope scope, SqlNode node) {
+        if (inferred.equals(unknownType) && SqlUtil.isNullLiteral(node, false)) deriveType(scope, node);
+        else super.inferUnknownTypes(inferred, scope, node);
     }
 
     /** Writes each column with its table, which no alias has. */

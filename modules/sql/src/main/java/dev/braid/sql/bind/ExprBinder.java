@@ -92,7 +92,7 @@ final class ExprBinder {
             case LIKE -> like(call);
             case CASE -> choice((SqlCase) call);
             case NULLIF -> nullIf(operands(call), call);
-            case CAST, SAFE_CAST -> Typing.cast(type(call.operand(1)), bind(call.operand(0)), call);
+            case CAST, SAFE_CAST -> cast(call);
             case PLUS_PREFIX -> Typing.number(bind(call.operand(0)), call);
             case MINUS_PREFIX -> Arithmetic.negate(bind(call.operand(0)), call);
             case PLUS, MINUS, TIMES, DIVIDE, MOD -> Arithmetic.binary(call, operands(call));
@@ -188,6 +188,11 @@ final class ExprBinder {
         };
         Expr text = Typing.to(Type.VARCHAR, bind(call.operand(2)), call);
         return Expr.call(op, Type.VARCHAR, text, Typing.to(Type.VARCHAR, bind(call.operand(1)), call));
+    }
+
+    private Expr cast(SqlCall call) {
+        if (Nodes.parts(call).size() > 2) throw Nodes.refuse(call, "CAST takes no FORMAT");
+        return Typing.cast(type(call.operand(1)), bind(call.operand(0)), call);
     }
 
     private static Type type(SqlDataTypeSpec spec) {

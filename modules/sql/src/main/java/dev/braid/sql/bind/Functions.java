@@ -1,5 +1,7 @@
 package dev.braid.sql.bind;
 
+import dev.braid.sql.algebra.Exprs;
+import java.util.ArrayList;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
@@ -101,10 +103,25 @@ final class Functions {
         List<Expr> args = arguments(function.parameters(), given, where);
         Type result =
                 function.result() != null ? function.result() : args.getFirst().type();
-        if (result.kind() == Type.Kind.DECIMAL
-                && function.op() != Op.ABS
-                && !function.parameters().equals("*")) result = rounded(result, args);
-        return new Expr.Call(function.op(), args, result);
+        if (result.kind() != Type.Kind.DECIMAL || function.op() == Op.ABS)
+            return new Expr.Call(function.op(), args, result);
+        if (function.parameters().equals("*")) return choice(function.op(), given, args, result);
+        return new Expr.Call(function.op(), args, rounded(result, args));
+    }
+
+    /** A number that has no room for more decimals becomes null, and must not be skipped as if it had been one. */
+    private static Expr choice(Op op, List<Expr> given, List<Expr> widened, Type result) {
+        var cases = new ArrayList<Expr>();
+        for (int i = 0; i < given.size(); i++) {
+            Expr present = Exprs.not(Exprs.test(Op.IS_NULL, given.get(i)));
+            if (op == Op.COALESCE) cases.addAll(List.of(present, widened.get(i)));
+            else if (!given.get(i).type().equals(result))
+                cases.addAll(List.of(Exprs.test(Op.AND, present, Exprs.test(Op.IS_NULL, widened.get(i))), widened.get(i)));
+        }
+        Expr plain = new Expr.Call(op, widened, result);
+        if (given.equals(widened)) return plain;
+        cases.add(op == Op.COALESCE ? new Expr.Literal(null, result) : plain);
+        return new Expr.Call(Op.CASE, List.copyOf(cases), result);
     }
 
     /** A rounded decimal has no more digits than were kept. */

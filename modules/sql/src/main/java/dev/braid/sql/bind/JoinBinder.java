@@ -71,6 +71,9 @@ final class JoinBinder {
         Expr a = firstNamed(left, column);
         Expr b = Exprs.shift(firstNamed(right, column), left.rel().width());
         if (kind == JoinKind.FULL) throw Nodes.refuse(column, "a FULL JOIN needs ON, not USING");
+        // Calcite takes the shared column from the first two tables that have it, and here both may be padding.
+        if (join.getJoinType() == JoinType.RIGHT && named(right, column).size() > 1)
+            throw Nodes.refuse(column, "after another USING (" + column + "), a RIGHT JOIN needs ON");
         both.equate(Expr.call(Op.COALESCE, a.type(), a, b), a);
         both.equate(Expr.call(Op.COALESCE, a.type(), b, a), a);
         return ExprBinder.compare(Op.EQUAL, List.of(a, b), column);
@@ -78,9 +81,12 @@ final class JoinBinder {
 
     /** After an earlier USING, the first is the one that is never padded with nulls. */
     private static Expr firstNamed(Scope side, SqlIdentifier column) {
-        for (Scope.Name name : side.names())
-            if (name.column().equalsIgnoreCase(column.getSimple())) return name.value();
-        return side.resolve(column);
+        List<Scope.Name> named = named(side, column);
+        return named.isEmpty() ? side.resolve(column) : named.getFirst().value();
+    }
+
+    private static List<Scope.Name> named(Scope side, SqlIdentifier column) {
+        return Lists.filter(side.names(), name -> name.column().equalsIgnoreCase(column.getSimple()));
     }
 
     private Match.Containment longestMatch(SqlCall call, JoinKind kind, ExprBinder exprs) {

@@ -1,5 +1,6 @@
 package dev.braid.sql.bind;
 
+import java.math.BigDecimal;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.operators.plan.SortKey;
@@ -83,7 +84,13 @@ final class SelectBinder {
 
     /** A position or a name in the select list, or else an expression, which is added to the columns. */
     private int sortColumn(SqlNode value, List<Expr> columns) {
-        if (value instanceof SqlNumericLiteral position && position.isInteger()) return position.intValue(true) - 1;
+        if (value instanceof SqlNumericLiteral position && position.isInteger()) {
+            // Calcite checks neither a negative position nor one that has NULLS FIRST or LAST.
+            BigDecimal number = position.getValueAs(BigDecimal.class);
+            if (number.signum() <= 0 || number.compareTo(BigDecimal.valueOf(items.size())) > 0)
+                throw Nodes.refuse(value, "a position in ORDER BY must be from 1 to " + items.size());
+            return number.intValue() - 1;
+        }
         IntFunction<@Nullable Expr> selected = column -> column < 0 ? null : columns.get(column);
         var exprs = new ExprBinder(names, scope, node -> {
             Expr named = selected.apply(columnNamed(node));

@@ -104,6 +104,13 @@ final class Subqueries {
         }
         SqlNode item = Nodes.first(inner.select().getSelectList());
         var groups = new AggregateBinder(names, inner.both(), List.of(), List.of(item));
+        int width = outer.rel().width();
+        for (AggregateCall call : groups.calls()) {
+            List<Integer> read = Exprs.used(Exprs.within(List.of(call)));
+            // In standard SQL such a call aggregates the outer query's rows.
+            if (!read.isEmpty() && read.getLast() < width)
+                throw Nodes.refuse(item, "an aggregate here reads only the outer row; move it out of the subquery");
+        }
         Expr ofCalls = new ExprBinder(names, groups.grouped(), groups::column).bind(item);
         return Exprs.inline(ofCalls, aggregate(inner, groups.calls()));
     }
