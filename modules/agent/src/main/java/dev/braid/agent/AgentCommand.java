@@ -134,17 +134,17 @@ public final class AgentCommand implements Tool {
     }
 
     private void read(String name, Format.Sink sink) throws IOException, InterruptedException {
-        if (isSocket(name)) new RisSocket(URI.create(name), risFilter, this::log).follow(input.newFormat(), sink);
-        else if (name.equals(STANDARD_INPUT)) TextInput.read("standard input", System.in, input.newFormat(), sink);
-        else TextInput.read(name, progress.watch(Path.of(name)), input.newFormat(), sink);
+        if (isSocket(name)) new RisSocket(URI.create(name), risFilter, this::log).follow(input.newFormat(print), sink);
+        else if (name.equals(STANDARD_INPUT)) TextInput.read("standard input", System.in, input.newFormat(print), sink);
+        else TextInput.read(name, progress.watch(Path.of(name)), input.newFormat(print), sink);
     }
 
     private Nodes nodes() throws IOException {
-        String token = tokenFile != null ? Files.readString(tokenFile) : System.getenv("BRAID_TOKEN");
+        String token = tokenFile != null ? new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8) : System.getenv("BRAID_TOKEN");
         if (nodes.isEmpty()) throw new MalformedException("name the site's ingest nodes with --to, or use --print");
         if (token == null) throw new MalformedException("give an ingest token in BRAID_TOKEN or --token-file");
         try {
-            return new Nodes(nodes, token.strip());
+            return new Nodes(nodes, token.replace("\uFEFF", "").strip());
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }

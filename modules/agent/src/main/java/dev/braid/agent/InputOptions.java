@@ -67,8 +67,8 @@ final class InputOptions {
         return schema;
     }
 
-    Format newFormat() {
-        TextValues values = values();
+    Format newFormat(boolean keepsTimes) {
+        var values = new TextValues(timePattern, zone, keepsTimes);
         return switch (format) {
             case "atlas" -> new AtlasPings(values);
             case "ris-live" -> new RisLive(values);
@@ -80,14 +80,6 @@ final class InputOptions {
                 throw new MalformedException(
                         "--format must be atlas, ris-live, bgpdump, fping, jsonl or csv, not " + format);
         };
-    }
-
-    private TextValues values() {
-        try {
-            return new TextValues(timePattern, zone);
-        } catch (IllegalArgumentException e) {
-            throw new MalformedException("--time-pattern: " + e.getMessage());
-        }
     }
 
     private boolean isRouting() {

@@ -1,5 +1,6 @@
 package dev.braid.agent;
 
+import java.io.FilterInputStream;
 import dev.braid.client.Receipt;
 import dev.braid.client.StreamWriter;
 import dev.braid.frame.Batch;
@@ -32,7 +33,7 @@ final class Progress implements StreamWriter.Listener {
         long size = Files.size(file);
         var position = new AtomicLong();
         place = () -> size == 0 ? "" : " (" + 100 * position.get() / size + "% of " + file.getFileName() + " read)";
-        return new java.io.FilterInputStream(Files.newInputStream(file)) {
+        return new FilterInputStream(Files.newInputStream(file)) {
             @Override
             public int read(byte[] buffer, int offset, int length) throws IOException {
                 int count = super.read(buffer, offset, length);

@@ -1,5 +1,6 @@
 package dev.braid.agent;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.braid.agent.formats.Format;
 import java.io.IOException;
 import java.util.Comparator;
@@ -47,8 +48,7 @@ final class Replay implements Format.Sink {
         if (lastMillis == Long.MIN_VALUE) dueNanos = System.nanoTime();
         else dueNanos += Math.clamp((long) ((double) (next.millis() - lastMillis) * 1e6 / speed), 0, LONGEST_GAP_NANOS);
         lastMillis = Math.max(lastMillis, next.millis());
-        while (dueNanos - System.nanoTime() > 0)
-            java.util.concurrent.locks.LockSupport.parkNanos(dueNanos - System.nanoTime());
+        while (dueNanos - System.nanoTime() > 0) LockSupport.parkNanos(dueNanos - System.nanoTime());
         sink.row(next.values());
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.agent;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,10 +28,12 @@ class AgentTest {
     @TempDir
     Path directory;
 
-    private static String print(String format, Path file) throws Exception {
+    private static String print(String format, Path file, String... options) throws Exception {
         var agent = new AgentCommand();
         var out = new StringWriter();
-        new CommandLine(agent).setOut(new PrintWriter(out)).parseArgs("--format", format, "--print", file.toString());
+        String[] arguments = Stream.concat(Stream.of("--format", format, "--print", file.toString()), Stream.of(options))
+                .toArray(String[]::new);
+        new CommandLine(agent).setOut(new PrintWriter(out)).parseArgs(arguments);
         agent.call();
         return out.toString();
     }
@@ -136,6 +139,51 @@ class AgentTest {
                         .lines())
                 .map(row -> row.substring(row.lastIndexOf(':') + 1))
                 .containsExactly("1000}", "2000}", "6000}", "null}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "::1 : xmt/rcv/%loss = 3/2/33%, min/avg/max = 1.0/1.5/2.0\n",
+                "::1 : 1.0 2.0 -\n",
+                "::1 : [0], 64 bytes, 1.0 ms\n::1 : [1], 64 bytes, 2.0 ms\n::1 : xmt/rcv/%loss = 3/2/33%, min/avg/max = 1.0/1.5/2.0\n",
+                "[10:53:57]\n::1 : xmt/rcv/%loss = 2/2/0%, min/avg/max = 1.0/1.5/2.0\n::1 : xmt/rcv/%loss = 3/2/33%, min/avg/max = 1.0/1.5/2.0\n"
+            })
+    void everyRunOfFpingInALoopCounts(String run) throws Exception {
+        assertThat(printText("fping", run.repeat(3)).lines())
+                .map(row -> row.substring(row.lastIndexOf(':') + 1, row.length() - 1))
+                .containsExactly("1000 2000 null ".repeat(3).strip().split(" ", -1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            csv   | DOUBLE    | ts;v~1799145600;0,250              | --zone=UTC | 0.25
+            csv   | BIGINT    | ts,"loss, %",v,w~1799145600,1,2,3  | --zone=UTC | 2
+            csv   | TIMESTAMP | ts,v~1799145600,20270105104000     | --time-pattern=yyyyMMddHHmmss | 1799145600000
+            csv   | TIMESTAMP | ts,v~1799145600,05/01/27 11:40 +01 | --time-pattern=dd/MM/yy HH:mm X | 1799145600000
+            csv   | TIMESTAMP | ts,v~1799145600,05/01/2027 10:40   | --time-pattern=dd/MM/uuuu HH:mm | 1799145600000
+            csv   | TIMESTAMP | ts,v~1799145600,2027-01-05 11:40   | --zone=Europe/Paris | 1799145600000
+            jsonl | VARCHAR   | {"ts": 1799145600, "v": 1.10}      | --zone=UTC | "1.10"
+            """)
+    void valuesKeepTheirMeaning(String format, String type, String text, String option, String value) throws Exception {
+        assertThat(printColumn(format, type, text, option)).isEqualTo("{\"ts\":1799145600000,\"v\":" + value + "}\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            csv   | ts,v~20270105104000,1              | --zone=UTC | looks like a date
+            csv   | ts,v~30/02/2027 10:40,1            | --time-pattern=dd/MM/yyyy HH:mm | not a time
+            csv   | ts,v~2027-10-31 02:30,1            | --zone=Europe/Paris | twice or never
+            jsonl | {"ts": 1799145600, "v": 1, "v": 2} | --zone=UTC | Duplicate field
+            """)
+    void valuesWithNoSingleMeaningAreRefused(String format, String text, String option, String cause) {
+        assertThatThrownBy(() -> printColumn(format, "BIGINT", text, option)).hasMessageContaining(cause);
+    }
+
+    /** In the text, a tilde ends a line. */
+    private String printColumn(String format, String type, String text, String option) throws Exception {
+        Path file = Files.writeString(directory.resolve("input"), text.replace('~', '\n'));
+        return print(format, file, "--stream=s", "--columns=ts TIMESTAMP, v " + type, option);
     }
 
     @Test

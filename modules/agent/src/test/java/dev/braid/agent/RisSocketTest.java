@@ -36,7 +36,7 @@ class RisSocketTest {
             var socket = new RisSocket(
                     URI.create("ws://127.0.0.1:" + server.getLocalPort()), "{\"host\": \"rrc01\"}", log::add);
             Thread follower = Thread.startVirtualThread(() -> assertThatThrownBy(() -> socket.follow(
-                            new RisLive(new TextValues(null, ZoneOffset.UTC)),
+                            new RisLive(new TextValues(null, ZoneOffset.UTC, true)),
                             row -> prefixes.add(NetText.formatPrefix((Net) row.get(1)))))
                     .isInstanceOf(InterruptedException.class));
             for (int connection = 1; connection <= 2; connection++)

@@ -1,5 +1,7 @@
 package dev.braid.cli;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
@@ -49,7 +51,8 @@ public final class Main {
     /** Null for a bug, which gets its stack trace. */
     private static @Nullable String causeForUser(Throwable failure) {
         return switch (failure) {
-            case java.nio.file.NoSuchFileException missing -> missing.getFile() + " does not exist";
+            case NoSuchFileException missing -> missing.getFile() + " does not exist";
+            case AccessDeniedException denied -> denied.getFile() + ": permission denied";
             case UncheckedIOException wrapper -> causeForUser(Objects.requireNonNull(wrapper.getCause()));
             case IOException _, MalformedException _, SqlException _ ->
                 Objects.requireNonNullElse(failure.getMessage(), failure.toString());

@@ -1,5 +1,6 @@
 package dev.braid.frame;
 
+import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
@@ -9,11 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends JSON objects to rows. A column that an object leaves out is null. One thread at a time. */
 public final class JsonRowReader {
+    /** The digits of seconds since 1970, or of a date or a time of day in any order. */
+    private static final Pattern TIME = Pattern.compile("\\d{9}|\\d[eE]|\\d:\\d\\d|\\d[-/]\\d+[-/]\\d");
+
     private final Rows rows;
     private final Schema schema;
     private final SerializedString[] names;
     private @Nullable String problem;
     private @Nullable String unknown;
+    private @Nullable String unknownTime;
 
     public JsonRowReader(Rows rows) {
         this.rows = rows;
@@ -35,6 +40,7 @@ public final class JsonRowReader {
         int row = rows.size();
         problem = null;
         unknown = null;
+        unknownTime = null;
         for (int expected = 0; ; ) {
             boolean inOrder =
                     json.nextFieldName(names[Math.min(expected, names.length - 1)]) && expected < names.length;
@@ -50,8 +56,12 @@ public final class JsonRowReader {
     }
 
     private void readValue(JsonParser json, int column, int row) throws IOException {
-        if (column < 0 && !StreamDefinition.IMPLICIT_COLUMNS.contains(json.currentName())) unknown = json.currentName();
+        String name = json.currentName();
         JsonToken token = json.nextToken();
+        if (column < 0 && UnknownFields.isUnknown(name, schema)) {
+            unknown = name;
+            if (couldBeTime(json, token)) unknownTime = name;
+        }
         if (column >= 0)
             try {
                 JsonValues.expect(rows.column(column).size() == row, "given once");
@@ -62,11 +72,15 @@ public final class JsonRowReader {
         if (token.isStructStart()) json.skipChildren();
     }
 
-    /** Extra fields are harmless, but a misspelt one would silently turn into a null, which may mean a lost packet. */
+    private static boolean couldBeTime(JsonParser json, JsonToken token) throws IOException {
+        return token.isStructStart() || TIME.matcher(json.getText()).find();
+    }
+
+    /** A row with no {@code ts} may be given the present, so only a field that could be its time casts doubt on it. */
     private void leaveOut(int column) {
         rows.column(column).addNull();
-        if (problem == null && unknown != null)
-            problem = "there is no column " + unknown.substring(0, Math.min(60, unknown.length())) + ", and "
-                    + schema.field(column).name() + " is missing";
+        String name = schema.field(column).name();
+        String suspect = name.equals("ts") ? unknownTime : unknown;
+        if (problem == null && suspect != null) problem = UnknownFields.complaint(suspect, name);
     }
 }

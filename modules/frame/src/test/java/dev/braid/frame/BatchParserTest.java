@@ -72,6 +72,15 @@ class BatchParserTest {
     }
 
     @Test
+    void aOneOffWithNoTimeMayHaveExtraFieldsButNoneThatCouldBeItsTime() {
+        String allButTime = "{\"target\": \"::1\", \"rtt_us\": 1, \"note\": null, \"net\": null, \"share\": 1, \"ratio\": 1, \"up\": true,";
+        ParsedBatch parsed = parse("""
+                {"source": "a", "rows": [%1$s "ttl": 57, "by": "ams-probe-17"}, %1$s "time": 1799145600},
+                  %1$s "at": "2027-01-05T10:40:00Z"}]}""".formatted(allButTime));
+        assertThat(parsed.rejected()).extracting(ParsedBatch.Rejection::row).containsExactly(1, 2);
+    }
+
+    @Test
     void aOneOffCoversItsRowsAndIsNotAwaited() {
         Batch batch = parse(
                         "{\"source\": \"a\", \"rows\": [{\"target\": \"::1\"}, {\"ts\": 4990, \"target\": \"::1\"}]}")

@@ -1,12 +1,13 @@
 package dev.braid.runner;
 
+import org.jspecify.annotations.Nullable;
 import dev.braid.wire.MalformedException;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** An {@code --input}: a file of a stream, and where its rows come from unless they say so themselves. */
-record InputFile(String stream, String region, String site, String path) {
+record InputFile(String stream, String region, @Nullable String site, String path) {
     static final String SYNTAX = "STREAM[@REGION[/SITE]]=FILE";
     private static final String UNNAMED = "local";
     private static final Pattern PARTS = Pattern.compile("(\\w+)(?:@([^/=]+)(?:/([^/=]+))?)?=(.+)");
@@ -15,7 +16,13 @@ record InputFile(String stream, String region, String site, String path) {
         Matcher parts = PARTS.matcher(argument);
         if (!parts.matches()) throw new MalformedException("--input takes " + SYNTAX + ", not " + argument);
         String region = Objects.requireNonNullElse(parts.group(2), UNNAMED);
-        return new InputFile(
-                parts.group(1), region, Objects.requireNonNullElse(parts.group(3), region), parts.group(4));
+        return new InputFile(parts.group(1), region, parts.group(3), parts.group(4));
+    }
+
+    /** Where a row or batch is from, given what it says of that itself. */
+    Timeline.Feed feed(@Nullable String ownRegion, @Nullable String ownSite) {
+        String inRegion = Objects.requireNonNullElse(ownRegion, region);
+        String atSite = ownSite != null ? ownSite : Objects.requireNonNullElse(site, inRegion);
+        return new Timeline.Feed(stream, inRegion, atSite);
     }
 }

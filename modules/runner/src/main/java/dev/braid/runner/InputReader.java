@@ -102,7 +102,6 @@ final class InputReader {
             ParsedBatch.Rejection first = parsed.rejected().getFirst();
             throw new MalformedException("row " + first.row() + " of the batch: " + first.error());
         }
-        String site = Objects.requireNonNullElse(parsed.site(), file.site());
-        timeline.addOnce(new Timeline.Feed(file.stream(), file.region(), site), parsed.batch(), parsed.lateWindows());
+        timeline.addOnce(file.feed(null, parsed.site()), parsed.batch(), parsed.lateWindows());
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.runner;
 
+import java.util.Objects;
 import dev.braid.agent.formats.Format;
 import dev.braid.client.RowValues;
 import dev.braid.frame.Batch;
@@ -52,18 +53,15 @@ final class RowBatcher implements Format.Sink {
         RowRules.check(row, 0, Long.MAX_VALUE / 2, (_, problem) -> {
             throw new MalformedException(problem);
         });
-        String site = text(values.get(schema.size() + 1), file.site());
-        var feed = new Timeline.Feed(file.stream(), text(values.get(schema.size() + 2), file.region()), site);
-        var key = new Key(
-                feed,
-                text(values.get(schema.size()), site),
-                Windows.of(row.longs(0).get(0)));
+        Timeline.Feed feed = file.feed(text(values.get(schema.size() + 2)), text(values.get(schema.size() + 1)));
+        String source = Objects.requireNonNullElse(text(values.get(schema.size())), feed.site());
+        var key = new Key(feed, source, Windows.of(row.longs(0).get(0)));
         loose.computeIfAbsent(key, _ -> new Rows(schema)).addFrom(row, 0);
         if (++looseRows == MOST_LOOSE_ROWS) flush();
     }
 
-    private static String text(@Nullable Object value, String otherwise) {
-        return value == null || value.toString().isEmpty() ? otherwise : value.toString();
+    private static @Nullable String text(@Nullable Object value) {
+        return value == null || value.toString().isEmpty() ? null : value.toString();
     }
 
     void flush() {

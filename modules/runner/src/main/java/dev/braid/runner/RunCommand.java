@@ -89,17 +89,9 @@ public final class RunCommand implements Tool {
         var timeline = new Timeline(from == null ? 0 : from, to == null ? Long.MAX_VALUE : to);
         for (String argument : inputs) {
             InputFile file = InputFile.parse(argument);
-            new InputReader(file, scripts.stream(file.stream()), textValues(), timeline).read();
+            new InputReader(file, scripts.stream(file.stream()), new TextValues(timePattern, zone, true), timeline).read();
         }
         return timeline;
-    }
-
-    private TextValues textValues() {
-        try {
-            return new TextValues(timePattern, zone);
-        } catch (IllegalArgumentException e) {
-            throw new MalformedException("--time-pattern: " + e.getMessage());
-        }
     }
 
     private void run(Map<String, QueryPlan> plans, Timeline timeline, PrintWriter out) {

@@ -1,5 +1,6 @@
 package dev.braid.runner;
 
+import java.util.HashMap;
 import dev.braid.frame.Batch;
 import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.Digest;
@@ -28,7 +29,7 @@ final class Timeline {
 
     private final NavigableMap<Long, Map<Feed, List<Batch>>> byWindow = new TreeMap<>();
     private final Set<Seen> seen = new HashSet<>();
-    private final Set<String> regions = new TreeSet<>();
+    private final Map<String, String> regionBySite = new HashMap<>();
     private final long from;
     private final long to;
     private long bytesLeft = Runtime.getRuntime().maxMemory() / 2;
@@ -46,7 +47,11 @@ final class Timeline {
 
     void add(Feed feed, Batch batch, List<Long> lateWindows) {
         if (!overlaps(batch)) return;
-        regions.add(feed.region());
+        // Plans finish a site's groups and joins in its region.
+        String region = regionBySite.computeIfAbsent(feed.site(), _ -> feed.region());
+        if (!region.equals(feed.region()))
+            throw new MalformedException("the site " + feed.site() + " is in both " + region + " and " + feed.region()
+                    + "; give it one region, in its rows or in --input " + InputFile.SYNTAX);
         bytesLeft -= batch.bytes().length;
         long last = Math.min(to, Windows.of(batch.until() - 1));
         for (long window = Math.max(from, Windows.of(batch.from())); window <= last && bytesLeft >= 0; window++) {
@@ -70,7 +75,7 @@ final class Timeline {
     }
 
     Set<String> regions() {
-        return regions;
+        return new TreeSet<>(regionBySite.values());
     }
 
     List<ReferenceRun.Input> inputs(long window) {

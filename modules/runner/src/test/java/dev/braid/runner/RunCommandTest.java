@@ -74,6 +74,14 @@ class RunCommandTest {
     }
 
     @Test
+    void aSiteIsInOneRegion() throws IOException {
+        String rows = file("rows.csv", "ts,n,region\n1800000000,1,asia\n1800000000,2,europe\n");
+        assertThat(run("--input", "s=" + rows))
+                .contains("\"region\":\"asia\",\"site\":\"asia\"", "\"region\":\"europe\",\"site\":\"europe\"");
+        assertThat(run("--input", "s@europe/ams=" + rows)).contains("ams is in both asia and europe");
+    }
+
+    @Test
     void readsADirectoryOfBinaryBatches() throws IOException {
         Path batches = Files.createDirectory(directory.resolve("batches"));
         for (long n : List.of(3L, 4L)) {

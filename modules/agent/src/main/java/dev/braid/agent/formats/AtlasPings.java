@@ -41,7 +41,8 @@ public final class AtlasPings implements Format {
             List<String> summary = Stream.of("min", "avg", "max")
                     .map(name -> result.path(name).asText())
                     .toList();
-            Measurements.fromSummary(millis, target, count(result, "sent"), count(result, "rcvd"), summary, sink);
+            int sent = count(result, "sent");
+            Measurements.fromSummary(millis, target, sent, Math.min(sent, count(result, "rcvd")), summary, sink);
         }
         for (JsonNode packet : result.path("result"))
             if (packet.has("x")) sink.row(Measurements.row(millis, target, null));

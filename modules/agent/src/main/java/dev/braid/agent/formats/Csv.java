@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
@@ -42,9 +43,7 @@ public final class Csv implements Format {
         int[] positions = schema.fields().stream()
                 .mapToInt(field -> header.names().indexOf(plain(field.name())))
                 .toArray();
-        try (MappingIterator<String[]> rows = CSV.readerFor(String[].class)
-                .with(CsvSchema.emptySchema().withColumnSeparator(header.separator()))
-                .readValues(text)) {
+        try (MappingIterator<String[]> rows = reader(header.separator()).readValues(text)) {
             while (rows.hasNextValue()) {
                 long line = header.line() + (long) rows.getCurrentLocation().getLineNr();
                 Records.handle(line, List.of(rows.nextValue()), cells -> readRow(cells, header, positions, sink));
@@ -77,9 +76,7 @@ public final class Csv implements Format {
         List<String> missing = needed;
         for (int number = 1; number <= MOST_TITLE_LINES && text.readLine() instanceof String line; number++)
             for (char separator : ",;\t|".toCharArray()) {
-                List<String> names = Stream.of(line.split("\\" + separator, -1))
-                        .map(Csv::plain)
-                        .toList();
+                List<String> names = names(line, separator);
                 List<String> absent = needed.stream()
                         .filter(name -> !names.contains(plain(name)))
                         .toList();
@@ -92,6 +89,19 @@ public final class Csv implements Format {
             }
         throw new MalformedException("no header line names the columns " + String.join(", ", needed) + "; "
                 + String.join(", ", missing) + " not found");
+    }
+
+    /** None if the line is no row with this separator, as a title may not be. */
+    private static List<String> names(String line, char separator) throws IOException {
+        try (MappingIterator<String[]> rows = reader(separator).readValues(line)) {
+            return rows.hasNextValue() ? Stream.of(rows.nextValue()).map(Csv::plain).toList() : List.of();
+        } catch (JsonProcessingException _) {
+            return List.of();
+        }
+    }
+
+    private static ObjectReader reader(char separator) {
+        return CSV.readerFor(String[].class).with(CsvSchema.emptySchema().withColumnSeparator(separator));
     }
 
     /** So that {@code "RTT us"} names {@code rtt_us}. */

@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,5 +12,5 @@ public interface Format {
         void row(List<@Nullable Object> values) throws IOException;
     }
 
-    void read(java.io.BufferedReader text, Sink sink) throws IOException;
+    void read(BufferedReader text, Sink sink) throws IOException;
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The output of fping: a row for each ping. fping may tell of one ping three times, in a line of its own, in an
- * interval's summary and in the final one. Only the first of these counts.
+ * interval's summary and in the final one. Only the first of these counts. One run may follow another.
  */
 public final class Fping implements Format {
     private static final Pattern LINE = Pattern.compile("(?:\\[([\\d.]+)] +)?(\\S+)(?: +\\((\\S+)\\))? +: +(.*)");
@@ -28,7 +28,7 @@ public final class Fping implements Format {
     private static final Pattern REMARK = Pattern.compile(
             "ICMP .*|.*: (?:duplicate for|error while sending|Name or service|Temporary failure).*|[\\d.]+ (?:targets|alive|unreachable|unknown|timeouts|ICMP|other|ms|sec)\\b.*");
 
-    /** What has already become rows, for one target. */
+    /** What has already become rows, for one target in the present run. */
     private static final class Told {
         int pings;
         int summarisedReplies;
@@ -40,6 +40,7 @@ public final class Fping implements Format {
 
     private final Map<Net, Told> told = new HashMap<>();
     private @Nullable Long millis;
+    private boolean inIntervals;
 
     public Fping(TextValues values) {
         this.values = values;
@@ -49,8 +50,10 @@ public final class Fping implements Format {
     public void read(BufferedReader text, Sink sink) throws IOException {
         Records.lines(text, line -> {
             Matcher parts = LINE.matcher(line);
-            if (INTERVAL.matcher(line).matches()) told.values().forEach(target -> target.inThisInterval = false);
-            else if (REMARK.matcher(line).matches()) return;
+            if (INTERVAL.matcher(line).matches()) {
+                inIntervals = true;
+                told.values().forEach(target -> target.inThisInterval = false);
+            } else if (REMARK.matcher(line).matches()) return;
             else if (parts.matches()) read(parts, sink);
             else throw new MalformedException("this is not the output of fping with -c, -C or -l");
         });
@@ -76,22 +79,27 @@ public final class Fping implements Format {
     private void readSummary(Net target, Told before, Matcher summary, Sink sink) throws IOException {
         int sent = Integer.parseInt(summary.group(1));
         int received = summary.group(3) == null ? 0 : Math.min(sent, Integer.parseInt(summary.group(2)));
-        if (before.byLines) {
-            // Before version 5 a lost ping has no line of its own.
-            for (; before.pings < sent; before.pings++) sink.row(Measurements.row(millis, target, null));
+        List<String> times = Arrays.asList(summary.group(3), summary.group(4), summary.group(5));
+        if (inIntervals && !before.inThisInterval) {
+            before.inThisInterval = true;
+            if (before.byLines) return;
+            before.pings += sent;
+            before.summarisedReplies += received;
+            Measurements.fromSummary(millis, target, sent, received, times, sink);
             return;
         }
-        List<String> times = Arrays.asList(summary.group(3), summary.group(4), summary.group(5));
-        if (before.inThisInterval) {
-            // The final summary. What it has beyond the intervals is the last one, which fping doesn't print.
-            sent = Math.max(0, sent - before.pings);
-            received = Math.clamp(received - before.summarisedReplies, 0, sent);
-            times = Collections.nCopies(3, summary.group(4));
-        }
-        before.inThisInterval = true;
-        before.pings += sent;
-        before.summarisedReplies += received;
-        Measurements.fromSummary(millis, target, sent, received, times, sink);
+        // What the final summary has beyond what was told is the last interval, which fping doesn't print,
+        // or the lost pings, which have no lines of their own before version 5.
+        endRun(target);
+        int untold = Math.max(0, sent - before.pings);
+        int untoldReplies = before.byLines ? 0 : Math.clamp(received - before.summarisedReplies, 0, untold);
+        if (before.pings > 0) times = Collections.nCopies(3, summary.group(4));
+        Measurements.fromSummary(millis, target, untold, untoldReplies, times, sink);
+    }
+
+    private void endRun(Net target) {
+        told.remove(target);
+        inIntervals = false;
     }
 
     private void readEveryTime(Net target, Told before, String[] times, Sink sink) throws IOException {
@@ -100,6 +108,7 @@ public final class Fping implements Format {
             sink.row(Measurements.row(
                     millis, target, before.byLines || time.equals("-") ? null : TextValues.plainNumber(time)));
         }
+        endRun(target);
     }
 
     private static Net target(String text) {

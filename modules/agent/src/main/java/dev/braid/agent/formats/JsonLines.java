@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import dev.braid.frame.UnknownFields;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -34,9 +35,8 @@ public final class JsonLines implements Format {
         JsonNode value = object.path(field.name());
         if (value.isMissingNode() && !StreamDefinition.IMPLICIT_COLUMNS.contains(field.name()))
             for (Map.Entry<String, JsonNode> other : object.properties())
-                if (schema.indexOf(other.getKey()) < 0 && !StreamDefinition.IMPLICIT_COLUMNS.contains(other.getKey()))
-                    throw new MalformedException(
-                            "there is no column " + other.getKey() + ", and " + field.name() + " is missing");
+                if (UnknownFields.isUnknown(other.getKey(), schema))
+                    throw new MalformedException(UnknownFields.complaint(other.getKey(), field.name()));
         if (value.isContainerNode()) throw new MalformedException(field.name() + " must be a single value");
         if (value.isMissingNode() || value.isNull()) return null;
         return switch (field.type().kind()) {

@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import java.time.temporal.ChronoField;
 import dev.braid.frame.Field;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
@@ -24,13 +25,16 @@ public final class TextValues {
             Pattern.compile("[+-]?(\\d{1,30}(\\.\\d{0,30})?|\\.\\d{1,30})([eE][+-]?\\d{1,3})?");
     private static final Pattern AMBIGUOUS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern GROUPED =
-            Pattern.compile("[+-]?\\d{1,3}([., '\u00a0\u202f])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
+            Pattern.compile("[+-]?[1-9]\\d{0,2}([., '\u00a0\u202f])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
+    /** As milliseconds, these would be in the 1970s or the 2600s. */
+    private static final Pattern COMPACT_TIME = Pattern.compile("20\\d\\d(0[1-9]|1[0-2])[0-3]\\d[0-2]\\d([0-5]\\d){1,2}");
+
     private static final DateTimeFormatter UNAMBIGUOUS = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
             .appendPattern("[uuuu-M-d][uuuu/M/d][d.M.uuuu][d MMM uuuu][MMM d, uuuu]['T'][ ]H:mm")
             .optionalStart()
             .appendPattern(":ss")
-            .appendFraction(java.time.temporal.ChronoField.NANO_OF_SECOND, 0, 9, true)
+            .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
             .optionalEnd()
             .appendPattern("[ ][XXX][XX][X][VV]")
             .toFormatter(Locale.ENGLISH)
@@ -38,11 +42,31 @@ public final class TextValues {
 
     private final DateTimeFormatter times;
     private final ZoneId zone;
+    private final boolean tsCounts;
 
-    /** The pattern is one of {@link DateTimeFormatter}'s, and the zone is for times that name none. */
-    public TextValues(@Nullable String timePattern, ZoneId zone) {
-        times = timePattern == null ? UNAMBIGUOUS : DateTimeFormatter.ofPattern(timePattern, Locale.ROOT);
+    /**
+     * @param timePattern one of {@link DateTimeFormatter}'s
+     * @param zone for times that name none
+     * @param tsCounts false if {@code ts} only sets the pace, so that a change of the clocks need not stop the input
+     */
+    public TextValues(@Nullable String timePattern, ZoneId zone, boolean tsCounts) {
+        times = timePattern == null ? UNAMBIGUOUS : strict(timePattern);
         this.zone = zone;
+        this.tsCounts = tsCounts;
+    }
+
+    /** The JDK's default would turn 30 February into the 28th. */
+    private static DateTimeFormatter strict(String pattern) {
+        try {
+            return new DateTimeFormatterBuilder()
+                    .parseCaseInsensitive()
+                    .appendPattern(pattern)
+                    .parseDefaulting(ChronoField.ERA, 1)
+                    .toFormatter(Locale.ROOT)
+                    .withResolverStyle(ResolverStyle.STRICT);
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException("--time-pattern: " + e.getMessage());
+        }
     }
 
     static BigDecimal plainNumber(String text) {
@@ -58,7 +82,7 @@ public final class TextValues {
             return switch (field.type().kind()) {
                 case VARCHAR -> written.isEmpty() ? null : written;
                 case INET, CIDR -> text;
-                case TIMESTAMP -> millis(text);
+                case TIMESTAMP -> millis(text, tsCounts || !field.name().equals("ts"));
                 case BIGINT, DECIMAL, DOUBLE -> number(text, field.type());
                 case BOOLEAN -> bool(text);
             };
@@ -67,15 +91,24 @@ public final class TextValues {
         }
     }
 
-    /** A number is seconds, milliseconds, microseconds or nanoseconds: whichever puts it between 1973 and 5138. */
     long millis(String text) {
-        if (PLAIN.matcher(text).matches()) return epochMillis(text);
+        return millis(text, tsCounts);
+    }
+
+    /** A number that doesn't fit the pattern is seconds or a fraction of them: whichever puts it between 1973 and 5138. */
+    private long millis(String text, boolean counts) {
+        boolean number = PLAIN.matcher(text).matches();
+        if (number && times.equals(UNAMBIGUOUS)) return epochMillis(text);
         try {
             TemporalAccessor time = times.parseBest(text, ZonedDateTime::from, LocalDateTime::from);
+            if (counts && time instanceof LocalDateTime local && zone.getRules().getTransition(local) != null)
+                throw new MalformedException(text + " comes twice or never in " + zone
+                        + ", as the clocks change then; write it with its offset, or give an offset as --zone");
             return (time instanceof LocalDateTime local ? local.atZone(zone) : (ZonedDateTime) time)
                     .toInstant()
                     .toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
+            if (number) return epochMillis(text);
             throw new MalformedException(
                     "\"" + text + "\" is not a time that can be read only one way. Write it like 2027-01-05 10:40:00,"
                             + " or give its form, as in --time-pattern 'dd/MM/yyyy HH:mm'");
@@ -87,6 +120,8 @@ public final class TextValues {
         int digits = number.precision() - number.scale();
         if (number.signum() <= 0 || digits < 9 || digits > 20)
             throw new MalformedException(text + " is not a time since 1970 in seconds or a fraction of them");
+        if (COMPACT_TIME.matcher(text).matches())
+            throw new MalformedException(text + " looks like a date; give its form, as in --time-pattern yyyyMMddHHmmss");
         if (number.scale() < 0)
             throw new MalformedException(
                     text + " has lost its last digits, as happens in a spreadsheet; save the column as text");
