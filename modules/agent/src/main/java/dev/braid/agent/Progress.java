@@ -1,9 +1,9 @@
 package dev.braid.agent;
 
-import java.io.FilterInputStream;
 import dev.braid.client.Receipt;
 import dev.braid.client.StreamWriter;
 import dev.braid.frame.Batch;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package dev.braid.agent;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.braid.agent.formats.Format;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.braid.agent;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,7 +31,8 @@ class AgentTest {
     private static String print(String format, Path file, String... options) throws Exception {
         var agent = new AgentCommand();
         var out = new StringWriter();
-        String[] arguments = Stream.concat(Stream.of("--format", format, "--print", file.toString()), Stream.of(options))
+        String[] arguments = Stream.concat(
+                        Stream.of("--format", format, "--print", file.toString()), Stream.of(options))
                 .toArray(String[]::new);
         new CommandLine(agent).setOut(new PrintWriter(out)).parseArgs(arguments);
         agent.call();

@@ -1,12 +1,12 @@
 package dev.braid.cli;
 
-import java.nio.file.AccessDeniedException;
-import java.nio.file.NoSuchFileException;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;

@@ -1,7 +1,6 @@
 package dev.braid.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
 import java.io.IOException;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class BatchSender {
     private static final long HEDGE_MILLIS = 50;
     private static final long LONGEST_WAIT_MILLIS = 500;
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     private record Attempt(
             int node, @Nullable Receipt receipt, @Nullable IOException failure) {}
@@ -77,8 +75,8 @@ public final class BatchSender {
             connection.setRequestProperty("Braid-Columns", columns);
             connection.setDoOutput(true);
             connection.getOutputStream().write(batch.bytes());
-            try (InputStream body = RefusedException.bodyOf(connection, JSON)) {
-                return new Attempt(node, receiptOf(JSON.readTree(body)), null);
+            try (InputStream body = Replies.bodyOf(connection)) {
+                return new Attempt(node, receiptOf(Replies.JSON.readTree(body)), null);
             }
         } catch (IOException failure) {
             return new Attempt(node, null, failure);

@@ -15,6 +15,7 @@ import dev.braid.wire.MalformedException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.net.InetAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,8 @@ public final class RowValues {
         String text = value.toString();
         if (text.length() > RowRules.MAX_TEXT_LENGTH)
             throw new MalformedException("the text is longer than " + RowRules.MAX_TEXT_LENGTH + " characters");
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text))
+            throw new MalformedException("the text has half of a surrogate pair");
         return text;
     }
 

@@ -1,9 +1,11 @@
 package dev.braid.client;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.Schema;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -31,7 +33,7 @@ final class Spool implements AutoCloseable {
     private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytes = new AtomicLong();
 
-    Spool(Path directory) throws IOException {
+    Spool(Path directory, Schema schema) throws IOException {
         this.directory = Files.createDirectories(directory);
         lock = new RandomAccessFile(directory.resolve("lock").toFile(), "rw");
         if (lock.getChannel().tryLock() == null) {
@@ -42,6 +44,25 @@ final class Spool implements AutoCloseable {
             for (Path file : files.filter(file -> file.toString().endsWith(PENDING))
                     .sorted()
                     .toList()) enqueue(file);
+            recordColumns(schema);
+        } catch (IOException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** A batch has only values, so one that went out under other columns could be saved as something else. */
+    private void recordColumns(Schema schema) throws IOException {
+        Path file = directory.resolve("columns");
+        String recorded = Files.exists(file) ? Files.readString(file) : "";
+        if (recorded.equals(schema.describe())) return;
+        if (!unsent.isEmpty() && !recorded.isEmpty() && !Schema.parse(recorded).encodesLike(schema))
+            throw new IOException(directory + " holds unsent batches with the columns " + recorded
+                    + "; send them with those columns, or move the directory away");
+        try (var channel = FileChannel.open(
+                file, StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+            channel.write(StandardCharsets.UTF_8.encode(schema.describe()));
+            channel.force(true);
         }
     }
 

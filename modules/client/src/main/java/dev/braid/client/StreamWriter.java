@@ -6,7 +6,6 @@ import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamWriter implements AutoCloseable {
     private static final long BATCH_MILLIS = 250;
-    private static final int MOST_IN_FLIGHT = 4;
     private static final long MAX_SPOOL_BYTES = 1L << 30;
 
     /** Adding waits for the next batch beyond this, which keeps a batch far below 16 MiB. */
@@ -43,19 +41,17 @@ public final class StreamWriter implements AutoCloseable {
         default void delayed(IOException cause) {}
     }
 
-    private final BatchSender sender;
     private final String source;
     private final Spool spool;
-    private final Listener listener;
+    private final Courier courier;
     private final InstantSource clock;
     private final Rows open;
-    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService cutter = Executors.newVirtualThreadPerTaskExecutor();
     private long openFrom;
     private long newest;
     private long openBytes;
     private boolean closed;
-    private volatile boolean stopped;
-    private volatile @Nullable IOException failure;
+    private volatile @Nullable IOException spoolFailure;
 
     /** The spool directory belongs to this source and stream alone. */
     public StreamWriter(BatchSender sender, String source, Schema schema, Path spoolDirectory, Listener listener)
@@ -72,17 +68,15 @@ public final class StreamWriter implements AutoCloseable {
             InstantSource clock)
             throws IOException {
         this.clock = clock;
-        this.sender = sender;
         this.source = source;
-        this.listener = listener;
-        spool = new Spool(spoolDirectory);
+        spool = new Spool(spoolDirectory, schema);
         open = new Rows(schema);
         long now = clock.millis();
         long covered = spool.coveredUntil();
         newest = openFrom = covered - now > MOST_AHEAD_MILLIS ? now : Math.max(now, covered + 1);
         spool.add(Batch.of(source, openFrom - 1, openFrom, false, open));
-        for (int lane = 0; lane < MOST_IN_FLIGHT; lane++) repeat(this::deliverNext);
-        repeat(this::cutWhenDue);
+        courier = new Courier(spool, sender, listener);
+        cutter.execute(this::keepCutting);
     }
 
     /**
@@ -91,12 +85,12 @@ public final class StreamWriter implements AutoCloseable {
      */
     public synchronized void add(@Nullable Object... values) throws IOException {
         try {
-            while (openBytes > MAX_BATCH_BYTES && failure == null && !closed) wait(BATCH_MILLIS);
+            while (openBytes > MAX_BATCH_BYTES && failure() == null && !closed) wait(BATCH_MILLIS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         }
-        if (failure instanceof IOException known) throw known;
+        if (failure() instanceof IOException known) throw known;
         if (closed) throw new IOException("the writer is closed");
         if (spool.bytes() > MAX_SPOOL_BYTES) throw new IOException("1 GiB of batches is waiting to be sent");
         newest = Math.clamp(clock.millis(), newest, Math.max(newest, openFrom + 60_000));
@@ -114,38 +108,35 @@ public final class StreamWriter implements AutoCloseable {
             if (closed) return;
             closed = true;
         }
-        try (spool) {
+        try (spool;
+                courier) {
             synchronized (this) {
                 cut(newest + 1, true);
             }
-            long deadline = System.nanoTime() + CLOSING_PATIENCE.toNanos();
-            while (spool.bytes() > 0 && !stopped && System.nanoTime() - deadline < 0) Thread.sleep(10);
+            courier.drain(CLOSING_PATIENCE);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         } finally {
-            threads.shutdownNow();
-            threads.close();
+            cutter.shutdownNow();
+            cutter.close();
         }
-        if (failure instanceof IOException known) throw known;
+        if (failure() instanceof IOException known) throw known;
         if (spool.bytes() > 0)
             throw new IOException("some batches are not saved yet; the next run with this spool sends them");
     }
 
-    private interface Step {
-        void run() throws IOException, InterruptedException;
+    private @Nullable IOException failure() {
+        return spoolFailure != null ? spoolFailure : courier.failure();
     }
 
-    private void repeat(Step step) {
-        threads.execute(() -> {
-            try {
-                while (true) step.run();
-            } catch (IOException e) {
-                if (!threads.isShutdown()) failure = e;
-                stopped = true;
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-        });
+    private void keepCutting() {
+        try {
+            while (true) cutWhenDue();
+        } catch (IOException e) {
+            if (!cutter.isShutdown()) spoolFailure = e;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void cutWhenDue() throws IOException, InterruptedException {
@@ -166,20 +157,5 @@ public final class StreamWriter implements AutoCloseable {
         open.truncate(0);
         newest = openFrom = until;
         openBytes = 0;
-    }
-
-    /** A batch that can never be saved is reported, and doesn't hold up those behind it. */
-    private void deliverNext() throws IOException, InterruptedException {
-        Path file = spool.take();
-        try {
-            Batch batch = Batch.decode(Files.readAllBytes(file));
-            listener.saved(batch, sender.send(batch, listener::delayed));
-            spool.remove(file);
-        } catch (MalformedException damaged) {
-            failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file));
-        } catch (RefusedException refusal) {
-            if (!refusal.blamesContent()) throw refusal;
-            failure = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
-        }
     }
 }

@@ -1,7 +1,6 @@
 package dev.braid.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.wire.Windows;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -29,7 +28,6 @@ public final class WindowReader implements AutoCloseable {
 
     private static final int BUFFERED_WINDOWS = 64;
     private static final Duration RECONNECT_PAUSE = Duration.ofMillis(200);
-    private static final ObjectMapper JSON = new ObjectMapper();
 
     /** One window. The event is all of its JSON, and the rows are an array of objects. */
     public record Window(long window, boolean late, JsonNode rows, JsonNode event) {}
@@ -90,15 +88,14 @@ public final class WindowReader implements AutoCloseable {
     private void listen(int node) throws IOException, InterruptedException {
         HttpURLConnection connection = nodes.open(node, pathFromNext());
         try {
-            var lines = new BufferedReader(
-                    new InputStreamReader(RefusedException.bodyOf(connection, JSON), StandardCharsets.UTF_8));
+            var lines = new BufferedReader(new InputStreamReader(Replies.bodyOf(connection), StandardCharsets.UTF_8));
             String kind = "";
             for (String line = lines.readLine(); line != null; line = lines.readLine())
                 if (line.startsWith("event:"))
                     kind = line.substring("event:".length()).strip();
                 else if (line.startsWith("data:")
                         && kind.equals("window")
-                        && !offer(JSON.readTree(line.substring("data:".length())))) return;
+                        && !offer(Replies.JSON.readTree(line.substring("data:".length())))) return;
         } finally {
             connection.disconnect();
         }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -146,8 +147,34 @@ class ClientTest {
         assertThat(saved).containsKeys(10L, 11L);
     }
 
+    @Test
+    void spooledBatchesNeverGoOutUnderOtherColumns() throws Exception {
+        Schema other = Schema.parse("ts TIMESTAMP NOT NULL, target INET NOT NULL, loss DOUBLE");
+        spoolEmptyBatches(1);
+        assertThatThrownBy(() -> new Spool(spool, other)).hasMessageContaining(SCHEMA.describe());
+        writer(node(this::save)).close();
+        assertThat(saved).containsKey(0L);
+        new Spool(spool, other).close();
+    }
+
+    @Test
+    void aSpoolFromBeforeColumnsWereRecordedIsSent() throws Exception {
+        spoolEmptyBatches(1);
+        Files.delete(spool.resolve("columns"));
+        writer(node(this::save)).close();
+        assertThat(saved).containsKey(0L);
+    }
+
+    @Test
+    void halfASurrogatePairIsRefusedRatherThanChanged() {
+        var rows = new Rows(Schema.parse("name VARCHAR"));
+        RowValues.append(rows, List.of("\uD83D\uDE00"));
+        assertThatThrownBy(() -> RowValues.append(rows, List.of("a\uD83D"))).hasMessageContaining("surrogate");
+        assertThat(rows.size()).isEqualTo(1);
+    }
+
     private void spoolEmptyBatches(int count) throws IOException {
-        try (var earlier = new Spool(spool)) {
+        try (var earlier = new Spool(spool, SCHEMA)) {
             for (int from = 0; from < count; from++)
                 earlier.add(Batch.of("probe", from, from + 1, false, new Rows(SCHEMA)));
         }

@@ -1,11 +1,11 @@
 package dev.braid.frame;
 
-import java.util.regex.Pattern;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Appends JSON objects to rows. A column that an object leaves out is null. One thread at a time. */

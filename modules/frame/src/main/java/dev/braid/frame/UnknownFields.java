@@ -1,6 +1,5 @@
 package dev.braid.frame;
 
-
 /**
  * A row may have fields that are not columns, and may leave columns out. One that does both may have misspelt a column,
  * which would silently become a null, and that may mean a lost packet.

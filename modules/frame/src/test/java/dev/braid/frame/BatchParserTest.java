@@ -73,7 +73,8 @@ class BatchParserTest {
 
     @Test
     void aOneOffWithNoTimeMayHaveExtraFieldsButNoneThatCouldBeItsTime() {
-        String allButTime = "{\"target\": \"::1\", \"rtt_us\": 1, \"note\": null, \"net\": null, \"share\": 1, \"ratio\": 1, \"up\": true,";
+        String allButTime =
+                "{\"target\": \"::1\", \"rtt_us\": 1, \"note\": null, \"net\": null, \"share\": 1, \"ratio\": 1, \"up\": true,";
         ParsedBatch parsed = parse("""
                 {"source": "a", "rows": [%1$s "ttl": 57, "by": "ams-probe-17"}, %1$s "time": 1799145600},
                   %1$s "at": "2027-01-05T10:40:00Z"}]}""".formatted(allButTime));

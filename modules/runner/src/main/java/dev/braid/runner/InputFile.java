@@ -1,10 +1,10 @@
 package dev.braid.runner;
 
-import org.jspecify.annotations.Nullable;
 import dev.braid.wire.MalformedException;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** An {@code --input}: a file of a stream, and where its rows come from unless they say so themselves. */
 record InputFile(String stream, String region, @Nullable String site, String path) {

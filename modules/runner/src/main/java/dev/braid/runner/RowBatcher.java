@@ -1,6 +1,5 @@
 package dev.braid.runner;
 
-import java.util.Objects;
 import dev.braid.agent.formats.Format;
 import dev.braid.client.RowValues;
 import dev.braid.frame.Batch;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers single rows, in any order, into a batch for each source and window. */

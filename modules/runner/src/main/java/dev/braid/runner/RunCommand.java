@@ -89,7 +89,8 @@ public final class RunCommand implements Tool {
         var timeline = new Timeline(from == null ? 0 : from, to == null ? Long.MAX_VALUE : to);
         for (String argument : inputs) {
             InputFile file = InputFile.parse(argument);
-            new InputReader(file, scripts.stream(file.stream()), new TextValues(timePattern, zone, true), timeline).read();
+            new InputReader(file, scripts.stream(file.stream()), new TextValues(timePattern, zone, true), timeline)
+                    .read();
         }
         return timeline;
     }

@@ -1,12 +1,12 @@
 package dev.braid.runner;
 
-import java.util.HashMap;
 import dev.braid.frame.Batch;
 import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

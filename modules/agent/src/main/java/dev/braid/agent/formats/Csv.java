@@ -1,8 +1,8 @@
 package dev.braid.agent.formats;
 
-import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
@@ -94,7 +94,9 @@ public final class Csv implements Format {
     /** None if the line is no row with this separator, as a title may not be. */
     private static List<String> names(String line, char separator) throws IOException {
         try (MappingIterator<String[]> rows = reader(separator).readValues(line)) {
-            return rows.hasNextValue() ? Stream.of(rows.nextValue()).map(Csv::plain).toList() : List.of();
+            return rows.hasNextValue()
+                    ? Stream.of(rows.nextValue()).map(Csv::plain).toList()
+                    : List.of();
         } catch (JsonProcessingException _) {
             return List.of();
         }

@@ -1,10 +1,10 @@
 package dev.braid.agent.formats;
 
-import dev.braid.frame.UnknownFields;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.frame.UnknownFields;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;

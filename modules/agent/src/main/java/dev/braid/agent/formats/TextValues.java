@@ -1,6 +1,5 @@
 package dev.braid.agent.formats;
 
-import java.time.temporal.ChronoField;
 import dev.braid.frame.Field;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
@@ -12,6 +11,7 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.util.Locale;
 import java.util.Set;
@@ -27,7 +27,8 @@ public final class TextValues {
     private static final Pattern GROUPED =
             Pattern.compile("[+-]?[1-9]\\d{0,2}([., '\u00a0\u202f])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
     /** As milliseconds, these would be in the 1970s or the 2600s. */
-    private static final Pattern COMPACT_TIME = Pattern.compile("20\\d\\d(0[1-9]|1[0-2])[0-3]\\d[0-2]\\d([0-5]\\d){1,2}");
+    private static final Pattern COMPACT_TIME =
+            Pattern.compile("20\\d\\d(0[1-9]|1[0-2])[0-3]\\d[0-2]\\d([0-5]\\d){1,2}");
 
     private static final DateTimeFormatter UNAMBIGUOUS = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
@@ -121,7 +122,8 @@ public final class TextValues {
         if (number.signum() <= 0 || digits < 9 || digits > 20)
             throw new MalformedException(text + " is not a time since 1970 in seconds or a fraction of them");
         if (COMPACT_TIME.matcher(text).matches())
-            throw new MalformedException(text + " looks like a date; give its form, as in --time-pattern yyyyMMddHHmmss");
+            throw new MalformedException(
+                    text + " looks like a date; give its form, as in --time-pattern yyyyMMddHHmmss");
         if (number.scale() < 0)
             throw new MalformedException(
                     text + " has lost its last digits, as happens in a spreadsheet; save the column as text");

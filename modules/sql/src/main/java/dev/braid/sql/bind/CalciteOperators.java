@@ -47,7 +47,15 @@ final class CalciteOperators implements SqlOperatorTable {
         names.functions().forEach((name, function) -> addScalar(name, function.result()));
         addScalar(JoinBinder.LONGEST_MATCH, Type.BOOLEAN);
         // Calcite's own takes no doubles.
-        own.put("MOD", new SqlFunction("MOD", SqlKind.MOD, ReturnTypes.LEAST_RESTRICTIVE, null, OperandTypes.NUMERIC_NUMERIC, SqlFunctionCategory.NUMERIC));
+        own.put(
+                "MOD",
+                new SqlFunction(
+                        "MOD",
+                        SqlKind.MOD,
+                        ReturnTypes.LEAST_RESTRICTIVE,
+                        null,
+                        OperandTypes.NUMERIC_NUMERIC,
+                        SqlFunctionCategory.NUMERIC));
         for (String name : List.of("BOOL_AND", "BOOL_OR", "MEDIAN"))
             own.put(name, SqlBasicAggFunction.create(name, SqlKind.OTHER_FUNCTION, ReturnTypes.ARG0, OperandTypes.ANY));
         for (String name : List.of("QUANTILE_DISC", "QUANTILE_CONT"))

@@ -1,11 +1,11 @@
 package dev.braid.sql.bind;
 
-import dev.braid.sql.algebra.Exprs;
-import java.util.ArrayList;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
+import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -116,7 +116,8 @@ final class Functions {
             Expr present = Exprs.not(Exprs.test(Op.IS_NULL, given.get(i)));
             if (op == Op.COALESCE) cases.addAll(List.of(present, widened.get(i)));
             else if (!given.get(i).type().equals(result))
-                cases.addAll(List.of(Exprs.test(Op.AND, present, Exprs.test(Op.IS_NULL, widened.get(i))), widened.get(i)));
+                cases.addAll(
+                        List.of(Exprs.test(Op.AND, present, Exprs.test(Op.IS_NULL, widened.get(i))), widened.get(i)));
         }
         Expr plain = new Expr.Call(op, widened, result);
         if (given.equals(widened)) return plain;

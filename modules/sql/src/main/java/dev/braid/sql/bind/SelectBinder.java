@@ -1,12 +1,12 @@
 package dev.braid.sql.bind;
 
-import java.math.BigDecimal;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -82,8 +82,8 @@ final class WindowBinder {
         Rel rows = size + delay == 1 ? input.rel() : new Rel.Span(input.rel(), size + delay - 1, delay, Nodes.at(call));
         Expr start = secondsFromNow(1 - delay - size);
         List<Expr> gates = List.of();
-            long offset = arguments.containsKey("OFFSET") ? Literals.intervalMillis(argument("OFFSET")) : 0;
-            if (offset % Windows.LENGTH_MILLIS != 0) throw Nodes.refuse(call, "the offset must be whole seconds");
+        long offset = arguments.containsKey("OFFSET") ? Literals.intervalMillis(argument("OFFSET")) : 0;
+        if (offset % Windows.LENGTH_MILLIS != 0) throw Nodes.refuse(call, "the offset must be whole seconds");
         if (slide > 1) {
             Expr sinceOffset = Expr.call(Op.SUBTRACT, Type.BIGINT, start, Expr.of(offset));
             Expr phase = Expr.call(Op.MOD, Type.BIGINT, sinceOffset, Expr.of(Windows.startMillis(slide)));
