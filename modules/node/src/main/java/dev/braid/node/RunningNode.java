@@ -17,6 +17,7 @@ import dev.braid.node.shell.HostPort;
 import dev.braid.node.shell.NettyLoop;
 import dev.braid.node.shell.Sockets;
 import dev.braid.node.shell.UdpNetwork;
+import dev.braid.node.shell.WarmUp;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.wire.MalformedException;
@@ -39,15 +40,18 @@ public final class RunningNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RunningNode.class);
 
     /** What a node takes from its process. {@code fatal} gets any exception that escapes on the node's threads. */
-    public record Shell(Sockets sockets, HttpLimits limits, Consumer<Throwable> fatal) {
-        public static Shell ofThisProcess() {
-            return new Shell(Sockets.best(), HttpLimits.forThisProcess(), Fatal::halt);
+    public record Shell(Sockets sockets, HttpLimits limits, WarmUp warmUp, Consumer<Throwable> fatal) {
+        public static Shell ofThisProcess() throws IOException {
+            String classList = System.getProperty("braid.warmUp");
+            WarmUp warmUp = classList == null ? WarmUp.none() : WarmUp.of(Path.of(classList));
+            return new Shell(Sockets.best(), HttpLimits.forThisProcess(), warmUp, Fatal::halt);
         }
     }
 
     private final ClusterFile cluster;
     private final NodeId self;
     private final NodeMetrics metrics = new NodeMetrics();
+    private final WarmUp warmUp;
     private final NettyLoop loop;
     private final DataDirectory disk;
     private final List<FileWatch<?>> watches = new ArrayList<>();
@@ -58,6 +62,7 @@ public final class RunningNode implements AutoCloseable {
             throws IOException {
         this.cluster = cluster;
         this.self = self;
+        warmUp = shell.warmUp();
         InetSocketAddress peerAddress = resolve(cluster.bind(self).peer());
         InetSocketAddress httpAddress = resolve(cluster.bind(self).http());
         if (cluster.tls() == null
@@ -100,9 +105,16 @@ public final class RunningNode implements AutoCloseable {
 
     private void start(Member member, HttpServer server, @Nullable Certificate certificate) {
         var backend = new Backend(
-                loop, self, member.ingest(), member.results(), member.control(), member::ready, () -> warnings(member));
+                loop,
+                self,
+                member.ingest(),
+                member.results(),
+                member.control(),
+                () -> warmUp.isOver() && member.ready(),
+                () -> warnings(member));
         var gateway = new Gateway(backend, cluster.secrets(), metrics);
         server.serveWith(gateway);
+        warmUp.start(loop);
         if (cluster.alertmanager() != null)
             alerts = new Alerts(loop, loop::execute, member.results(), cluster.alertmanager(), metrics);
         Path secretFile = cluster.secretFile();

@@ -10,6 +10,7 @@ import dev.braid.gateway.access.Tokens;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.node.shell.NettyLoop;
 import dev.braid.node.shell.Sockets;
+import dev.braid.node.shell.WarmUp;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -51,7 +52,7 @@ final class TestNode implements AutoCloseable {
                 cluster,
                 new NodeId("ams-1"),
                 directory.resolve("data"),
-                new RunningNode.Shell(sockets, limits, escaped::add),
+                new RunningNode.Shell(sockets, limits, WarmUp.none(), escaped::add),
                 platform -> {
                     started.complete((NettyLoop) platform.loop());
                     return member.asMember();
