@@ -1,5 +1,6 @@
 package dev.braid.simulator;
 
+import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.gateway.live.Subscriber;
 import dev.braid.gateway.live.Subscription;
@@ -15,7 +16,8 @@ final class Console {
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final long SILENCE_NANOS = 3_000_000_000L;
 
-    final String query;
+    private final String query;
+    private final long firstWindow;
 
     private final SimulatedCluster cluster;
     private final Site site;
@@ -31,12 +33,18 @@ final class Console {
         this.turn = turn;
         this.query = query;
         this.deliveries = deliveries;
+        firstWindow = from;
         next = from;
         watchOver();
     }
 
-    long nextWindow() {
-        return next;
+    /** Whether it still waits for a window that is past its deadline. */
+    boolean isLagging() {
+        if (cluster.world.millis() <= Windows.deadlineMillis(next)) return false;
+        long end = firstWindow;
+        for (Query version : cluster.catalog().queries())
+            if (version.name().equals(query) && version.firstWindow() <= end) end = Math.max(end, version.endWindow());
+        return next < end;
     }
 
     private void watchOver() {
@@ -110,7 +118,9 @@ final class Console {
         public void end(String reason, long oldestKept) {
             if (connection != this) return;
             if (next < oldestKept) throw new Violation("window-gone", Console.this + ": " + reason);
-            endedBecause = reason;
+            // The node may know only an earlier query of this name, which was dropped.
+            if (next == firstWindow && oldestKept < firstWindow) connection = null;
+            else endedBecause = reason;
         }
     }
 }

@@ -4,14 +4,18 @@ import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** What the consoles got. Every copy of a window must be the same. */
 final class Deliveries {
+    /** A window's first copy at one console site. */
+    private record Arrival(String query, long window, String site) {}
+
     private final SortedMap<String, SortedMap<Long, ResultWindow>> byQuery = new TreeMap<>();
-    private final Map<String, Long> firstDelays = new LinkedHashMap<>();
+    private final Map<Arrival, Long> delays = new LinkedHashMap<>();
 
     void add(String query, String site, ResultWindow window, long nowMillis) {
         ResultWindow first =
@@ -25,8 +29,7 @@ final class Deliveries {
                             : "consoles-disagree",
                     query + " window " + window.window() + " was " + describe(first) + ", and at " + site + " "
                             + describe(window));
-        firstDelays.putIfAbsent(
-                query + " " + site + " " + window.window(), nowMillis - Windows.endMillis(window.window()));
+        delays.putIfAbsent(new Arrival(query, window.window(), site), nowMillis - Windows.endMillis(window.window()));
     }
 
     SortedMap<Long, ResultWindow> of(String query) {
@@ -37,17 +40,24 @@ final class Deliveries {
         return byQuery.values().stream().mapToInt(Map::size).sum();
     }
 
+    /** The windows from this one on that reached some console site after their deadline. */
+    List<String> lateFrom(long window) {
+        return delays.entrySet().stream()
+                .filter(delay -> delay.getKey().window() >= window && delay.getValue() > Windows.DEADLINE_MILLIS)
+                .map(delay -> delay.getKey() + " after " + delay.getValue() + " ms")
+                .toList();
+    }
+
     /** The delay of each window's first copy at each console site, in ascending order. */
     long[] delaysMillis() {
-        return firstDelays.values().stream().mapToLong(Long::longValue).sorted().toArray();
+        return delays.values().stream().mapToLong(Long::longValue).sorted().toArray();
     }
 
     /** Whether only consoles at suspended sites had the earlier answer: a known limit, which is still a failure. */
     private boolean isOverrun(String query, ResultWindow first, ResultWindow later) {
-        return firstDelays.keySet().stream()
-                .map(key -> key.split(" "))
-                .filter(key -> key[0].equals(query) && Long.parseLong(key[2]) == first.window())
-                .allMatch(key -> later.leftOutSites().contains(key[1]));
+        return delays.keySet().stream()
+                .filter(arrival -> arrival.query().equals(query) && arrival.window() == first.window())
+                .allMatch(arrival -> later.leftOutSites().contains(arrival.site()));
     }
 
     private static String describe(ResultWindow window) {

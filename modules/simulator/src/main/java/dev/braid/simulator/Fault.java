@@ -1,4 +1,9 @@
 package dev.braid.simulator;
 
-/** A fault that is in force. */
-record Fault(String description, Runnable undo) {}
+/** A fault that is in force. Faults are counted by kind; the detail is for the trace. */
+record Fault(String kind, String detail, Runnable undo) {
+    @Override
+    public String toString() {
+        return kind + " " + detail;
+    }
+}

@@ -1,5 +1,6 @@
 package dev.braid.simulator;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.wire.Windows;
 import dev.braid.world.World;
 import java.time.Duration;
@@ -16,21 +17,35 @@ final class Nemesis {
     private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
     private static final long LONGEST_MILLIS = 10_000;
 
+    /** After a change of the catalog: before it has spread, or before the next step of a handover or move. */
+    private static final List<Long> HUNTING_NANOS = List.of(2_000_000L, 1_000_000_000L);
+
+    private final SimulatedCluster cluster;
     private final World world;
     private final SplittableRandom random;
     private final Dice dice;
     private final NodeFaults nodeFaults;
+    private final NetworkFaults networkFaults;
     private final List<Supplier<@Nullable Fault>> kinds = new ArrayList<>();
     private final List<Fault> active = new ArrayList<>();
-    private int injected;
+    private boolean huntsPlacer;
 
     Nemesis(SimulatedCluster cluster) {
+        this.cluster = cluster;
         world = cluster.world;
         random = world.forkRandom();
         dice = new Dice(random);
         nodeFaults = new NodeFaults(cluster, random);
         kinds.addAll(nodeFaults.kinds());
-        kinds.addAll(new NetworkFaults(cluster, random).kinds());
+        networkFaults = new NetworkFaults(cluster, random);
+        kinds.addAll(networkFaults.kinds());
+        kinds.add(this::strikePlacer);
+        cluster.onChange((_, _) -> {
+            if (huntsPlacer && random.nextInt(3) == 0)
+                world.afterNanos(random.nextLong(dice.one(HUNTING_NANOS)), () -> {
+                    if (huntsPlacer) inject(this::strikePlacer);
+                });
+        });
     }
 
     /** Each storm draws its own few kinds and its own pace, which reaches states that an even mix never does. */
@@ -42,12 +57,16 @@ final class Nemesis {
                 at < length.toMillis();
                 at += 1 + random.nextLong(2 * meanGapMillis))
             world.afterNanos(nearBoundary(at) * 1_000_000 + random.nextLong(1_000_000), () -> inject(dice.one(chosen)));
+        huntsPlacer = random.nextInt(3) == 0;
         world.runFor(length.plusMillis(1010));
+        huntsPlacer = false;
         List.copyOf(active).forEach(this::undo);
     }
 
-    int injected() {
-        return injected;
+    private @Nullable Fault strikePlacer() {
+        List<NodeId> placers = cluster.placers();
+        if (placers.isEmpty()) return null;
+        return random.nextInt(3) == 0 ? networkFaults.isolate(dice.one(placers)) : nodeFaults.strike(dice.one(placers));
     }
 
     /** Half of all faults strike while a window is being closed and sealed. */
@@ -60,8 +79,8 @@ final class Nemesis {
         Fault fault = kind.get();
         if (fault == null) return;
         world.label("fault");
-        LOG.info("{}", fault.description());
-        injected++;
+        LOG.info("{}", fault);
+        cluster.census.add(Census.FAULT, fault.kind());
         active.add(fault);
         world.after(
                 Duration.ofMillis(1 + random.nextLong(random.nextBoolean() ? 1000 : LONGEST_MILLIS)),
@@ -71,7 +90,7 @@ final class Nemesis {
     private void undo(Fault fault) {
         if (!active.remove(fault)) return;
         world.label("fault");
-        LOG.info("undo {}", fault.description());
+        LOG.info("undo {}", fault);
         fault.undo().run();
     }
 }

@@ -40,7 +40,7 @@ final class NetworkFaults {
     List<Supplier<@Nullable Fault>> kinds() {
         return List.of(
                 this::cut,
-                this::isolate,
+                () -> isolate(place()),
                 this::lose,
                 this::garble,
                 this::slow,
@@ -70,20 +70,24 @@ final class NetworkFaults {
         Place from = place();
         Place to = place();
         return random.nextBoolean()
-                ? new Fault("cut " + from.name() + " and " + to.name(), network.cut(from, to))
-                : new Fault("cut from " + from.name() + " to " + to.name(), network.cutOneWay(from, to));
+                ? new Fault("cut", from.name() + " and " + to.name(), network.cut(from, to))
+                : new Fault("one-way cut", from.name() + " to " + to.name(), network.cutOneWay(from, to));
     }
 
-    private Fault isolate() {
-        Place place = place();
+    /** Cuts one node off, in one of the ways that any place can be. */
+    Fault isolate(NodeId node) {
+        return isolate(new Place(node.name(), List.of(node)));
+    }
+
+    private Fault isolate(Place place) {
         return switch (random.nextInt(4)) {
-            case 0 -> new Fault("deafen " + place.name(), network.cutOneWay(place.negate(), place));
-            case 1 -> new Fault("mute " + place.name(), network.cutOneWay(place, place.negate()));
-            case 2 -> new Fault("isolate " + place.name(), network.cut(place, place.negate()));
+            case 0 -> new Fault("deafen", place.name(), network.cutOneWay(place.negate(), place));
+            case 1 -> new Fault("mute", place.name(), network.cutOneWay(place, place.negate()));
+            case 2 -> new Fault("isolate", place.name(), network.cut(place, place.negate()));
             default -> {
                 Runnable heal = network.cut(place, place.negate());
                 Runnable letClientsBack = cluster.shutClientsOut(place.nodes());
-                yield new Fault("isolate " + place.name() + " from its clients too", () -> {
+                yield new Fault("isolate from clients too", place.name(), () -> {
                     heal.run();
                     letClientsBack.run();
                 });
@@ -95,7 +99,8 @@ final class NetworkFaults {
         double loss = random.nextDouble(0.01, 0.3);
         double burst = dice.one(List.of(1.0, 8.0));
         return onPaths(
-                "lose " + Math.round(100 * loss) + "%",
+                burst > 1 ? "loss in bursts" : "loss",
+                Math.round(100 * loss) + "% ",
                 path -> {
                     path.loss = loss;
                     path.lossBurst = burst;
@@ -106,6 +111,7 @@ final class NetworkFaults {
     private Fault garble() {
         return onPaths(
                 "repeat, reorder and corrupt",
+                "",
                 path -> path.duplication = path.reordering = path.corruption = 0.1,
                 path -> path.duplication = path.reordering = path.corruption = 0);
     }
@@ -113,19 +119,23 @@ final class NetworkFaults {
     private Fault slow() {
         long extraNanos = random.nextLong(300_000_000);
         return onPaths(
-                "add " + extraNanos / 1_000_000 + " ms",
+                "delay",
+                extraNanos / 1_000_000 + " ms ",
                 path -> path.delayNanos += extraNanos,
                 path -> path.delayNanos -= extraNanos);
     }
 
     private Fault cap() {
         var bottleneck = new Bottleneck(random.nextDouble(0.05, 1), Duration.ofMillis(200));
-        return onPaths("cap", path -> path.bottleneck = bottleneck, path -> path.bottleneck = null);
+        return onPaths("cap", "", path -> path.bottleneck = bottleneck, path -> path.bottleneck = null);
     }
 
     private Fault dropLargePackets() {
         return onPaths(
-                "drop large packets", path -> path.largestBytes = 600, path -> path.largestBytes = Integer.MAX_VALUE);
+                "drop large packets",
+                "",
+                path -> path.largestBytes = 600,
+                path -> path.largestBytes = Integer.MAX_VALUE);
     }
 
     /** Datagrams come again much later, perhaps after their receiver has restarted. */
@@ -135,13 +145,13 @@ final class NetworkFaults {
                 cluster.world.after(
                         Duration.ofMillis(random.nextLong(12_000)), () -> network.inject(path.to, datagram));
         });
-        return new Fault("replay datagrams", () -> network.tap((_, _) -> {}));
+        return new Fault("replay datagrams", "everywhere", () -> network.tap(null));
     }
 
-    private Fault onPaths(String what, Consumer<VirtualPath> change, Consumer<VirtualPath> undo) {
+    private Fault onPaths(String kind, String amount, Consumer<VirtualPath> change, Consumer<VirtualPath> undo) {
         Place from = place();
         Predicate<Machine> to = from.negate();
         network.change(from, to, change);
-        return new Fault(what + " out of " + from.name(), () -> network.change(from, to, undo));
+        return new Fault(kind, amount + "out of " + from.name(), () -> network.change(from, to, undo));
     }
 }

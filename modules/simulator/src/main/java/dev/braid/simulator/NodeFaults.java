@@ -9,6 +9,7 @@ import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ final class NodeFaults {
                 () -> stop("kill", victims(), Machine::kill),
                 () -> stop("power loss", victims(), Machine::losePower),
                 () -> stop(
-                        "power loss",
+                        "power loss of whole trios",
                         random.nextInt(4) == 0 ? everyNode() : cluster.trioOf(dice.one(cluster.topology.sites())),
                         Machine::losePower),
                 () -> pause(victims()),
@@ -56,6 +57,15 @@ final class NodeFaults {
                 this::wrongClock,
                 this::fullDisk,
                 this::limp);
+    }
+
+    /** Kills, powers off or pauses one node. */
+    Fault strike(NodeId node) {
+        return switch (random.nextInt(3)) {
+            case 0 -> stop("kill", List.of(node), Machine::kill);
+            case 1 -> stop("power loss", List.of(node), Machine::losePower);
+            default -> pause(List.of(node));
+        };
     }
 
     /** Call only when every earlier loss has been repaired. */
@@ -80,13 +90,17 @@ final class NodeFaults {
         return cluster.topology.nodes().stream().map(Node::id).toList();
     }
 
-    /** Any few nodes, members of the catalog (the placer is one), or both copies of a stage. */
+    /** Any few nodes, members of the catalog, or every copy of a stage: if one is moving, of that. */
     private List<NodeId> victims() {
         Catalog catalog = cluster.catalog();
         return switch (random.nextInt(4)) {
             case 0 -> dice.some(catalog.members(), random.nextInt(1, 3));
             case 1 -> {
-                Partition partition = dice.one(catalog.replicas()).partition();
+                List<Replica> arriving = catalog.replicas().stream()
+                        .filter(replica -> !replica.serving())
+                        .toList();
+                Partition partition = dice.one(arriving.isEmpty() ? catalog.replicas() : arriving)
+                        .partition();
                 yield catalog.replicas().stream()
                         .filter(replica -> replica.partition().equals(partition))
                         .map(Replica::node)
@@ -98,14 +112,24 @@ final class NodeFaults {
 
     private Fault stop(String how, List<NodeId> nodes, Consumer<Machine> stop) {
         List<Machine> machines = nodes.stream().map(cluster::machine).toList();
+        countVictims(nodes);
         machines.forEach(stop);
-        return new Fault(how + " " + nodes, () -> machines.forEach(Machine::start));
+        return new Fault(how, nodes.toString(), () -> machines.forEach(Machine::start));
     }
 
     private Fault pause(List<NodeId> nodes) {
         List<Machine> machines = nodes.stream().map(cluster::machine).toList();
+        countVictims(nodes);
         machines.forEach(Machine::pause);
-        return new Fault("pause " + nodes, () -> machines.forEach(Machine::resume));
+        return new Fault("pause", nodes.toString(), () -> machines.forEach(Machine::resume));
+    }
+
+    private void countVictims(List<NodeId> nodes) {
+        Catalog catalog = cluster.catalog();
+        if (!Collections.disjoint(nodes, cluster.placers())) cluster.census.add("victim", "the placer");
+        if (!Collections.disjoint(nodes, catalog.members())) cluster.census.add("victim", "a catalog member");
+        if (catalog.replicas().stream().anyMatch(replica -> !replica.serving() && nodes.contains(replica.node())))
+            cluster.census.add("victim", "a replica that is catching up");
     }
 
     private Fault harmDisk(String how, BiConsumer<NodeId, VirtualDisk> harm) {
@@ -118,7 +142,7 @@ final class NodeFaults {
     private Fault flipBitWhileRunning() {
         NodeId node = dice.one(unlucky);
         cluster.machine(node).disk().flipBit("");
-        return new Fault("flip a bit under " + node, () -> {});
+        return new Fault("flipped bit while running", node.name(), () -> {});
     }
 
     private Fault wrongClock() {
@@ -126,7 +150,7 @@ final class NodeFaults {
         long stepMillis = random.nextLong(-1000, 1000) * dice.one(List.of(1L, 30L, 200_000L));
         machine.stepClock(stepMillis);
         machine.driftClock(random.nextDouble(-50_000, 50_000));
-        return new Fault("step the clock of " + machine + " by " + stepMillis + " ms", machine::mendClock);
+        return new Fault("clock step and drift", machine + " by " + stepMillis + " ms", machine::mendClock);
     }
 
     private @Nullable Fault fullDisk() {
@@ -134,7 +158,7 @@ final class NodeFaults {
         long capacity = machine.disk().capacityBytes;
         if (capacity < Integer.MAX_VALUE) return null;
         machine.disk().capacityBytes = machine.disk().usedBytes() + random.nextInt(20_000);
-        return new Fault("fill the disk of " + machine, () -> machine.disk().capacityBytes = capacity);
+        return new Fault("full disk", machine.name(), () -> machine.disk().capacityBytes = capacity);
     }
 
     private Fault limp() {
@@ -142,7 +166,7 @@ final class NodeFaults {
         long extraNanos = random.nextLong(5_000_000, 300_000_000);
         machine.disk().syncNanos += extraNanos;
         machine.workNanos += extraNanos;
-        return new Fault("slow " + machine + " by " + extraNanos / 1_000_000 + " ms", () -> {
+        return new Fault("slow machine", machine + " by " + extraNanos / 1_000_000 + " ms", () -> {
             machine.disk().syncNanos -= extraNanos;
             machine.workNanos -= extraNanos;
         });

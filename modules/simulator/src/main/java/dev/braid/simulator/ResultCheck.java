@@ -11,10 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 
 /** Holds every delivered window against one fault-free, unreplicated run over the batches that have receipts. */
@@ -23,15 +25,12 @@ final class ResultCheck {
 
     private final Catalog catalog;
     private final Deliveries deliveries;
-    private final long flakySources;
+    private final Map<Long, Set<String>> lateSources = new HashMap<>();
     private final Map<Long, Map<Feeder, List<Batch>>> counted = new HashMap<>();
 
     ResultCheck(SimulatedCluster cluster, List<Source> sources, Deliveries deliveries) {
         catalog = cluster.catalog();
         this.deliveries = deliveries;
-        flakySources = sources.stream()
-                .filter(source -> source.manner == Source.Manner.FLAKY)
-                .count();
         for (Source source : sources)
             for (SentBatch sent : source.batches)
                 for (long window = sent.firstWindow(); window <= sent.lastWindow(); window++)
@@ -39,6 +38,10 @@ final class ResultCheck {
                         counted.computeIfAbsent(window, _ -> new LinkedHashMap<>())
                                 .computeIfAbsent(new Feeder(sent.site, sent.stream), _ -> new ArrayList<>())
                                 .add(sent.batch);
+                    else
+                        lateSources
+                                .computeIfAbsent(window, _ -> new HashSet<>())
+                                .add(source.name);
     }
 
     void run() {
@@ -72,11 +75,11 @@ final class ResultCheck {
                 throw new Violation(
                         "wrong-sites",
                         what + " leaves out " + query.leftOutSites() + " but named " + got.leftOutSites());
-            if (got.missingSources() > flakySources)
+            int late = lateSources.getOrDefault(got.window(), Set.of()).size();
+            if (got.missingSources() > late)
                 throw new Violation(
                         "gave-up-wrongly",
-                        what + " misses " + got.missingSources() + " sources, and only " + flakySources
-                                + " ever fell silent");
+                        what + " misses " + got.missingSources() + " sources, and only " + late + " were late for it");
         }
         return delivered.size();
     }

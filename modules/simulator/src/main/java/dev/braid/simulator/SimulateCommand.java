@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,9 +44,15 @@ public final class SimulateCommand implements Tool {
     @Option(names = "--trace", description = "Log each fault and what the nodes say, with the virtual time.")
     boolean traced;
 
+    @Option(names = "--census", description = "List how often each fault and operation happened, and took effect.")
+    boolean listsCensus;
+
+    @Option(names = "--minutes", description = "Start no more seeds after this long; 0 for no limit.")
+    double minutes;
+
+    private final LongAdder passed = new LongAdder();
     private final Map<String, Long> failures = new ConcurrentHashMap<>();
-    private final LongAdder faults = new LongAdder();
-    private final LongAdder operations = new LongAdder();
+    private final Census census = new Census();
     private final LongAdder windows = new LongAdder();
 
     @Override
@@ -58,16 +64,25 @@ public final class SimulateCommand implements Tool {
         String sql = Files.readString(Path.of(System.getProperty("braid.home"), "examples", "lanternet.sql"));
         var settings = new Simulation.Settings(sql, sites, storms, Duration.ofSeconds(stormSeconds), traced);
         var planner = new RememberingPlanner();
+        var nextSeed = new AtomicLong(firstSeed);
+        long startNanos = System.nanoTime();
         try (var pool = Executors.newFixedThreadPool(threads)) {
-            LongStream.range(firstSeed, firstSeed + seeds)
-                    .forEach(seed -> pool.execute(() -> run(seed, settings, planner)));
+            for (int thread = 0; thread < threads; thread++)
+                pool.execute(() -> {
+                    while (minutes == 0 || System.nanoTime() - startNanos < minutes * 60e9) {
+                        long seed = nextSeed.getAndIncrement();
+                        if (seed >= firstSeed + seeds) return;
+                        run(seed, settings, planner);
+                    }
+                });
         }
+        if (listsCensus) System.out.print(census);
         long failed = failures.values().stream().mapToLong(Long::longValue).sum();
         System.out.printf(
                 "%d faults, %d operations and %d delivered windows in the seeds that passed%n",
-                faults.sum(), operations.sum(), windows.sum());
+                census.total(Census.FAULT), census.total(Census.CONFIRMED), windows.sum());
         if (failed > 0) System.out.println("by kind: " + new TreeMap<>(failures));
-        System.out.printf("seeds: %d passed, %d failed%n", seeds - failed, failed);
+        System.out.printf("seeds: %d passed, %d failed%n", passed.sum(), failed);
         return failed == 0 ? 0 : 1;
     }
 
@@ -75,8 +90,8 @@ public final class SimulateCommand implements Tool {
         try {
             Simulation.Outcome outcome = new Simulation(seed, settings, planner).run();
             long[] delays = outcome.delaysMillis();
-            faults.add(outcome.faults());
-            operations.add(outcome.operations());
+            passed.increment();
+            census.addAll(outcome.census());
             windows.add(delays.length);
             if (seeds == 1)
                 System.out.printf(

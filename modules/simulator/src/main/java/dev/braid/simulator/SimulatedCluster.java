@@ -10,6 +10,7 @@ import dev.braid.gateway.live.Subscriptions;
 import dev.braid.member.Member;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -36,9 +37,10 @@ final class SimulatedCluster {
     private record BriefCut(List<NodeId> nodes, long sinceMillis) {}
 
     /** One start of a node. */
-    record Running(NodeId id, Loop loop, Member member, Subscriptions subscriptions) {}
+    record Running(NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics) {}
 
     final World world;
+    final Census census = new Census();
 
     /** The nodes whose disk or clock may fail. No two share a trio or the catalog: the promises allow one such failure. */
     final List<NodeId> unlucky = new ArrayList<>();
@@ -53,7 +55,7 @@ final class SimulatedCluster {
     private final List<NodeId> shutOut = new ArrayList<>();
     private final List<BriefCut> briefCuts = new ArrayList<>();
     private @Nullable Catalog newest;
-    private Consumer<Site> newSites = _ -> {};
+    private final List<BiConsumer<Catalog, Catalog>> listeners = new ArrayList<>();
 
     SimulatedCluster(World world, ClusterFile file, Planner planner, long farthestMillis) {
         this.world = world;
@@ -75,26 +77,30 @@ final class SimulatedCluster {
                 install(node, grown).start();
     }
 
-    /** Tells of each site that the catalog gains. */
-    void onNewSite(Consumer<Site> listener) {
-        newSites = listener;
+    /** Tells of each change of the catalog, with the versions before and after it, when the first node learns of it. */
+    void onChange(BiConsumer<Catalog, Catalog> listener) {
+        listeners.add(listener);
     }
 
     private Machine install(Node node, ClusterFile itsFile) {
         sitesByMachine.put(node.id().name(), itsFile.topology().site(node.site()));
-        return world.add(node.id().name(), node.peer(), platform -> {
+        return world.add(node.id().name(), node.peer(), bare -> {
+            var metrics = new NodeMetrics(census);
+            var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics);
             Member member = Member.start(platform, itsFile, node.id(), planner);
-            latest.put(node.id(), new Running(node.id(), platform.loop(), member, new Subscriptions(platform.loop())));
+            latest.put(
+                    node.id(),
+                    new Running(node.id(), platform.loop(), member, new Subscriptions(platform.loop()), metrics));
             member.control().watch(this::learn);
         });
     }
 
     private void learn(Catalog catalog) {
         if (newest != null && catalog.version() <= newest.version()) return;
-        Topology before = topology;
+        Catalog before = newest;
         newest = catalog;
         topology = catalog.topology();
-        for (Site site : topology.sites()) if (before.findSite(site.name()) == null) newSites.accept(site);
+        if (before != null) listeners.forEach(listener -> listener.accept(before, catalog));
     }
 
     Machine machine(NodeId node) {
@@ -123,6 +129,14 @@ final class SimulatedCluster {
     boolean ready(NodeId node) {
         Member member = member(node);
         return member != null && member.ready();
+    }
+
+    /** The running nodes that take themselves for the placer: usually one. */
+    List<NodeId> placers() {
+        return catalog().members().stream()
+                .filter(node -> running(node) instanceof Running running
+                        && running.metrics().isPlacer())
+                .toList();
     }
 
     /** The newest version that any node has had. */

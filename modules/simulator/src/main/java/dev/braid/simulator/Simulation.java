@@ -7,19 +7,19 @@ import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.wire.Windows;
+import dev.braid.world.Effect;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * One seed's run: a cluster forms, takes load through two storms of faults and operations, and must be back on time after
@@ -47,8 +47,7 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
     public record Settings(String sql, int sites, int storms, Duration stormLength, boolean traced) {}
 
     /** What a run that kept every promise went through. The delays are those of each window at each console site. */
-    public record Outcome(
-            long events, int faults, int operations, int batches, long[] delaysMillis, long bytesBetweenSites) {}
+    public record Outcome(long events, Census census, int batches, long[] delaysMillis, long bytesBetweenSites) {}
 
     private final Settings settings;
     private final World world;
@@ -56,7 +55,8 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
     private final SimulatedCluster cluster;
     private final Deliveries deliveries = new Deliveries();
     private final List<Source> sources = new ArrayList<>();
-    private final Set<String> followed = new HashSet<>();
+    private final Set<Long> followed = new HashSet<>();
+    private final Prelude prelude;
     private final List<Console> consoles = new ArrayList<>();
 
     public Simulation(long seed, Settings settings, Planner planner) {
@@ -72,22 +72,28 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
                 ClusterFile.of(topology, secret, settings.sql() + SHORT_HISTORY),
                 planner,
                 random.nextInt(4) == 0 ? 300 : 150);
+        prelude = settings.storms() == 0 || settings.sites() > Prelude.MOST_SITES ? Prelude.NONE : Prelude.draw(random);
     }
 
     public Outcome run() {
         form();
         long firstWindow = Windows.of(world.millis());
         cluster.topology.sites().forEach(this::startSources);
-        cluster.onNewSite(this::startSources);
+        cluster.onChange((before, after) -> after.topology().sites().stream()
+                .filter(site -> before.topology().findSite(site.name()) == null)
+                .forEach(this::startSources));
+        cluster.onChange(new CatalogCensus(cluster.census)::count);
         followNewQueries();
         world.runFor(Duration.ofSeconds(2));
 
         var nemesis = new Nemesis(cluster);
-        var onCall = new OnCall(cluster);
+        var onCall = new OnCall(cluster, sources);
+        Runnable endPrelude = prelude.play(cluster, deliveries);
         if (settings.storms() == 0) world.runFor(settings.stormLength());
         for (int storm = 0; storm < settings.storms(); storm++) {
             onCall.actDuring(settings.stormLength());
             nemesis.storm(settings.stormLength());
+            if (storm == 0) endPrelude.run();
             await("operation-stuck", onCall::isIdle, () -> "a change of machines does not finish");
             awaitRecovery();
             new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
@@ -103,8 +109,9 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
                 .bytes(path -> !cluster.siteOf(path.from)
                         .name()
                         .equals(cluster.siteOf(path.to).name()));
-        return new Outcome(
-                world.eventCount(), nemesis.injected(), onCall.done(), batches, deliveries.delaysMillis(), bytes);
+        for (Effect effect : Effect.values())
+            cluster.census.add("effect", effect.name().toLowerCase(Locale.ROOT).replace('_', ' '), world.count(effect));
+        return new Outcome(world.eventCount(), cluster.census, batches, deliveries.delaysMillis(), bytes);
     }
 
     private void form() {
@@ -124,13 +131,23 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
 
     /** Only one of a site's sources may fall silent: the site rightly waits minutes for half of them. */
     private Source.Manner manner(int number) {
-        if (settings.storms() == 0 || random.nextInt(3) > 0) return Source.Manner.HEDGING;
+        if (settings.storms() == 0 || prelude == Prelude.ROLLING_RESTART || random.nextInt(3) > 0)
+            return Source.Manner.HEDGING;
         return number == PROBES_PER_SITE - 1 ? Source.Manner.FLAKY : Source.Manner.NAIVE;
     }
 
     private void followNewQueries() {
-        for (Query query : cluster.catalog().queries()) if (followed.add(query.name())) follow(query);
+        List<Query> versions = cluster.catalog().queries();
+        for (Query query : versions)
+            if (followed.add(query.id()) && versions.stream().noneMatch(earlier -> goesOn(earlier, query)))
+                follow(query);
         world.after(Duration.ofMillis(500), this::followNewQueries);
+    }
+
+    private static boolean goesOn(Query earlier, Query later) {
+        return earlier.id() < later.id()
+                && earlier.name().equals(later.name())
+                && earlier.endWindow() >= later.firstWindow();
     }
 
     private void follow(Query query) {
@@ -150,12 +167,7 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
     }
 
     private List<Console> lagging() {
-        Map<String, Long> ends = cluster.catalog().queries().stream()
-                .collect(Collectors.toMap(Query::name, Query::endWindow, Math::max));
-        return consoles.stream()
-                .filter(console -> console.nextWindow() < ends.getOrDefault(console.query, 0L))
-                .filter(console -> world.millis() > Windows.deadlineMillis(console.nextWindow()))
-                .toList();
+        return consoles.stream().filter(Console::isLagging).toList();
     }
 
     private boolean allReady() {

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 final class Source {
     private static final long BATCH_MILLIS = 250;
     private static final int MOST_IN_FLIGHT = 8;
+    private static final long NOT_AWAITED = Long.MAX_VALUE;
 
     /** How a source looks for a node that answers. */
     enum Manner {
@@ -29,24 +30,27 @@ final class Source {
         HEDGING,
         /** Sends one batch at a time to one node, until that fails or takes 3 s. */
         NAIVE,
-        /** Hedges, and falls silent now and then. It alone may get late windows. */
+        /** Hedges, and falls silent now and then. */
         FLAKY
     }
 
     final String name;
-    final Manner manner;
+    final Site site;
     final List<SentBatch> batches = new ArrayList<>();
 
     private final SimulatedCluster cluster;
     private final World world;
-    private final Site site;
+    private final Manner manner;
     private final StreamDefinition stream;
     private final SplittableRandom random;
     private final Deque<SentBatch> backlog = new ArrayDeque<>();
     private int preferred;
     private int inFlight;
-    private long silentUntilMillis;
-    private long awaitedFromMillis = Long.MAX_VALUE;
+    private int silences;
+    private int pardons;
+    private long pardonEndedMillis;
+    private long awaitedFromMillis = NOT_AWAITED;
+    private boolean introduced;
     private boolean stopping;
     private boolean stopped;
 
@@ -75,12 +79,33 @@ final class Source {
         return stopped && inFlight == 0 && backlog.isEmpty();
     }
 
+    /** Sends no new batch for a while. */
+    void fallSilent(Duration time) {
+        Runnable endPardon = pardon();
+        silences++;
+        world.after(time, () -> {
+            silences--;
+            endPardon.run();
+            pump();
+        });
+    }
+
+    /** Allows late windows until the returned task has run and the source has caught up. */
+    Runnable pardon() {
+        pardons++;
+        awaitedFromMillis = NOT_AWAITED;
+        return () -> {
+            pardons--;
+            pardonEndedMillis = world.millis();
+        };
+    }
+
     private void coverFrom(long from) {
         long until = from + BATCH_MILLIS;
         world.afterNanos((until - world.millis()) * 1_000_000 + random.nextLong(3_000_000), () -> {
             stopped = stopping;
             if (manner == Manner.FLAKY && random.nextInt(30) == 0)
-                silentUntilMillis = until + random.nextLong(300, 4000);
+                fallSilent(Duration.ofMillis(random.nextLong(300, 4000)));
             enqueue(Batch.of(name, from, until, stopped, Traffic.rows(stream, from, until, random)));
             if (!stopped) coverFrom(until);
         });
@@ -94,15 +119,20 @@ final class Source {
     }
 
     private void pump() {
-        if (world.millis() < silentUntilMillis && !stopped) return;
-        int most = manner == Manner.NAIVE || awaitedFromMillis == Long.MAX_VALUE ? 1 : MOST_IN_FLIGHT;
+        if (silences > 0) return;
+        int most = manner == Manner.NAIVE || !introduced ? 1 : MOST_IN_FLIGHT;
         for (; inFlight < most && !backlog.isEmpty(); inFlight++) new Delivery(backlog.remove()).attempt(preferred);
     }
 
     private void saved(SentBatch sent, SaveOutcome.Saved receipt) {
-        if (awaitedFromMillis == Long.MAX_VALUE) awaitedFromMillis = receipt.openFromMillis();
+        if (awaitedFromMillis == NOT_AWAITED && pardons == 0) {
+            if (!introduced && pardonEndedMillis == 0) awaitedFromMillis = receipt.openFromMillis();
+            else if (hasCaughtUp(sent.batch))
+                awaitedFromMillis = Math.max(receipt.openFromMillis(), Windows.endMillis(sent.lastWindow()));
+        }
+        introduced = true;
         for (long window : receipt.lateWindows())
-            if (manner != Manner.FLAKY && Windows.startMillis(window) >= awaitedFromMillis)
+            if (Windows.startMillis(window) >= awaitedFromMillis)
                 throw new Violation(
                         cluster.wasBrieflyCut(site, window) ? "late-after-brief-cut" : "late-through-no-fault",
                         sent + ", " + manner + ", got " + receipt);
@@ -110,6 +140,10 @@ final class Source {
             world.afterNanos(random.nextLong(8_000_000_000L), () -> send(sent, random.nextInt(Trios.SIZE), _ -> {}));
         inFlight--;
         pump();
+    }
+
+    private boolean hasCaughtUp(Batch saved) {
+        return saved.from() >= pardonEndedMillis && world.millis() - saved.until() < BATCH_MILLIS;
     }
 
     private void send(SentBatch sent, int member, Consumer<Boolean> settled) {

@@ -35,7 +35,7 @@ class SimulationTest {
         var atKnownLimits = new LongAdder();
         LongStream.rangeClosed(1, seeds).parallel().forEach(seed -> {
             try {
-                faults.add(run(seed, 2).faults());
+                faults.add(run(seed, 2).census().total(Census.FAULT));
             } catch (AssertionError failure) {
                 if (!(failure.getCause() instanceof Violation violation) || !KNOWN_LIMITS.contains(violation.kind()))
                     throw failure;

@@ -2,6 +2,8 @@ package dev.braid.world;
 
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A virtual computer with one program, and all that can go wrong with it. */
 public final class Machine {
     final int index;
+    final Map<String, VirtualPath> pathsByAddress = new HashMap<>();
 
     private final World world;
     private final String name;
@@ -23,6 +26,9 @@ public final class Machine {
     /** The longest that offloaded work takes. Each task takes a random share of it. */
     public long workNanos = 1_000_000;
 
+    /** What each offloaded task takes on top of that. */
+    public long extraWorkNanos;
+
     /** What {@link Loop#load()} says. */
     public double load = 0.05;
 
@@ -32,7 +38,7 @@ public final class Machine {
         this.index = index;
         this.random = random;
         this.boot = boot;
-        disk = new VirtualDisk(random.split());
+        disk = new VirtualDisk(world, random.split());
     }
 
     public String name() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class VirtualDisk {
     private record NameChange(long number, Runnable undo) {}
 
+    private final World world;
     private final SplittableRandom random;
     private final SortedMap<String, VirtualFile> files = new TreeMap<>();
     private final Deque<NameChange> unsyncedNames = new ArrayDeque<>();
@@ -28,7 +29,8 @@ public final class VirtualDisk {
     /** The longest that a sync takes. Each takes at least half of it. */
     public long syncNanos = 1_000_000;
 
-    VirtualDisk(SplittableRandom random) {
+    VirtualDisk(World world, SplittableRandom random) {
+        this.world = world;
         this.random = random;
     }
 
@@ -65,15 +67,19 @@ public final class VirtualDisk {
         if (names.isEmpty()) return false;
         Objects.requireNonNull(files.get(names.get(random.nextInt(names.size()))))
                 .flipBit(random);
+        world.note(Effect.BIT_FLIPPED);
         return true;
     }
 
     void losePower() {
         double lossChance = random.nextBoolean() ? 1 : random.nextDouble();
-        while (!unsyncedNames.isEmpty() && random.nextDouble() < lossChance)
+        while (!unsyncedNames.isEmpty() && random.nextDouble() < lossChance) {
             unsyncedNames.removeLast().undo().run();
+            world.note(Effect.UNSYNCED_NAME_LOST);
+        }
         unsyncedNames.clear();
-        files.values().forEach(file -> file.losePower(random, lossChance));
+        for (VirtualFile file : files.values())
+            if (file.losePower(random, lossChance)) world.note(Effect.UNSYNCED_WRITE_LOST);
     }
 
     Disk mount(Loop loop) {
@@ -163,8 +169,10 @@ public final class VirtualDisk {
         @Override
         public void write(long position, byte[] buffer, int offset, int length) {
             long growth = position + length - open().size();
-            if (growth > 0 && capacityBytes < 1L << 40 && growth > capacityBytes - usedBytes())
+            if (growth > 0 && capacityBytes < 1L << 40 && growth > capacityBytes - usedBytes()) {
+                world.note(Effect.WRITE_REFUSED);
                 throw new DiskFullException(name);
+            }
             file.write(Math.toIntExact(position), buffer, offset, length);
         }
 

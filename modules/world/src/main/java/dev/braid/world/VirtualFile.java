@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 /** A file's bytes, and what a power loss could turn them back into. */
 final class VirtualFile {
     private static final int SECTOR_BYTES = 512;
+    private static final byte[] EMPTY_SECTOR = new byte[SECTOR_BYTES];
 
     /** The writes since one sync began: the size then, and the old bytes of each sector that they touched. */
     private record Unsynced(long number, int size, SortedMap<Integer, byte[]> sectors) {}
@@ -58,17 +59,20 @@ final class VirtualFile {
         return () -> unsynced.removeIf(writes -> writes.number() < number);
     }
 
-    /** Each unsynced sector goes back with the given chance, and so does the size. */
-    void losePower(RandomGenerator random, double lossChance) {
+    /** Each unsynced sector goes back with the given chance, and so does the size. True if anything did. */
+    boolean losePower(RandomGenerator random, double lossChance) {
+        boolean lost = false;
         for (Unsynced writes : unsynced.reversed()) {
-            writes.sectors().forEach((sector, old) -> {
-                if (random.nextDouble() < lossChance)
-                    System.arraycopy(old, 0, bytes, sector * SECTOR_BYTES, SECTOR_BYTES);
-            });
+            for (var sector : writes.sectors().entrySet())
+                if (random.nextDouble() < lossChance) {
+                    System.arraycopy(sector.getValue(), 0, bytes, sector.getKey() * SECTOR_BYTES, SECTOR_BYTES);
+                    lost = true;
+                }
             if (random.nextDouble() < lossChance) size = writes.size();
         }
         Arrays.fill(bytes, size, bytes.length, (byte) 0);
         beginSync().run();
+        return lost;
     }
 
     void flipBit(RandomGenerator random) {
@@ -80,8 +84,11 @@ final class VirtualFile {
         if (bytes.length < endSector * SECTOR_BYTES)
             bytes = Arrays.copyOf(bytes, Math.max(endSector * SECTOR_BYTES, bytes.length + bytes.length / 2));
         for (int sector = from / SECTOR_BYTES; sector < endSector; sector++)
-            unsynced.getLast()
-                    .sectors()
-                    .computeIfAbsent(sector, s -> Arrays.copyOfRange(bytes, s * SECTOR_BYTES, (s + 1) * SECTOR_BYTES));
+            unsynced.getLast().sectors().computeIfAbsent(sector, this::copyOfSector);
+    }
+
+    private byte[] copyOfSector(int sector) {
+        int start = sector * SECTOR_BYTES;
+        return start >= size ? EMPTY_SECTOR : Arrays.copyOfRange(bytes, start, start + SECTOR_BYTES);
     }
 }

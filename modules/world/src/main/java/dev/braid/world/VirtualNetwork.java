@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Carries datagrams between machines. Paths are made on first use, so a thousand machines cost only what they use. */
 public final class VirtualNetwork {
@@ -20,7 +21,7 @@ public final class VirtualNetwork {
     private final Map<String, Machine> byAddress = new HashMap<>();
     private final Map<Long, VirtualPath> paths = new LinkedHashMap<>();
     private final List<Consumer<VirtualPath>> changes = new ArrayList<>();
-    private BiConsumer<VirtualPath, byte[]> tap = (_, _) -> {};
+    private @Nullable BiConsumer<VirtualPath, byte[]> tap;
 
     VirtualNetwork(World world, SplittableRandom random) {
         this.world = world;
@@ -72,13 +73,14 @@ public final class VirtualNetwork {
                 .sum();
     }
 
-    /** Shows a listener every datagram that is sent. It may keep them, to {@link #inject} them later. */
-    public void tap(BiConsumer<VirtualPath, byte[]> listener) {
+    /** Shows a listener every datagram that is sent. It may keep them, to {@link #inject} them later. Null ends that. */
+    public void tap(@Nullable BiConsumer<VirtualPath, byte[]> listener) {
         tap = listener;
     }
 
     /** Hands a machine a datagram from nowhere. */
     public void inject(Machine to, byte[] datagram) {
+        world.note(Effect.DATAGRAM_INJECTED);
         world.afterNanos(0, () -> to.receive(datagram.clone()));
     }
 
@@ -87,38 +89,56 @@ public final class VirtualNetwork {
     }
 
     void send(Machine from, String address, byte[] datagram) {
-        Machine to = byAddress.get(address);
-        if (to == null) return;
-        VirtualPath path = path(from, to);
+        VirtualPath path = from.pathsByAddress.get(address);
+        if (path == null) {
+            Machine to = byAddress.get(address);
+            if (to == null) return;
+            path = path(from, to);
+            from.pathsByAddress.put(address, path);
+        }
         path.packets++;
         path.bytes += datagram.length + HEADER_BYTES;
-        tap.accept(path, datagram);
-        boolean lost = path.cuts > 0 || datagram.length > path.largestBytes || path.losesNext(random);
-        long queued = lost
-                ? -1
-                : path.bottleneck == null ? 0 : path.bottleneck.admit(world.nanos(), datagram.length + HEADER_BYTES);
+        if (tap != null) tap.accept(path, datagram.clone());
+        if (path.cuts > 0) drop(path, Effect.DATAGRAM_CUT_OFF);
+        else if (datagram.length > path.largestBytes) drop(path, Effect.DATAGRAM_TOO_LARGE);
+        else if (path.losesNext(random)) drop(path, Effect.DATAGRAM_LOST);
+        else carry(path, datagram);
+    }
+
+    private void carry(VirtualPath path, byte[] datagram) {
+        long queued =
+                path.bottleneck == null ? 0 : path.bottleneck.admit(world.nanos(), datagram.length + HEADER_BYTES);
         if (queued < 0) {
-            path.dropped++;
+            drop(path, Effect.DATAGRAM_OVERFLOWED_A_QUEUE);
             return;
         }
         long arrival = world.nanos() + queued + path.delayNanos + random.nextLong(path.jitterNanos + 1);
         path.lastArrivalNanos = Math.max(path.lastArrivalNanos, arrival);
         long delay = path.lastArrivalNanos - world.nanos();
-        deliver(path, datagram, chance(path.reordering) ? delay + random.nextLong(REORDER_NANOS) : delay);
-        if (chance(path.duplication)) deliver(path, datagram, delay + random.nextLong(REORDER_NANOS));
+        boolean heldBack = strikes(path.reordering, Effect.DATAGRAM_HELD_BACK);
+        byte[] repeat = path.duplication > 0 ? datagram.clone() : datagram;
+        deliver(path, datagram, heldBack ? delay + random.nextLong(REORDER_NANOS) : delay);
+        if (strikes(path.duplication, Effect.DATAGRAM_REPEATED))
+            deliver(path, repeat, delay + random.nextLong(REORDER_NANOS));
     }
 
     private void deliver(VirtualPath path, byte[] datagram, long delayNanos) {
-        byte[] copy = datagram.clone();
-        if (copy.length > 0 && chance(path.corruption))
-            copy[random.nextInt(copy.length)] ^= (byte) (1 << random.nextInt(8));
+        if (datagram.length > 0 && strikes(path.corruption, Effect.DATAGRAM_CORRUPTED))
+            datagram[random.nextInt(datagram.length)] ^= (byte) (1 << random.nextInt(8));
         world.afterNanos(delayNanos, () -> {
-            if (path.cuts > 0) path.dropped++;
-            else path.to.receive(copy);
+            if (path.cuts > 0) drop(path, Effect.DATAGRAM_CUT_OFF);
+            else path.to.receive(datagram);
         });
     }
 
-    private boolean chance(double probability) {
-        return probability > 0 && random.nextDouble() < probability;
+    private void drop(VirtualPath path, Effect why) {
+        path.dropped++;
+        world.note(why);
+    }
+
+    private boolean strikes(double probability, Effect effect) {
+        boolean strikes = probability > 0 && random.nextDouble() < probability;
+        if (strikes) world.note(effect);
+        return strikes;
     }
 }

@@ -27,6 +27,7 @@ final class VirtualProcess implements Loop, Network {
     private final List<Runnable> heldTasks = new ArrayList<>();
     private final List<byte[]> heldDatagrams = new ArrayList<>();
     private Receiver receiver = (_, _, _) -> {};
+    private long workBeganAgoNanos;
     private boolean paused;
     private boolean ended;
 
@@ -61,7 +62,9 @@ final class VirtualProcess implements Loop, Network {
 
     @Override
     public long nanos() {
-        return nanosOrigin + world.nanos();
+        long ago = workBeganAgoNanos;
+        workBeganAgoNanos = 0;
+        return nanosOrigin + world.nanos() - ago;
     }
 
     @Override
@@ -81,9 +84,16 @@ final class VirtualProcess implements Loop, Network {
         schedule(PASS_NANOS, task);
     }
 
+    /** Work runs at the moment when it ends, but its first look at the clock shows when it began. */
     @Override
     public <T> void offload(Lane lane, Supplier<T> work, Consumer<T> done) {
-        schedule(random.nextLong(1 + machine.workNanos), () -> done.accept(work.get()));
+        long takesNanos = machine.extraWorkNanos + random.nextLong(1 + machine.workNanos);
+        schedule(takesNanos, () -> {
+            workBeganAgoNanos = takesNanos;
+            T result = work.get();
+            workBeganAgoNanos = 0;
+            done.accept(result);
+        });
     }
 
     @Override
@@ -126,6 +136,7 @@ final class VirtualProcess implements Loop, Network {
         paused = false;
         var tasks = List.copyOf(heldTasks);
         var datagrams = List.copyOf(heldDatagrams);
+        if (!tasks.isEmpty()) world.note(Effect.TIMERS_HELD_BY_A_PAUSE);
         heldTasks.clear();
         heldDatagrams.clear();
         tasks.forEach(Runnable::run);

@@ -46,6 +46,7 @@ public final class World {
     private final SplittableRandom random;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final VirtualNetwork network;
+    private final long[] effects = new long[Effect.values().length];
     private long nanos;
     private long scheduled;
 
@@ -95,6 +96,15 @@ public final class World {
     /** How many events there have been: equal in two runs of one seed. */
     public long eventCount() {
         return scheduled;
+    }
+
+    /** How often a fault has had this effect. */
+    public long count(Effect effect) {
+        return effects[effect.ordinal()];
+    }
+
+    void note(Effect effect) {
+        effects[effect.ordinal()]++;
     }
 
     /** Schedules something outside any machine, such as a client or a fault. */

@@ -1,0 +1,45 @@
+package dev.braid.simulator;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** How often things happened in some runs. A storm that never does a thing proves nothing about it. */
+public final class Census {
+    static final String FAULT = "fault";
+    static final String CONFIRMED = "confirmed";
+
+    private final SortedMap<String, Long> counts = new TreeMap<>();
+
+    void add(String group, String what) {
+        add(group, what, 1);
+    }
+
+    void add(String group, String what, long times) {
+        if (times > 0) counts.merge(group + ": " + what, times, Long::sum);
+    }
+
+    synchronized void addAll(Census other) {
+        other.counts.forEach((name, times) -> counts.merge(name, times, Long::sum));
+    }
+
+    long total(String group) {
+        return counts.entrySet().stream()
+                .filter(count -> count.getKey().startsWith(group + ": "))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
+    /** Each as "group: what". */
+    Set<String> happened() {
+        return counts.keySet();
+    }
+
+    @Override
+    public String toString() {
+        var text = new StringBuilder();
+        counts.forEach((name, times) -> text.append("%12d  %s%n".formatted(times, name)));
+        return text.toString();
+    }
+}

@@ -1,0 +1,48 @@
+package dev.braid.simulator;
+
+import dev.braid.platform.Metrics;
+import java.util.List;
+import java.util.Set;
+import java.util.function.DoubleSupplier;
+
+/** Takes from a node's metrics what shows that it noticed a fault, and whether it is the placer. */
+final class NodeMetrics implements Metrics {
+    private static final Set<String> COUNTED = Set.of(
+            "braid_ingest_damaged_records_total",
+            "braid_ingest_fetched_records_total",
+            "braid_ingest_given_up_total",
+            "braid_overlay_rejected_datagrams_total",
+            "braid_replica_rebuilds_total",
+            "braid_replica_starts_total");
+
+    private final Census census;
+    private DoubleSupplier placer = () -> 0;
+
+    NodeMetrics(Census census) {
+        this.census = census;
+    }
+
+    boolean isPlacer() {
+        return placer.getAsDouble() > 0;
+    }
+
+    @Override
+    public Counter counter(String name, String help, String... labels) {
+        if (!COUNTED.contains(name)) return NONE.counter(name, help);
+        // Only these labels have a few values that say what happened. The others name queries and trios.
+        String what = labels.length == 2 && List.of("reason", "from", "way").contains(labels[0])
+                ? name + " " + labels[1]
+                : name;
+        return amount -> census.add("metric", what, amount);
+    }
+
+    @Override
+    public void gauge(String name, String help, DoubleSupplier value, String... labels) {
+        if (name.equals("braid_placer")) placer = value;
+    }
+
+    @Override
+    public Timing timing(String name, String help, String... labels) {
+        return NONE.timing(name, help);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.braid.simulator;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.NodeId;
+import dev.braid.wire.Windows;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+
+/**
+ * What a few runs go through before their first storm. The placer needs half a calm minute to notice a hot stage or a
+ * limping machine, and the storm then breaks just as it acts.
+ */
+enum Prelude {
+    NONE,
+    HOT_STAGE,
+    LIMPING_MACHINE,
+    ROLLING_RESTART;
+
+    static final int MOST_SITES = 10;
+    private static final long TOIL_NANOS = 350_000_000;
+    private static final Duration NOTICING = Duration.ofSeconds(90);
+    private static final Duration RESTART = Duration.ofSeconds(20);
+
+    static Prelude draw(RandomGenerator random) {
+        return switch (random.nextInt(40)) {
+            case 0, 1, 2 -> HOT_STAGE;
+            case 3, 4 -> LIMPING_MACHINE;
+            case 5 -> ROLLING_RESTART;
+            default -> NONE;
+        };
+    }
+
+    /** Returns what ends any slowness that it leaves in force. */
+    Runnable play(SimulatedCluster cluster, Deliveries deliveries) {
+        var client = new ControlClient(cluster);
+        return switch (this) {
+            case NONE -> () -> {};
+            case HOT_STAGE -> heat(cluster, client.dice);
+            case LIMPING_MACHINE -> limp(cluster, client.dice);
+            case ROLLING_RESTART -> {
+                restartAll(client, deliveries);
+                yield () -> {};
+            }
+        };
+    }
+
+    /** The stage is split, unless the placer happens to move it to a cool machine first. */
+    private static Runnable heat(SimulatedCluster cluster, Dice dice) {
+        Catalog catalog = cluster.catalog();
+        Partition hot = dice.one(catalog.replicas().stream()
+                .map(Replica::partition)
+                .filter(partition -> catalog.queries().stream()
+                        .anyMatch(query -> query.id() == partition.query()
+                                && query.plan().stages().get(partition.stage()).splittable()))
+                .toList());
+        List<NodeId> hosts = catalog.replicas().stream()
+                .filter(replica -> replica.partition().equals(hot))
+                .map(Replica::node)
+                .toList();
+        return toilUntil(
+                cluster,
+                hosts,
+                replica -> replica.partition().slices() > 1
+                        || (replica.partition().equals(hot) && !hosts.contains(replica.node())),
+                "hot stage");
+    }
+
+    private static Runnable limp(SimulatedCluster cluster, Dice dice) {
+        NodeId limper = dice.one(cluster.catalog().replicas()).node();
+        Set<Partition> duties = cluster.catalog().replicas().stream()
+                .filter(replica -> replica.node().equals(limper))
+                .map(Replica::partition)
+                .collect(Collectors.toSet());
+        return toilUntil(
+                cluster,
+                List.of(limper),
+                replica -> !replica.serving() && duties.contains(replica.partition()),
+                "limping machine");
+    }
+
+    private static Runnable toilUntil(
+            SimulatedCluster cluster, List<NodeId> nodes, Predicate<Replica> remedy, String what) {
+        nodes.forEach(node -> cluster.machine(node).extraWorkNanos += TOIL_NANOS);
+        var remedied = new boolean[1];
+        cluster.onChange(
+                (_, catalog) -> remedied[0] |= catalog.replicas().stream().anyMatch(remedy));
+        if (!cluster.world.runUntil(() -> remedied[0], NOTICING))
+            throw new Violation("no-remedy", "the placer does nothing about a " + what + " on " + nodes);
+        cluster.census.add("remedied", what);
+        return () -> nodes.forEach(node -> cluster.machine(node).extraWorkNanos -= TOIL_NANOS);
+    }
+
+    private static void restartAll(ControlClient client, Deliveries deliveries) {
+        SimulatedCluster cluster = client.cluster;
+        var finished = new boolean[1];
+        long from = Windows.of(cluster.world.millis());
+        new RollingRestart(client, () -> true, () -> finished[0] = true).start();
+        if (!cluster.world.runUntil(
+                () -> finished[0], RESTART.multipliedBy(cluster.topology.nodes().size())))
+            throw new Violation("operation-stuck", "a rolling restart does not finish" + cluster.complaints());
+        cluster.world.runFor(Duration.ofSeconds(3));
+        List<String> late = deliveries.lateFrom(from);
+        if (!late.isEmpty()) throw new Violation("late-in-rolling-restart", late.toString());
+        cluster.census.add("effect", "every node restarted with no late window");
+    }
+}

@@ -1,0 +1,84 @@
+package dev.braid.simulator;
+
+import dev.braid.cluster.Site;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Suspends, resumes and releases sites, both sound ones and those that need it. */
+final class SiteOperations {
+    private static final Logger LOG = LoggerFactory.getLogger(SiteOperations.class);
+    private static final Duration LONGEST_SUSPENSION = Duration.ofSeconds(12);
+
+    /** An order that is answered this soon reached the first member that it was sent to, so none is still on its way. */
+    private static final Duration PROMPT_RELEASE = Duration.ofSeconds(3);
+
+    private final ControlClient client;
+    private final SimulatedCluster cluster;
+    private final List<Source> sources;
+
+    SiteOperations(ControlClient client, List<Source> sources) {
+        this.client = client;
+        this.sources = sources;
+        cluster = client.cluster;
+    }
+
+    List<Runnable> all() {
+        return List.of(() -> suspend(anySite()), this::isolateAndSuspend, this::loseProbesAndRelease);
+    }
+
+    private Site anySite() {
+        return client.dice.one(cluster.topology.sites());
+    }
+
+    private void suspend(Site site) {
+        client.request("suspend site", "POST sites/" + site.name() + "/suspend", "");
+        client.within(
+                LONGEST_SUSPENSION, () -> client.request("resume site", "POST sites/" + site.name() + "/resume", ""));
+    }
+
+    private void isolateAndSuspend() {
+        Site site = anySite();
+        Predicate<Machine> inside = machine -> cluster.siteOf(machine).name().equals(site.name());
+        LOG.info("isolate {}, to suspend it", site.name());
+        Runnable heal = cluster.world.network().cut(inside, inside.negate());
+        client.within(Duration.ofSeconds(4), () -> {
+            suspend(site);
+            client.within(Duration.ofSeconds(8), () -> {
+                LOG.info("undo isolate {}", site.name());
+                heal.run();
+            });
+        });
+    }
+
+    /** With most of its probes gone, a site would wait for minutes. Any source that is behind just then is let go too. */
+    private void loseProbesAndRelease() {
+        Site site = anySite();
+        List<Source> here = sources.stream()
+                .filter(source -> source.site.name().equals(site.name()))
+                .toList();
+        Duration silence = Duration.ofMillis(client.random.nextLong(2000, 8000));
+        LOG.info("most sources of {} fall silent for {}", site.name(), silence);
+        client.dice.some(here, here.size() - 1).forEach(source -> source.fallSilent(silence));
+        client.within(silence, () -> release(site, here));
+    }
+
+    private void release(Site site, List<Source> here) {
+        long askedNanos = cluster.world.nanos();
+        List<Runnable> pardons =
+                new ArrayList<>(here.stream().map(Source::pardon).toList());
+        Runnable endPardons = () -> {
+            pardons.forEach(Runnable::run);
+            pardons.clear();
+        };
+        cluster.world.after(Duration.ofSeconds(20), endPardons);
+        client.request("release site", "POST sites/" + site.name() + "/release", "", answer -> {
+            if (!answer.toString().contains(" 0 sources")) cluster.census.add("effect", "sources released");
+            if (cluster.world.nanos() - askedNanos < PROMPT_RELEASE.toNanos()) endPardons.run();
+        });
+    }
+}
