@@ -318,6 +318,8 @@ paths:
     post:
       summary: Leaves a site out of the results
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/force"
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}

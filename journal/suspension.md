@@ -52,9 +52,7 @@ that it can't store, and a killed one lost the newest, which was still in memory
 before it hands a window out, over the same twelve bytes each time. That needs no room, and is synced only when the window
 itself was not stored.
 
-That leaves the few milliseconds of the sync, when the power fails. Syncing first would put the disk on every window's path. A durable promise a
-few windows ahead would put the cut above windows that nobody can compute while the site is away, so the suspension
-would never take effect.
+That left the few milliseconds of the sync, and a lost disk. The last section replaced all of this.
 
 ## What it costs
 
@@ -63,9 +61,36 @@ Two versions run side by side for the length of the history before a planned cha
 and forgets keys that are older. Handing state over was considered, and dropped because a new region has no predecessor to
 take it from.
 
-## What can't be promised
+## The console that nobody can ask
 
-A console inside the isolated site may have had a window that nobody outside had. No protocol can learn that without
-reaching it. The only cure is to hold back every window until another site has it too, which would add a round trip to
-every window to guard against a rare command. The node warns when it learns of the cut, and serves the agreed windows from
-then on.
+A console inside an isolated site could have had a window that nobody outside had: the one in flight, or several if the links
+failed in one direction. The first release called that a limit, on the argument that the only cure adds a round trip to every
+window. Half of that is true. If site S shows window W, the rest must be able to give W without S. So S's rows must have left S,
+and S must know that, before it shows W: one round trip, to some witness. What the argument missed is that the window waits for
+the farthest site anyway, about 150 ms, and a neighbour is 10 to 40 ms away. Twins already stand at different sites, so the
+witness and the round trip exist. They only weren't required.
+
+These were weighed on paper:
+
+| Option | Why not |
+| --- | --- |
+| Promise a few windows ahead, durably | The cut then lies above a window that nobody outside can compute, so the suspension never takes effect. |
+| A majority of the catalog as witness | It covers any set of sites, but its round trip is longer than the floor. |
+| Final replicas only at neighbours | Simplest, but it puts one more hop on the farthest site's path. It is what is left for a final stage that reads site stages. |
+| Neighbours keep copies of a site's frames | Another copy of the largest frames, and it needs their whole history. |
+| Sync before handing out | The disk on every window's path, and still wrong after a lost disk. |
+| **A final replica reads no replica at its own site** | Chosen. No message, no sync, and only the site's own rows take the detour. |
+
+The cut is now also raised to what the final stage's inputs have all given, replicas that have left a node included.
+
+For forgetting, we first tried to make memory more durable, and gave up: an old disk looks current, so no restarted node can be
+believed. A node now reports how long it has run, and the placer refuses a cut that rests on a node younger than the window. That
+made the file of twelve bytes and the sync after every window needless, and they are gone. The price is a refusal where the first
+release guessed: for a whole region with consoles, or after a restart in mid-isolation. The operator can force it.
+
+**What the rule broke.** In 2 of 6 scripted cuts the suspension was safe and then hung or crawled. The only copy of the last window was
+at the one replica that the consumer was no longer allowed to read, and its twin could not compute it. A replica now takes such
+a frame from its twin. The first try took one frame at a time, at 0.8 s each, and gained on a backlog of 17 windows only after 13 s.
+
+The rule also leaves a final replica with one sender for its own region, when the other twin shares its site. If that sender
+dies, the final replica at the neighbouring site serves the consoles.

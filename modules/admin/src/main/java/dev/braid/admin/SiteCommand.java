@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code braid site}. */
@@ -40,9 +41,16 @@ public final class SiteCommand extends Group {
     @Command(
             description =
                     "Lets queries go on without these sites. Every window names them, and their batches stay saved.")
-    int suspend(@Mixin Connection cluster, @Parameters(arity = "1..*", paramLabel = "SITE") List<String> names)
+    int suspend(
+            @Mixin Connection cluster,
+            @Parameters(arity = "1..*", paramLabel = "SITE") List<String> names,
+            @Option(
+                            names = "--force",
+                            description = "Goes ahead even if consoles may disagree about the windows at the cut.")
+                    boolean force)
             throws IOException {
-        return cluster.change("POST", "sites/" + Connection.escape(String.join(",", names)) + "/suspend", "");
+        return cluster.change(
+                "POST", "sites/" + Connection.escape(String.join(",", names)) + "/suspend?force=" + force, "");
     }
 
     @Command(description = "Has queries count these sites again, once they keep up.")

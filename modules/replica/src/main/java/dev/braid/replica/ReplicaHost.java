@@ -55,6 +55,9 @@ public final class ReplicaHost implements Replicas {
     private final Surroundings around;
     private final Map<Long, QueryCode> code = new HashMap<>();
     private final Map<Partition, StageReplica> replicas = new LinkedHashMap<>();
+    /** How far the replicas that have left this node had come. A version must not end below what they gave. */
+    private final Map<Partition, Long> retired = new LinkedHashMap<>();
+
     private final Map<Partition, SiteStage> siteStages = new LinkedHashMap<>();
     private final Map<String, SealedLog> watchedLogs = new HashMap<>();
     private final Map<Long, Failure> failures = new TreeMap<>();
@@ -87,14 +90,15 @@ public final class ReplicaHost implements Replicas {
         failures.keySet().removeIf(query -> !running(query));
         code.keySet().removeIf(query -> !running(query));
         follow(dataflow);
+        retired.keySet().removeIf(partition -> !running(partition.query()));
     }
 
     @Override
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
-        for (Failure failure : failures.values())
-            reports.add(new Report(failure.partition(), 0, false, new TreeMap<>(), 0, 0, 0, 0, 0, failure.reason()));
+        for (Failure failure : failures.values()) reports.add(idle(failure.partition(), 0, failure.reason()));
+        retired.forEach((partition, next) -> reports.add(idle(partition, next, null)));
         return reports;
     }
 
@@ -120,8 +124,7 @@ public final class ReplicaHost implements Replicas {
                 if (query != null) assigned.put(replica.partition(), query);
             }
         for (Partition partition : List.copyOf(replicas.keySet()))
-            if (!assigned.containsKey(partition))
-                Objects.requireNonNull(replicas.remove(partition)).close();
+            if (!assigned.containsKey(partition)) retire(partition);
         var kept = new HashSet<String>();
         assigned.forEach((partition, query) -> {
             kept.add(StageReplica.directory(query, partition));
@@ -147,6 +150,16 @@ public final class ReplicaHost implements Replicas {
             }
         }
         prepareSiteStages(flow.catalog());
+    }
+
+    private void retire(Partition partition) {
+        StageReplica replica = Objects.requireNonNull(replicas.remove(partition));
+        retired.merge(partition, replica.report().nextWindow(), Math::max);
+        replica.close();
+    }
+
+    private static Report idle(Partition partition, long nextWindow, @Nullable String failure) {
+        return new Report(partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, 0, 0, failure);
     }
 
     private void prepareSiteStages(Catalog catalog) {

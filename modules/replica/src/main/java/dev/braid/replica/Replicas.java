@@ -30,6 +30,7 @@ public interface Replicas {
             long safeBeforeWindow,
             @Nullable String failure) {}
 
+    /** Those that run come first. Those that have left this node follow, for as long as their query runs. */
     List<Report> reports();
 
     List<Warning> warnings();

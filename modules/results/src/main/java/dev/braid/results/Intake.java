@@ -106,7 +106,7 @@ final class Intake implements FrameStreams.Sink {
 
     @Override
     public void mismatch(long window, NodeId one, NodeId other) {
-        listener.failed(producer.mismatch(window, one, other));
+        listener.failed(Producer.mismatch(producer.partition(), window, one, other));
     }
 
     @Override

@@ -66,9 +66,7 @@ final class Neighbourhood {
     /** Null once the version has no replicas. */
     @Nullable
     Producer finalStage(Query query) {
-        List<Producer> slices =
-                dataflow().producers(query, query.plan().stages().size() - 1, "");
-        return slices.isEmpty() ? null : slices.getFirst();
+        return dataflow().finalStage(query);
     }
 
     void send(NodeId to, Messenger.Priority priority, PeerMessage message) {

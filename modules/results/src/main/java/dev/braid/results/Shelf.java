@@ -4,7 +4,6 @@ import dev.braid.catalog.Query;
 import dev.braid.frame.JsonRows;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.overlay.Messenger;
-import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Envelope;
@@ -22,30 +21,22 @@ final class Shelf {
 
     private static final int READ_WINDOWS = 64;
     private static final int MOST_JSON_BYTES = Messenger.MAX_MESSAGE_BYTES / 2;
-    private static final long SYNC_DELAY_NANOS = 2_000_000;
 
     /** How many windows one search looks at, which is 16 files. */
     private static final int SEARCH_WINDOWS = 4096;
 
     final WindowStore store;
 
-    private final HighWater highWater;
-    private final Loop loop;
     private final List<String> leftOutSites;
     private final WindowCache recent = new WindowCache(RECENT_WINDOWS);
 
     /** History that found the disk full, on its way to a console. */
     private final WindowCache passing = new WindowCache(2 * READ_WINDOWS);
 
-    private long reached;
-    private boolean unsynced;
-    private boolean syncing;
-
     Shelf(Platform platform, Query query) {
-        loop = platform.loop();
+
         store = new WindowStore(platform, directory(query));
-        highWater = new HighWater(platform.disk(), directory(query));
-        reached = Math.max(store.end(), highWater.read());
+
         leftOutSites = query.leftOutSites();
     }
 
@@ -69,19 +60,6 @@ final class Shelf {
     void addNewest(long window, byte[] stored) {
         recent.add(result(window, stored));
         store.put(window, stored);
-    }
-
-    /** No window from this one on was handed out, before a restart either. It is 0 if none was. */
-    long reached() {
-        return reached;
-    }
-
-    /** Call before any window below {@code next} is handed out. */
-    void reach(long next) {
-        reached = next;
-        highWater.write(next);
-        if (!unsynced && !syncing) syncSoon();
-        unsynced = true;
     }
 
     void addOld(long window, byte[] stored) {
@@ -120,31 +98,10 @@ final class Shelf {
         recent.clear();
         passing.clear();
         store.rest();
-        highWater.rest();
     }
 
     void close() {
         store.close();
-        highWater.rest();
-    }
-
-    /**
-     * A version is cut above the highest window that any node remembers, so a node must not forget one that it handed
-     * out. The sync follows the hand-out, to keep the disk off the consoles' path. A stored window vouches for itself.
-     */
-    private void syncSoon() {
-        syncing = true;
-        loop.schedule(SYNC_DELAY_NANOS, () -> {
-            unsynced = false;
-            store.flush();
-            if (store.has(reached - 1)) store.sync(this::synced);
-            else highWater.sync(this::synced);
-        });
-    }
-
-    private void synced() {
-        syncing = false;
-        if (unsynced) syncSoon();
     }
 
     private ResultWindow result(long window, byte[] stored) {

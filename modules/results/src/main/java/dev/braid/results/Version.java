@@ -41,6 +41,7 @@ final class Version implements Intake.Listener {
     private List<String> waitingFor = List.of();
     private long next;
     private long safeBefore;
+    private long syncedAt;
     private long arrivalNanos;
     private long troubleMillis;
     private long skipWindows = 1;
@@ -55,7 +56,7 @@ final class Version implements Intake.Listener {
         this.changed = changed;
         shelf = new Shelf(around.platform, query);
         history = new History(around, this, shelf);
-        next = Math.max(query.firstWindow(), shelf.reached());
+        next = Math.max(query.firstWindow(), shelf.store.end());
         startNanos = around.loop.nanos();
         arrivalNanos = startNanos - QUIET_NANOS;
         troubleMillis = around.loop.wallMillis();
@@ -131,10 +132,13 @@ final class Version implements Intake.Listener {
     boolean chase() {
         if (complete()) closeIntake();
         if (!overdue()) return false;
+        // A stall may end in a forced suspension, whose cut is only as good as what the nodes remember.
+        if (syncedAt != next) shelf.store.sync(() -> {});
+        syncedAt = next;
         if (around.loop.nanos() - arrivalNanos >= QUIET_NANOS
                 || Windows.of(around.loop.wallMillis()) > next + FAR_WINDOWS) pollPeer();
         Producer stage = around.finalStage(query);
-        if (stage == null || intake == null) return true;
+        if (stage == null || intake == null || stage.senders().isEmpty()) return true;
         intake.lookAhead(HURRIED_WINDOWS);
         waitingFor = around.inquiry.holdUps(stage, next);
         Message.Status status = around.inquiry.ask(stage.senders().getFirst(), stage.partition(), next);
@@ -190,7 +194,7 @@ final class Version implements Intake.Listener {
         if (overran)
             warnings.add(new Warning(
                     "results-overran",
-                    where + " was out of reach when its version ended, and ran past window " + query.endWindow(),
+                    where + " had run past the cut of a forced suspension, at window " + query.endWindow(),
                     troubleMillis,
                     "its consoles may have seen other rows than the rest for those windows",
                     "have those consoles read again from that window"));
@@ -235,7 +239,7 @@ final class Version implements Intake.Listener {
         long target = Math.min(window, limit());
         if (target <= next) return;
         next = target;
-        shelf.reach(next);
+
         arrivalNanos = around.loop.nanos();
         waitingFor = List.of();
         changed.run();

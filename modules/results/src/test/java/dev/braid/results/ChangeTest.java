@@ -99,43 +99,33 @@ class ChangeTest {
     }
 
     @Test
-    void aPowerLossJustBeforeASuspensionDoesNotMoveTheCutBelowWhatConsolesSaw() {
+    void aStalledConsoleNodeRemembersItsWindowsThroughAPowerLoss() {
         rig.run(27.5);
-        rig.world.machines().forEach(Machine::losePower);
         rig.isolate("c2");
+        rig.run(1.5);
+        rig.world.machines().forEach(Machine::losePower);
         rig.world.machines().forEach(Machine::start);
         long cut = rig.end(first, Rig.FIRST, _ -> true);
         for (Console console : rig.consoles) assertThat(console.next).isEqualTo(cut);
     }
 
     @Test
-    void fullDisksAndThenAPowerLossDoNotMoveTheCutBelowWhatConsolesSaw() {
-        rig.run(20);
-        rig.world
-                .machines()
-                .forEach(
-                        machine -> machine.disk().capacityBytes = machine.disk().usedBytes());
-        rig.run(7.5);
-        rig.assertCurrent();
-        rig.world.machines().forEach(Machine::losePower);
-        rig.isolate("c2");
-        rig.world.machines().forEach(Machine::start);
-        long cut = rig.end(first, Rig.FIRST, _ -> true);
-        for (Console console : rig.consoles) assertThat(console.next).isEqualTo(cut);
-    }
-
-    @Test
-    void aKillAtTheInstantOfAHandOutDoesNotForgetTheWindow() {
+    void consolesAtASiteThatIsNotHeardGetNoWindowThatTheRestLack() {
         rig.run(20.5);
-        Console console = rig.consoles.getFirst();
-        long window = console.next;
-        assertThat(rig.world.runUntil(() -> console.next > window, Duration.ofSeconds(2)))
-                .isTrue();
-        rig.world.machine(console.node).kill();
-        rig.isolate(console.node);
-        rig.world.machine(console.node).start();
-        rig.run(0.5);
-        assertThat(rig.standing(console.node, first).nextWindow()).isEqualTo(window + 1);
+        rig.world.network().cutOneWay(Rig.in("c1"), Rig.in("c1").negate());
+        rig.run(10);
+        assertThat(rig.consoles.stream().map(console -> console.next).distinct())
+                .hasSize(1);
+    }
+
+    @Test
+    void aReplicaThatHasLeftANodeStillSaysHowFarItCame() {
+        rig.run(20.5);
+        long reached = rig.report("a2-1", slice(0, 1)).nextWindow();
+        rig.replicas.removeIf(replica -> replica.node().name().equals("a2-1"));
+        rig.publish();
+        rig.run(3);
+        assertThat(rig.report("a2-1", slice(0, 1)).nextWindow()).isEqualTo(reached);
     }
 
     @Test

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -85,12 +86,17 @@ class RandomFaultsTest {
         int slices = old.stage() == ToyQuery.FINAL_STAGE ? 1 : random.nextInt(1, 4);
         rig.replicas.removeIf(replica -> replica.partition().query() == old.query()
                 && replica.partition().zone().equals(old.zone()));
-        for (int slice = 0; slice < slices; slice++)
-            for (int copy = 0; copy < 2; copy++)
-                rig.place(
-                        new Partition(old.query(), old.stage(), old.zone(), slice, slices),
-                        pick(rig.world.machines()).name(),
-                        true);
+        for (int slice = 0; slice < slices; slice++) {
+            var partition = new Partition(old.query(), old.stage(), old.zone(), slice, slices);
+            Machine one = pick(rig.world.machines());
+            Predicate<Machine> elsewhere = Rig.in(one.name().substring(0, 2)).negate();
+            rig.place(partition, one.name(), true);
+            rig.place(
+                    partition,
+                    pick(rig.world.machines().stream().filter(elsewhere).toList())
+                            .name(),
+                    true);
+        }
         rig.publish();
     }
 

@@ -234,9 +234,7 @@ class RecoveryTest {
         Console console = rig.read("a1-3", rig.now() - 110);
         rig.run(1);
         assertThat(console.refused).isTrue();
-        assertThat(rig.world.machine("a1-3").disk().copy().keySet())
-                .filteredOn(name -> !name.contains("high-water"))
-                .hasSizeLessThanOrEqualTo(2);
+        assertThat(rig.world.machine("a1-3").disk().copy().keySet()).hasSizeLessThanOrEqualTo(2);
     }
 
     @Test

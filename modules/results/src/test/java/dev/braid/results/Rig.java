@@ -103,14 +103,15 @@ final class Rig {
         return query;
     }
 
-    /** Region replicas go on the first node of each site, and final ones on the second node of each console site. */
+    /** Region replicas go on the first node of each site, and final ones on the second. */
     void add(Query query) {
         queries.add(query);
         for (String region : Zones.of(topology, query, ToyQuery.REGION_STAGE))
             for (String site : List.of("1", "2"))
                 place(new Partition(query.id(), ToyQuery.REGION_STAGE, region, 0, 1), region + site + "-1", true);
         for (String region : REGIONS)
-            place(new Partition(query.id(), ToyQuery.FINAL_STAGE, "", 0, 1), region + "1-2", true);
+            for (String site : List.of("1", "2"))
+                place(new Partition(query.id(), ToyQuery.FINAL_STAGE, "", 0, 1), region + site + "-2", true);
         publish();
     }
 

@@ -74,9 +74,16 @@ final class SiteChanges {
                                 409,
                                 "the consoles at " + String.join(", ", silent)
                                         + " can't be reached either, and may have windows that the others lack; wait, or suspend them too");
+                    String doubt = office.placer().handovers().doubtAboutSuspending(office.state(), sites);
+                    if (doubt != null && !call.isForced())
+                        throw new Refusal(
+                                409,
+                                doubt
+                                        + "; wait for the site, or force it if some consoles may show other rows than the rest for the windows at the cut");
                     draft.suspendedSites.addAll(sites);
                     if (draft.topology.trios().stream().allMatch(trio -> draft.suspendedSites.contains(trio.site())))
                         throw new Refusal(409, "that would suspend every site that ingests");
+                    if (call.isForced()) office.placer().handovers().force();
                 },
                 () -> office.await(call, () -> stillCounting(sites).isEmpty(), SUSPEND_SECONDS, () -> {
                     List<String> waiting = stillCounting(sites);

@@ -1,7 +1,6 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
-import dev.braid.catalog.Replica;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
@@ -11,7 +10,6 @@ import dev.braid.control.report.ClusterView;
 import dev.braid.control.report.Health;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Handover;
 import dev.braid.operators.plan.QueryPlan;
@@ -30,6 +28,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,16 +47,21 @@ public final class Handovers {
     private static final int ON_TIME_WINDOWS = 2;
     private static final long STUCK_NANOS = Seconds.nanos(10);
     private static final long RETRY_NANOS = Seconds.nanos(30);
+    private static final long FORCED_NANOS = Seconds.nanos(30);
 
     private final Loop loop;
     private final ClusterView view;
+    private final Cuts cuts;
     private final Map<Long, Long> heldSinceNanos = new HashMap<>();
     private long retryAtNanos;
     private long concludedNanos;
+    private long forcedUntilNanos;
 
     Handovers(Loop loop, ClusterView view) {
         this.loop = loop;
         this.view = view;
+        cuts = new Cuts(view);
+        forcedUntilNanos = loop.nanos();
         retryAtNanos = loop.nanos();
         concludedNanos = loop.nanos();
     }
@@ -127,9 +131,8 @@ public final class Handovers {
                 for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
             } else if (loop.nanos() - since > PATIENCE_NANOS) {
                 for (Handover handover : group)
-                    if (!handover.urgent()
-                            || (handover.successor() != null
-                                    && !silentConsoleSites(state).isEmpty())) abandon(state, draft, handover);
+                    if (!handover.urgent() || (handover.successor() != null && !mayCutShort(state, handover.name())))
+                        abandon(state, draft, handover);
             }
         });
     }
@@ -196,7 +199,7 @@ public final class Handovers {
                         draft,
                         new Handover(query.name(), plannedEnd(query), query, List.of(), null, false, draft.version));
             else if ((!wanted.containsAll(query.trios()) || isStuckOnSuspendedSite(state, query.name()))
-                    && silentConsoleSites(state).isEmpty())
+                    && mayCutShort(state, query.name()))
                 hold(
                         state,
                         draft,
@@ -209,6 +212,27 @@ public final class Handovers {
                                 true,
                                 draft.version));
         }
+    }
+
+    /** Why the queries can't all go on without these sites with the certainty that consoles agree, if they can't. */
+    public @Nullable String doubtAboutSuspending(ClusterState state, List<String> sites) {
+        for (Query version : state.running()) {
+            boolean waits = version.trios().stream()
+                    .map(state.topology()::trio)
+                    .anyMatch(trio -> sites.contains(trio.site()) && !sealsOnTime(trio));
+            String doubt = waits && version.isOpen() ? doubt(state, version.name()) : null;
+            if (doubt != null) return doubt;
+        }
+        return null;
+    }
+
+    /** An operator accepts that consoles may disagree about the windows at the cuts that are made now. */
+    public void force() {
+        forcedUntilNanos = loop.nanos() + FORCED_NANOS;
+    }
+
+    private boolean mayCutShort(ClusterState state, String name) {
+        return silentConsoleSites(state).isEmpty() && doubt(state, name) == null;
     }
 
     /** Whether a version whose end was planned ahead can't get there, because a site that it counts has failed since its suspension. */
@@ -288,39 +312,16 @@ public final class Handovers {
 
     private OptionalLong agreedEnd(ClusterState state, Handover handover) {
         List<Query> chain = chain(state, handover.name());
-        long end = handover.earliestEnd();
-        for (Site site : state.topology().sites()) {
-            if (!site.consoles()) continue;
-            // With no successor, there is no second answer for a gateway that ran on to disagree with.
-            boolean dispensable =
-                    handover.successor() == null || state.suspendedSites().contains(site.name());
-            for (Node node : site.nodes()) {
-                Health health = view.health(node.id());
-                NodeReport report = view.lastReport(node.id());
-                boolean excused = health == Health.DOWN || (health == Health.UNREACHABLE && dispensable);
-                if (!excused && (report == null || report.version() < handover.sinceVersion()))
-                    return OptionalLong.empty();
-                for (Query query : chain) {
-                    Results.Standing standing =
-                            report == null || health == Health.UNREACHABLE ? null : report.standing(query.id());
-                    if (standing != null && standing.nextWindow() > query.firstWindow())
-                        end = Math.max(end, standing.nextWindow());
-                }
-            }
-        }
-        // A gateway that is down may have handed out whatever a final replica had finished.
-        for (Query query : chain)
-            for (Replica replica : state.catalog().replicas()) {
-                if (replica.partition().query() != query.id()
-                        || replica.partition().stage() != query.plan().stages().size() - 1) continue;
-                NodeReport node = view.report(replica.node());
-                if (view.isUp(replica.node()) && (node == null || node.version() < handover.sinceVersion()))
-                    return OptionalLong.empty();
-                Replicas.Report report = view.report(Copy.of(replica));
-                if (report != null && report.nextWindow() > query.firstWindow())
-                    end = Math.max(end, report.nextWindow());
-            }
-        return OptionalLong.of(end);
+        if (!cuts.isConfirmed(state, chain, handover)) return OptionalLong.empty();
+        boolean doubted = handover.urgent() && handover.successor() != null && doubt(state, handover.name()) != null;
+        return doubted ? OptionalLong.empty() : OptionalLong.of(cuts.end(state, chain, handover.earliestEnd()));
+    }
+
+    /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
+    private @Nullable String doubt(ClusterState state, String name) {
+        if (loop.nanos() - forcedUntilNanos < 0) return null;
+        List<Query> chain = chain(state, name);
+        return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow()));
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long end) {

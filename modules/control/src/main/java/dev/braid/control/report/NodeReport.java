@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealedBefore for each of its trios
  * @param details sent less often than the rest
  * @param stallMillis how late its timers have run lately, on average
+ * @param upMillis how long its process has run, which is as far back as it remembers for certain
  */
 public record NodeReport(
         long version,
@@ -31,7 +32,8 @@ public record NodeReport(
         List<Results.Standing> standings,
         @Nullable Details details,
         long stallMillis,
-        long heapBytes) {
+        long heapBytes,
+        long upMillis) {
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}

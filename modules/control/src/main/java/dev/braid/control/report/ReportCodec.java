@@ -38,7 +38,10 @@ final class ReportCodec {
             Fields.writeOptional(out, standing.failure(), WireWriter::text);
         });
         Fields.writeOptional(out, report.details(), ReportCodec::writeDetails);
-        return out.varint(report.stallMillis()).varint(report.heapBytes()).toBytes();
+        return out.varint(report.stallMillis())
+                .varint(report.heapBytes())
+                .varint(report.upMillis())
+                .toBytes();
     }
 
     static NodeReport read(byte[] bytes) {
@@ -57,7 +60,8 @@ final class ReportCodec {
                         in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text))),
                 Fields.readOptional(in, ReportCodec::readDetails),
                 in.remaining() > 0 ? in.varint() : 0,
-                in.remaining() > 0 ? in.varint() : ASSUMED_HEAP_BYTES);
+                in.remaining() > 0 ? in.varint() : ASSUMED_HEAP_BYTES,
+                in.remaining() > 0 ? in.varint() : 0);
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

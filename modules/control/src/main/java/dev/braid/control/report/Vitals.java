@@ -39,6 +39,7 @@ public final class Vitals {
     private final Results results;
     private final Supplier<List<Warning>> ownWarnings;
     private final long heapBytes;
+    private final long startNanos;
     private final Set<Partition> compared = new HashSet<>();
     private final Set<Long> running = new HashSet<>();
 
@@ -63,6 +64,7 @@ public final class Vitals {
         this.replicas = replicas;
         this.results = results;
         this.ownWarnings = ownWarnings;
+        startNanos = platform.loop().nanos();
     }
 
     /** Call once the components have been given this version. */
@@ -115,7 +117,8 @@ public final class Vitals {
                 standings,
                 detailed ? details() : null,
                 Seconds.toMillis(stallNanos),
-                heapBytes);
+                heapBytes,
+                Seconds.toMillis(platform.loop().nanos() - startNanos));
     }
 
     private NodeReport.Details details() {

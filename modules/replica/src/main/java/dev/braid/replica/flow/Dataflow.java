@@ -8,6 +8,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -77,6 +78,22 @@ public final class Dataflow {
         return Math.min(query.endWindow(), query.holdWindow());
     }
 
+    /**
+     * Whether a site is kept from finishing windows for its consoles alone. Its final replicas then read only replicas at
+     * other sites, or, if they read site stages, its console nodes read only final replicas at other sites. So if it is cut
+     * off and suspended, the rest of the cluster knows of every window that it has shown, and can show the same.
+     */
+    public static boolean guards(Topology topology, Query query, String site) {
+        for (String trio : query.trios()) if (!topology.trio(trio).site().equals(site)) return true;
+        return false;
+    }
+
+    public static boolean finalStageReadsSites(QueryPlan plan) {
+        for (Stage.Edge edge : plan.stages().getLast().inputs())
+            if (plan.stages().get(edge.from()).scope() == Stage.Scope.SITE) return true;
+        return false;
+    }
+
     /** How many earlier windows of input a result depends on. A stage with unbounded history counts for none. */
     public static long lookBack(QueryPlan plan) {
         long most = 0;
@@ -112,9 +129,23 @@ public final class Dataflow {
         return replicas.getOrDefault(new Zone(query, stage, zone), List.of());
     }
 
-    /** The slices that together give a zone's frames. Empty while it has no serving replica. */
-    public List<Producer> producers(Query query, int stage, String zone) {
+    /** The slices that together give a zone's frames to a stage. Empty while the zone has no serving replica. */
+    public List<Producer> producers(Query query, int stage, String zone, int consumerStage) {
         if (isSiteStage(query, stage)) return List.of(trioProducer(new Partition(query.id(), stage, zone, 0, 1)));
+        boolean last = consumerStage == query.plan().stages().size() - 1;
+        return placedProducers(query, stage, zone, last && !finalStageReadsSites(query.plan()));
+    }
+
+    /** What a console node reads. Null once the version has no replicas. */
+    public @Nullable Producer finalStage(Query query) {
+        int last = query.plan().stages().size() - 1;
+        List<Producer> slices = placedProducers(query, last, "", finalStageReadsSites(query.plan()));
+        return slices.isEmpty() ? null : slices.getFirst();
+    }
+
+    private List<Producer> placedProducers(Query query, int stage, String zone, boolean guarding) {
+        String here = siteOf(self).name();
+        boolean elsewhereOnly = guarding && guards(catalog.topology(), query, here);
         List<Replica> serving = replicas(query.id(), stage, zone).stream()
                 .filter(Replica::serving)
                 .toList();
@@ -122,9 +153,10 @@ public final class Dataflow {
         var producers = new ArrayList<Producer>();
         for (int slice = 0; slice < slices; slice++) {
             var partition = new Partition(query.id(), stage, zone, slice, slices);
-            List<NodeId> senders = racersFirst(serving.stream()
+            List<NodeId> senders = nearestFirst(serving.stream()
                     .filter(replica -> replica.partition().equals(partition))
                     .map(Replica::node)
+                    .filter(node -> !elsewhereOnly || !siteOf(node).name().equals(here))
                     .toList());
             List<String> sites =
                     senders.stream().map(node -> siteOf(node).name()).distinct().toList();
@@ -140,19 +172,6 @@ public final class Dataflow {
                 .sorted(Comparator.comparing((NodeId node) -> !node.equals(self))
                         .thenComparingDouble(node -> here.kilometresTo(siteOf(node))))
                 .toList();
-    }
-
-    /** The second racer comes from another region than the first, so that the two don't share a fate. */
-    private List<NodeId> racersFirst(List<NodeId> nodes) {
-        var ordered = new ArrayList<>(nearestFirst(nodes));
-        for (int i = 1; i < ordered.size(); i++) {
-            if (siteOf(ordered.get(i))
-                    .region()
-                    .equals(siteOf(ordered.getFirst()).region())) continue;
-            ordered.add(1, ordered.remove(i));
-            break;
-        }
-        return ordered;
     }
 
     /**

@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record Producer(Partition partition, List<NodeId> senders, List<String> sites, boolean ingests) {
     /** Why a query stops when two senders disagree. */
-    public String mismatch(long window, NodeId one, NodeId other) {
+    public static String mismatch(Partition partition, long window, NodeId one, NodeId other) {
         return one + " and " + other + " gave different frames for window " + window + " of stage " + partition.stage();
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.replica.stage;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.replica.flow.Dataflow;
@@ -9,15 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives consumers the windows that the live run has passed or skipped: from the spool, or by computing them again. */
+/** Gives consumers the windows that the live run has passed or skipped: from the spool, from a twin, or by computing them again. */
 final class Backlist {
     private static final Logger LOG = LoggerFactory.getLogger(Backlist.class);
 
     /** How long a window stays unmet before it is rebuilt. A twin usually supplies it sooner. */
     private static final long PATIENCE_NANOS = 600_000_000;
-
-    /** The same when a twin says that it has the frame, which the consumer may yet be unable to reach. */
-    private static final long TWIN_PATIENCE_NANOS = 10_000_000_000L;
 
     private static final long IDLE_NANOS = 3_000_000_000L;
 
@@ -35,6 +33,7 @@ final class Backlist {
     private final Run.Listener listener;
     private final Metrics.Counter rebuilds;
     private @Nullable Run rebuild;
+    private @Nullable Loan loan;
     private long usefulNanos;
     private long unmet = Outlets.NONE;
     private long unmetSinceNanos;
@@ -86,13 +85,32 @@ final class Backlist {
         return window < end ? window : Outlets.NONE;
     }
 
-    /** Called often while a window is lacking or a rebuild is under way. */
+    /** The lowest wanted window that a twin could help with: one that is lacking, or on which the live run is stuck. */
+    long firstOwed() {
+        long lacking = firstLacking(0);
+        Run live = front.live();
+        if (lacking != Outlets.NONE || live == null || !live.stalled()) return lacking;
+        long wanted = outlets.firstWanted(live.gives());
+        return wanted < Dataflow.limit(assignment.query()) && !spool.has(wanted) ? wanted : Outlets.NONE;
+    }
+
+    boolean idle() {
+        return rebuild == null && loan == null && firstLacking(0) == Outlets.NONE;
+    }
+
+    /** Called often while the replica is not on time, or this is not idle. The twins were asked about {@link #firstOwed}. */
     void review(Twins twins) {
         long now = loop.nanos();
-        long lacking = firstLacking(0);
-        if (lacking != unmet) unmetSinceNanos = now;
-        unmet = lacking;
+        long owed = firstOwed();
+        if (owed != unmet) unmetSinceNanos = now;
+        unmet = owed;
+        boolean patient = now - unmetSinceNanos < PATIENCE_NANOS;
         if (front.live() == null) drop();
+        NodeId holder = twins.holder();
+        if (loan != null && (!loan.brings(owed) || holder == null)) endLoan();
+        if (loan == null && holder != null && owed != Outlets.NONE && !patient)
+            loan = new Loan(assignment, holder, owed, Math.max(owed + 1, endFor(owed)), listener);
+        long lacking = firstLacking(0);
         if (rebuild != null) {
             long ahead = firstLacking(rebuild.gives());
             if (ahead != Outlets.NONE && origins.startFor(ahead) <= rebuild.next() + REACH_WINDOWS) {
@@ -108,8 +126,7 @@ final class Backlist {
                 outlets.gone(lost);
             return;
         }
-        boolean patient = now - unmetSinceNanos < (twins.holds() ? TWIN_PATIENCE_NANOS : PATIENCE_NANOS);
-        if (patient || !twins.settled() || front.backTo(lacking, twins)) return;
+        if (patient || loan != null || !twins.settled() || front.backTo(lacking, twins)) return;
         drop();
         rebuilds.add(1);
         LOG.info("{} computes again from window {}, which no replica has supplied", assignment, lacking);
@@ -121,6 +138,12 @@ final class Backlist {
     void drop() {
         if (rebuild != null) rebuild.close();
         rebuild = null;
+        endLoan();
+    }
+
+    private void endLoan() {
+        if (loan != null) loan.close();
+        loan = null;
     }
 
     private long endFor(long wanted) {

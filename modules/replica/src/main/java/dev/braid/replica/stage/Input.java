@@ -150,7 +150,7 @@ final class Input {
 
         @Override
         public void mismatch(long frameWindow, NodeId one, NodeId other) {
-            listener.failed(producer.mismatch(frameWindow, one, other));
+            listener.failed(Producer.mismatch(producer.partition(), frameWindow, one, other));
         }
 
         @Override

@@ -49,6 +49,7 @@ final class Run implements Input.Listener {
     private long windowBytes;
     private boolean advanceOwed;
     private boolean busy;
+    private boolean finishing;
     private boolean closed;
 
     /** A run that is right from {@code target} at the latest. */
@@ -94,6 +95,11 @@ final class Run implements Input.Listener {
         return Math.max(next, rightFrom);
     }
 
+    /** It gives no window from this one on unless its query's limit allows, not even one that is under way. */
+    long committedBefore() {
+        return finishing ? next + 1 : next;
+    }
+
     boolean right() {
         return next >= rightFrom;
     }
@@ -106,7 +112,9 @@ final class Run implements Input.Listener {
     /** Follows the catalog. */
     void connect() {
         for (Input input : inputs) {
-            input.connect(assignment.dataflow().producers(assignment.query(), input.edge.from(), input.zone));
+            input.connect(assignment
+                    .dataflow()
+                    .producers(assignment.query(), input.edge.from(), input.zone, assignment.partition.stage()));
             allow(input, true);
         }
         loop.defer(this::pump);
@@ -217,6 +225,7 @@ final class Run implements Input.Listener {
 
         advanceOwed = false;
         busy = true;
+        finishing = finish;
         assignment.worker.run(!pace.spare(), () -> computation.perform(step), result -> performed(result, finish));
     }
 
@@ -252,6 +261,7 @@ final class Run implements Input.Listener {
             throw new IllegalStateException("finished " + frame.window() + ", not " + next);
 
         next++;
+        finishing = false;
         advanceOwed = true;
         finishedNanos = loop.nanos();
         assignment.inputBytes.add(Math.max(1, windowBytes));

@@ -107,7 +107,7 @@ public final class StageReplica {
         long needsFrom = assignment.unbounded() ? origins.startFor(Long.MAX_VALUE / 2) : assignment.replayStart(next);
         return new Replicas.Report(
                 assignment.partition,
-                Math.max(next, producedBefore),
+                Math.max(live == null ? 0 : live.committedBefore(), producedBefore),
                 live != null && live.right() && (level || front.onTime()),
                 new TreeMap<>(digests),
                 assignment.worker.nanosPerWindow(),
@@ -140,7 +140,7 @@ public final class StageReplica {
 
     private void wanted(long window) {
         Run live = front.live();
-        if (live != null && live.right() && window >= live.next()) return;
+        if (live != null && live.right() && window >= Math.max(live.next(), producedBefore)) return;
         if (spool.has(window)) loop.defer(backlist::serveSpooled);
         else if (!troubled) reviewIn(TROUBLED_REVIEW_NANOS);
     }
@@ -153,10 +153,9 @@ public final class StageReplica {
 
     private void review() {
         boolean onTime = front.onTime();
-        long lacking = backlist.firstLacking(0);
-        boolean calm = onTime && lacking == Outlets.NONE && backlist.rebuild() == null;
+        boolean calm = onTime && backlist.idle();
         if (!calm) {
-            Twins twins = Twins.ask(assignment, lacking);
+            Twins twins = Twins.ask(assignment, backlist.firstOwed());
             if (!onTime) front.steer(twins);
             backlist.review(twins);
             backlist.serveSpooled();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param settled whether each has answered or had the time to
  * @param next how far the furthest has come, or 0
  * @param servingNext the same among those that consumers read
- * @param holds whether a serving twin has the frame that was asked about
+ * @param holder a twin that has the frame that was asked about
  * @param donor the twin whose snapshot is the shortest way to the front
  * @param answering those that answer at all
  */
@@ -25,7 +25,7 @@ record Twins(
         boolean allAnswered,
         long next,
         long servingNext,
-        boolean holds,
+        @Nullable NodeId holder,
         @Nullable Donor donor,
         List<NodeId> answering) {
     private static final int MOST_ASKED = 3;
@@ -36,7 +36,7 @@ record Twins(
     static Twins ask(Assignment assignment, long window) {
         Inquiry inquiry = assignment.around.inquiry();
         boolean settled = true;
-        boolean holds = false;
+        NodeId holder = null;
         long next = 0;
         long servingNext = 0;
         Donor donor = null;
@@ -50,12 +50,12 @@ record Twins(
             next = Math.max(next, status.next());
             if (twin.serving()) servingNext = Math.max(servingNext, status.next());
             if (!twin.partition().equals(assignment.partition)) continue;
-            holds |= twin.serving() && status.holds();
+            if (holder == null && status.holds()) holder = twin.node();
             boolean gives = status.snapshotWindows() != Message.Status.NO_SNAPSHOT;
             if (gives && (donor == null || status.next() > donor.next() + 1))
                 donor = new Donor(twin.node(), status.next(), status.snapshotWindows());
         }
-        return new Twins(settled, answering.size() == asked.size(), next, servingNext, holds, donor, answering);
+        return new Twins(settled, answering.size() == asked.size(), next, servingNext, holder, donor, answering);
     }
 
     /** While a zone is being sliced anew, the first of the serving slices tells the new ones where the front is. */
