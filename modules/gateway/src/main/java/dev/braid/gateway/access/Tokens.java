@@ -1,15 +1,13 @@
 package dev.braid.gateway.access;
 
+import dev.braid.wire.Hmac;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** Signs and verifies bearer tokens, offline, under keys derived from the cluster's secrets. Immutable. */
@@ -24,7 +22,7 @@ public final class Tokens {
     /** The first secret signs, and any of them verifies. */
     public Tokens(List<byte[]> secrets) {
         byte[] purpose = "braid bearer token 1".getBytes(StandardCharsets.US_ASCII);
-        keys = secrets.stream().map(secret -> hmac(secret, purpose)).toList();
+        keys = secrets.stream().map(secret -> Hmac.sha256(secret, purpose)).toList();
     }
 
     public String sign(Token token) {
@@ -35,7 +33,7 @@ public final class Tokens {
                 .list(token.sites(), WireWriter::text)
                 .i64(token.expiresMillis())
                 .bool(token.session());
-        out.raw(hmac(keys.getFirst(), out.toBytes()));
+        out.raw(Hmac.sha256(keys.getFirst(), out.toBytes()));
         return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     }
 
@@ -46,7 +44,7 @@ public final class Tokens {
         byte[] claims = Arrays.copyOf(bytes, bytes.length - SIGNATURE_BYTES);
         byte[] signature = Arrays.copyOfRange(bytes, claims.length, bytes.length);
         for (byte[] key : keys) {
-            if (!MessageDigest.isEqual(hmac(key, claims), signature)) continue;
+            if (!MessageDigest.isEqual(Hmac.sha256(key, claims), signature)) continue;
             var in = new WireReader(claims);
             return new Token(
                     in.text(), in.text(), in.oneOf(Role.values()), in.list(WireReader::text), in.i64(), in.bool());
@@ -61,16 +59,6 @@ public final class Tokens {
                     : new byte[0];
         } catch (IllegalArgumentException _) {
             return new byte[0];
-        }
-    }
-
-    private static byte[] hmac(byte[] key, byte[] message) {
-        try {
-            Mac mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(key, "HmacSHA256"));
-            return mac.doFinal(message);
-        } catch (GeneralSecurityException impossible) {
-            throw new IllegalStateException("every JDK has HMAC-SHA256", impossible);
         }
     }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -28,9 +29,16 @@ record Alert(SortedMap<String, String> labels, SortedMap<String, String> annotat
     /** The first {@code most} rows of a window. */
     static List<Alert> of(String query, ResultWindow window, int most) {
         var alerts = new ArrayList<Alert>();
+        var rowsByLabels = new HashMap<Map<String, String>, Integer>();
         try (JsonParser json = JSON.createParser(window.rowsJson())) {
             json.nextToken();
-            while (alerts.size() < most && json.nextToken() == JsonToken.START_OBJECT) alerts.add(read(query, json));
+            while (alerts.size() < most && json.nextToken() == JsonToken.START_OBJECT) {
+                Alert alert = read(query, json);
+                // Rows that differ only in numbers, such as that of an AS, would be taken for one alert.
+                int place = rowsByLabels.merge(new TreeMap<>(alert.labels), 1, Integer::sum);
+                if (place > 1) alert.labels.put("braid_row", Integer.toString(place));
+                alerts.add(alert);
+            }
         } catch (IOException impossible) {
             throw new UncheckedIOException(impossible);
         }

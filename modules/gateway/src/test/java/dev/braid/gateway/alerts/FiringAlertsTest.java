@@ -47,6 +47,14 @@ class FiringAlertsTest {
     }
 
     @Test
+    void rowsThatDifferOnlyInNumbersAreAlertsOfTheirOwn() {
+        run(sender(), 40, "[{\"origin_as\":64500},{\"origin_as\":64501}]");
+        assertThat(notifications)
+                .map(alert -> alert.get("annotations").get("origin_as").asText())
+                .containsExactly("64500", "64501");
+    }
+
+    @Test
     void anAlertLapsesAfterItsRowAndCanFireAgain() {
         MemoryFeed feed = sender();
         run(feed, 20, row(1));

@@ -1,10 +1,10 @@
 package dev.braid.overlay.datagram;
 
+import dev.braid.wire.Hmac;
 import dev.braid.wire.WireWriter;
 import java.security.GeneralSecurityException;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
-import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -18,14 +18,12 @@ final class SessionKey {
 
     SessionKey(byte[] secret, int sender, long session) {
         try {
-            Mac mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(secret, "HmacSHA256"));
             byte[] purpose = new WireWriter()
                     .text("braid datagram")
                     .i32(sender)
                     .i64(session)
                     .toBytes();
-            key = new SecretKeySpec(mac.doFinal(purpose), "AES");
+            key = new SecretKeySpec(Hmac.sha256(secret, purpose), "AES");
             cipher = Cipher.getInstance("AES/GCM/NoPadding");
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException(e);
