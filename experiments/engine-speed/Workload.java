@@ -13,6 +13,8 @@ final class Workload {
     static final int REGIONS = 5;
     static final int PROBES = 4_000;
     static final long LOST = Long.MIN_VALUE;
+    static final Schema MEASUREMENTS = Schema.parse("ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT");
+    static final Schema ROUTE_CHANGES = Schema.parse("ts TIMESTAMP, prefix CIDR, kind VARCHAR, origin_as BIGINT, as_path VARCHAR");
 
     /** One window's measurements, its changed prefixes, and both as each site's batches. */
     record Window(int[] probes, int[] ranks, long[] rtts, List<Net> changes, List<List<Batch>> measured, List<Batch> routed) {}
@@ -23,8 +25,6 @@ final class Workload {
     private final int batchRows;
     private final int changes;
     private final double[] cumulative;
-    private final Schema measurements;
-    private final Schema routeChanges;
     private final SplittableRandom random;
 
     /**
@@ -32,12 +32,10 @@ final class Workload {
      *     "lanternet": 120,000 in clusters of 16, a quarter IPv6, with a skew of 1
      * @param scale multiplies the prefixes, the rows and the changes
      */
-    Workload(String data, int scale, int sites, int batchRows, long seed, Schema measurements, Schema routeChanges) {
+    Workload(String data, int scale, int sites, int batchRows, long seed) {
         boolean peers = data.equals("peers");
         this.sites = sites;
         this.batchRows = batchRows;
-        this.measurements = measurements;
-        this.routeChanges = routeChanges;
         random = new SplittableRandom(seed);
         rows = 400_000 * scale;
         changes = (peers ? 200 : 500) * scale;
@@ -63,7 +61,7 @@ final class Workload {
         var window = new Window(new int[rows], new int[rows], new long[rows], new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         long start = (FIRST_WINDOW + index) * 1000;
         for (int site = 0; site < sites; site++) window.measured().add(new ArrayList<>());
-        var batch = new Rows(measurements);
+        var batch = new Rows(MEASUREMENTS);
         for (int row = 0; row < rows; row++) {
             int probe = row / batchRows % PROBES;
             int found = Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));
@@ -97,7 +95,7 @@ final class Workload {
 
     /** Seven in ten are a measured prefix, and the others are up to 8 bits shorter. */
     private Batch drawChanges(long start, List<Net> changed) {
-        var batch = new Rows(routeChanges);
+        var batch = new Rows(ROUTE_CHANGES);
         for (int i = 0; i < changes; i++) {
             Net prefix = prefixes[random.nextInt(prefixes.length)];
             changed.add(prefix.truncate(prefix.length() - (random.nextInt(10) < 7 ? 0 : random.nextInt(1, 9))));

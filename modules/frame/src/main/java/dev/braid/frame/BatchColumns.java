@@ -3,10 +3,13 @@ package dev.braid.frame;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import dev.braid.wire.Words;
 
 /** The columns of a batch. Each is its null rows, then its values. */
 final class BatchColumns {
     private static final int V4_ADDRESS = 32;
+    /** An IPv6 shape less its tag. */
+    private static final int V6_TAG_OFFSET = Net.V6 - V4_ADDRESS - 1;
 
     private BatchColumns() {}
 
@@ -80,19 +83,30 @@ final class BatchColumns {
         in.packed(values, first, count, least, width);
     }
 
+    /** A tag, then 4 bytes or 16. The families come mixed, so these loops don't branch on them. */
     private static void writeNets(NetColumn nets, WireWriter out) {
         for (int row = 0; row < nets.size(); row++) {
             int shape = nets.shapes()[row];
-            if (shape < Net.V6) out.u8(shape).i32((int) (nets.highs()[row] >>> 32));
-            else out.u8(shape - Net.V6 + V4_ADDRESS + 1).i64(nets.highs()[row]).i64(nets.lows()[row]);
+            int v6 = (Net.V6 - 1 - shape) >> 31;
+            out.u8(shape - (v6 & V6_TAG_OFFSET));
+            out.pair(nets.highs()[row] >>> (32 & ~v6), nets.lows()[row], 4 + (12 & v6));
         }
     }
 
     private static void readNets(WireReader in, NetColumn nets, int first, int count) {
+        byte[] bytes = in.array();
+        long[] highs = nets.highs();
+        long[] lows = nets.lows();
+        short[] shapes = nets.shapes();
+        int at = in.position();
         for (int row = first; row < first + count; row++) {
-            int tag = in.u8();
-            if (tag <= V4_ADDRESS) nets.set(row, (long) in.i32() << 32, 0, tag);
-            else nets.set(row, in.i64(), in.i64(), tag - V4_ADDRESS - 1 + Net.V6);
+            int tag = (int) Words.at(bytes, at) & 0xff;
+            int v6 = (V4_ADDRESS - tag) >> 31;
+            shapes[row] = (short) (tag + (v6 & V6_TAG_OFFSET));
+            highs[row] = Words.at(bytes, at + 1) << (32 & ~v6);
+            lows[row] = Words.at(bytes, at + 9) & v6;
+            at += 5 + (12 & v6);
         }
+        in.skip(at - in.position());
     }
 }

@@ -8,8 +8,8 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns requests for one stream into batches. It throws {@link MalformedException} if a request is wrong as a whole. It
@@ -22,7 +22,6 @@ public final class BatchParser {
     /** A column that a row leaves out still takes memory, so a wide stream's batches have fewer rows. */
     private static final int MAX_VALUES = 5_000_000;
 
-    private static final long ABSENT = Long.MIN_VALUE;
     private static final JsonFactory JSON = JsonFactory.builder()
             .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -34,27 +33,14 @@ public final class BatchParser {
 
     private final int mostRows;
     private final Rows rows;
+    private final PlainBatchReader plainReader;
     private final JsonRowReader rowReader;
 
     public BatchParser(Schema schema) {
         mostRows = Math.min(MAX_ROWS, MAX_VALUES / schema.size());
         rows = new Rows(schema);
+        plainReader = new PlainBatchReader(rows, mostRows);
         rowReader = new JsonRowReader(rows);
-    }
-
-    /** The fields around the rows, which may come in any order. */
-    private static final class Header {
-        @Nullable
-        String source;
-
-        @Nullable
-        String site;
-
-        long from = ABSENT;
-        long until = ABSENT;
-        boolean last;
-        boolean hasRows;
-        List<Long> lateWindows = List.of();
     }
 
     /**
@@ -63,21 +49,11 @@ public final class BatchParser {
      */
     public ParsedBatch json(byte[] body, int offset, int length, long nowMillis) {
         var sieve = new RowSieve();
-        var header = new Header();
-        rows.truncate(0);
-        try (JsonParser json = JSON.createParser(body, offset, length)) {
-            if (json.nextToken() != JsonToken.START_OBJECT)
-                throw new MalformedException("a batch must be a JSON object");
-            for (String name = json.nextFieldName(); name != null; name = json.nextFieldName())
-                readField(json, name, header, sieve);
-            if (json.nextToken() != null)
-                throw new MalformedException("more follows the batch; send one in each request");
-        } catch (IOException e) {
-            throw new MalformedException("not valid JSON: "
-                    + (e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage()));
-        }
+        BatchHeader header =
+                plainReader.read(length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length));
+        if (header == null) header = readAnyJson(body, offset, length, sieve);
         if (header.source == null || !header.hasRows) throw new MalformedException("a batch needs source and rows");
-        if (header.from == ABSENT && header.until == ABSENT) coverOneOff(header, nowMillis);
+        if (header.from == BatchHeader.ABSENT && header.until == BatchHeader.ABSENT) coverOneOff(header, nowMillis);
         RowSieve.checkHeader(header.source, header.from, header.until);
         Rows good = sieve.keepGood(rows, header.from, header.until);
         Batch batch = Batch.of(header.source, header.from, header.until, header.last, good);
@@ -98,7 +74,24 @@ public final class BatchParser {
         return new ParsedBatch(batch, null, sieve.rejections(), List.of());
     }
 
-    private void readField(JsonParser json, String name, Header header, RowSieve sieve) throws IOException {
+    private BatchHeader readAnyJson(byte[] body, int offset, int length, RowSieve sieve) {
+        var header = new BatchHeader();
+        rows.truncate(0);
+        try (JsonParser json = JSON.createParser(body, offset, length)) {
+            if (json.nextToken() != JsonToken.START_OBJECT)
+                throw new MalformedException("a batch must be a JSON object");
+            for (String name = json.nextFieldName(); name != null; name = json.nextFieldName())
+                readField(json, name, header, sieve);
+            if (json.nextToken() != null)
+                throw new MalformedException("more follows the batch; send one in each request");
+        } catch (IOException e) {
+            throw new MalformedException("not valid JSON: "
+                    + (e instanceof JsonProcessingException syntax ? syntax.getOriginalMessage() : e.getMessage()));
+        }
+        return header;
+    }
+
+    private void readField(JsonParser json, String name, BatchHeader header, RowSieve sieve) throws IOException {
         JsonToken token = json.nextToken();
         if (token == JsonToken.VALUE_NULL) return;
         try {
@@ -139,7 +132,7 @@ public final class BatchParser {
         }
     }
 
-    private void coverOneOff(Header header, long nowMillis) {
+    private void coverOneOff(BatchHeader header, long nowMillis) {
         LongColumn times = rows.longs(0);
         header.last = true;
         header.from = rows.size() == 0 ? nowMillis : Long.MAX_VALUE;

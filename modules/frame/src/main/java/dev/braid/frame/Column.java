@@ -45,11 +45,7 @@ public abstract sealed class Column permits LongColumn, TextColumn, NetColumn {
 
     /** Adds rows that are not null, for the caller to fill in, and returns the first one's index. */
     public final int extend(int rows) {
-        if (rows > nulls.length - size) {
-            int capacity = Math.max(size + rows, Math.max(16, 2 * size));
-            nulls = Arrays.copyOf(nulls, capacity);
-            resize(capacity);
-        }
+        if (rows > nulls.length - size) grow(rows);
         size += rows;
         return size - rows;
     }
@@ -64,6 +60,12 @@ public abstract sealed class Column permits LongColumn, TextColumn, NetColumn {
     public final void addFrom(Column source, int row) {
         if (source.nulls[row]) addNull();
         else copy(source, row, extend(1));
+    }
+
+    private void grow(int rows) {
+        int capacity = Math.max(size + rows, Math.max(16, 2 * size));
+        nulls = Arrays.copyOf(nulls, capacity);
+        resize(capacity);
     }
 
     abstract void resize(int capacity);

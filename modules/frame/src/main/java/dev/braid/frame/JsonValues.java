@@ -23,7 +23,7 @@ final class JsonValues {
         switch (type.kind()) {
             case BIGINT -> ((LongColumn) column).add(integer(json, token));
             case TIMESTAMP -> ((LongColumn) column).add(timestamp(json, token));
-            case DECIMAL -> ((LongColumn) column).add(unscaled(json, token, type.scale(), RoundingMode.HALF_UP));
+            case DECIMAL -> ((LongColumn) column).add(decimal(number(json, token), type.scale()));
             case DOUBLE -> {
                 expect(token.isNumeric(), "a number");
                 ((LongColumn) column).add(Double.doubleToLongBits(json.getDoubleValue()));
@@ -35,14 +35,8 @@ final class JsonValues {
             case VARCHAR -> ((TextColumn) column).add(text(json, token));
             case INET, CIDR -> {
                 expect(token == JsonToken.VALUE_STRING, "text");
-                char[] text = json.getTextCharacters();
-                int start = json.getTextOffset();
-                int end = start + json.getTextLength();
-                ((NetColumn) column)
-                        .add(
-                                type.kind() == Type.Kind.INET
-                                        ? NetText.address(text, start, end)
-                                        : NetText.prefix(text, start, end));
+                String text = json.getText();
+                ((NetColumn) column).add(type.kind() == Type.Kind.INET ? NetText.address(text) : NetText.prefix(text));
             }
         }
     }
@@ -71,18 +65,25 @@ final class JsonValues {
     static long integer(JsonParser json, JsonToken token) throws IOException {
         if (token == JsonToken.VALUE_NUMBER_INT && json.getNumberType() != JsonParser.NumberType.BIG_INTEGER)
             return json.getLongValue();
-        return unscaled(json, token, 0, RoundingMode.UNNECESSARY);
+        return unscaled(number(json, token), 0, RoundingMode.UNNECESSARY);
+    }
+
+    static long decimal(String number, int scale) {
+        return unscaled(number, scale, RoundingMode.HALF_UP);
     }
 
     static void expect(boolean holds, String what) {
         if (!holds) throw new MalformedException("must be " + what);
     }
 
-    private static long unscaled(JsonParser json, JsonToken token, int scale, RoundingMode rounding)
-            throws IOException {
+    private static String number(JsonParser json, JsonToken token) throws IOException {
         expect(token.isNumeric(), "a number");
+        return json.getText();
+    }
+
+    private static long unscaled(String number, int scale, RoundingMode rounding) {
         try {
-            var value = new BigDecimal(json.getText());
+            var value = new BigDecimal(number);
             expect(Math.abs((long) value.scale()) <= LARGEST_EXPONENT, "a number of ordinary size");
             return value.setScale(scale, rounding).unscaledValue().longValueExact();
         } catch (ArithmeticException | NumberFormatException e) {

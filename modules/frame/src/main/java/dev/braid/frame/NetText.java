@@ -1,6 +1,8 @@
 package dev.braid.frame;
 
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.Words;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -9,16 +11,23 @@ import org.jspecify.annotations.Nullable;
  * IPv6 into IPv4, doesn't print RFC 5952, and makes several objects for each row.
  */
 public final class NetText {
+    /** The least part of an IPv4 address that has so many digits. */
+    private static final int[] LEAST_PARTS = {256, 0, 10, 100, 256, 256, 256, 256, 256};
+
+    private static final byte[] HEX_DIGITS = hexDigits();
+
     private NetText() {}
 
     /** Throws {@link MalformedException} for anything but an IPv4 or IPv6 address. */
     public static Net address(String text) {
-        return address(text.toCharArray(), 0, text.length());
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        return address(bytes, 0, bytes.length);
     }
 
     /** Throws {@link MalformedException} for anything but {@code address/length} with no bits set past the length. */
     public static Net prefix(String text) {
-        return prefix(text.toCharArray(), 0, text.length());
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        return prefix(bytes, 0, bytes.length);
     }
 
     public static String formatPrefix(Net net) {
@@ -48,7 +57,8 @@ public final class NetText {
         return text.toString();
     }
 
-    static Net address(char[] text, int start, int end) {
+    /** Here and for a prefix, no digit may follow the text. */
+    static Net address(byte[] text, int start, int end) {
         long v4 = parseV4(text, start, end);
         if (v4 >= 0) return new Net(v4 << 32, 0, 32);
         Net v6 = parseV6(text, start, end);
@@ -56,7 +66,7 @@ public final class NetText {
         return v6;
     }
 
-    static Net prefix(char[] text, int start, int end) {
+    static Net prefix(byte[] text, int start, int end) {
         int slash = end - 1;
         while (slash >= start && text[slash] != '/') slash--;
         if (slash < start || slash == end - 1 || end - slash > 4)
@@ -73,25 +83,22 @@ public final class NetText {
     }
 
     /** The 32 bits, or -1. A leading zero is refused, since some programs read it as octal. */
-    private static long parseV4(char[] text, int start, int end) {
+    private static long parseV4(byte[] text, int start, int end) {
         long bits = 0;
-        int dots = 0;
-        int part = -1;
-        for (int i = start; i < end; i++) {
-            int digit = text[i] - '0';
-            if (digit >= 0 && digit <= 9 && part != 0) {
-                part = 10 * Math.max(part, 0) + digit;
-                if (part > 255) return -1;
-            } else if (text[i] == '.' && part >= 0) {
-                bits = (bits << 8) | part;
-                part = -1;
-                dots++;
-            } else return -1;
+        int at = start - 1;
+        for (int parts = 0; parts < 4; parts++) {
+            if (parts > 0 && (at >= end || text[at] != '.')) return -1;
+            long word = Words.at(text, at + 1);
+            int digits = Ascii.digits(word);
+            long part = Ascii.number(word, digits);
+            if (part > 255 || part < LEAST_PARTS[digits]) return -1;
+            bits = bits << 8 | part;
+            at += 1 + digits;
         }
-        return dots == 3 && part >= 0 ? (bits << 8) | part : -1;
+        return at == end ? bits : -1;
     }
 
-    private static @Nullable Net parseV6(char[] text, int start, int end) {
+    private static @Nullable Net parseV6(byte[] text, int start, int end) {
         var groups = new int[8];
         int count = 0;
         boolean startsWithGap = end - start >= 2 && text[start] == ':' && text[start + 1] == ':';
@@ -100,8 +107,7 @@ public final class NetText {
         while (i < end) {
             int groupStart = i;
             int value = 0;
-            for (; i < end && HexFormat.isHexDigit(text[i]); i++)
-                value = (value << 4) | HexFormat.fromHexDigit(text[i]);
+            for (int digit; i < end && (digit = HEX_DIGITS[text[i] & 0xff]) >= 0; i++) value = value << 4 | digit;
             if (i < end && text[i] == '.') {
                 long v4 = parseV4(text, groupStart, end);
                 if (v4 < 0 || count > 6) return null;
@@ -141,7 +147,16 @@ public final class NetText {
         for (int i = from; i < to; i++) text.append(i > from ? ":" : "").append(Integer.toHexString(group(net, i)));
     }
 
-    private static MalformedException malformed(char[] text, int start, int end, String problem) {
-        return new MalformedException("\"" + new String(text, start, Math.min(end - start, 60)) + "\" " + problem);
+    /** Each byte's value, or -1. */
+    private static byte[] hexDigits() {
+        var digits = new byte[256];
+        for (int i = 0; i < digits.length; i++)
+            digits[i] = (byte) (HexFormat.isHexDigit(i) ? HexFormat.fromHexDigit(i) : -1);
+        return digits;
+    }
+
+    private static MalformedException malformed(byte[] text, int start, int end, String problem) {
+        return new MalformedException(
+                "\"" + new String(text, start, Math.min(end - start, 60), StandardCharsets.UTF_8) + "\" " + problem);
     }
 }

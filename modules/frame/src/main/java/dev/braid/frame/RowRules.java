@@ -22,13 +22,21 @@ public final class RowRules {
             if (!field.nullable() && column.mayHaveNulls())
                 for (int row = 0; row < count; row++)
                     if (column.isNull(row)) listener.broken(row, field.name() + " is missing");
-            if (field.type().kind() != Type.Kind.BIGINT && field.type().kind() != Type.Kind.TIMESTAMP)
-                checkValues(field, column, listener);
+            if (!surelyValid(field.type().kind(), column)) checkValues(field, column, listener);
         }
         long[] times = rows.longs(0).values();
         for (int row = 0; row < count; row++)
             if (times[row] < from || times[row] >= until)
                 listener.broken(row, "ts " + times[row] + " is not from " + from + " up to " + until);
+    }
+
+    /** Spares the commonest columns a branch for each row. */
+    private static boolean surelyValid(Type.Kind kind, Column column) {
+        if (kind != Type.Kind.INET) return kind == Type.Kind.BIGINT || kind == Type.Kind.TIMESTAMP;
+        short[] shapes = ((NetColumn) column).shapes();
+        int others = 0;
+        for (int row = 0; row < column.size; row++) others |= (shapes[row] - 32) * (shapes[row] - Net.V6 - 128);
+        return others == 0;
     }
 
     private static void checkValues(Field field, Column column, Listener listener) {

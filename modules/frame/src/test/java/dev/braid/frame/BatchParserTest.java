@@ -27,6 +27,14 @@ class BatchParserTest {
             {"ts":1000,"target":"192.0.2.7","rtt_us":9223372036854775807,"note":null,"net":null,"share":null,"ratio":null,"up":null}],"late_windows":[1]}
             """;
 
+    private static final String PLAIN = """
+            {"source":"a","site":"b","from":1000,"until":1799145601000,"last":false,"rows":[\
+            {"ts":1799145600812,"target":"2001:db8::1","rtt_us":-999999999999999999,"note":"a <b> c d e f","net":"10.0.0.0/8","share":-1.505,"ratio":-0.0,"up":true},\
+            {"target":"192.0.25.7","ts":12345678,"rtt_us":0,"ratio":12345678901234567,"share":3,"note":"","net":null},\
+            {"ts":1000,"target":"255.1.10.100","ratio":0,"up":false}],"late_windows":[1,22]}
+            """;
+    private static final String MARKS = "0019-+.eE\"\\,:{}[] \t\n\u007f\u0001/ané";
+
     private final BatchParser parser = new BatchParser(SCHEMA);
 
     private ParsedBatch parse(String json) {
@@ -110,6 +118,36 @@ class BatchParserTest {
         byte[] body =
                 ("{\"source\":\"a\",\"rows\":[" + "{},".repeat(900_000) + "{}]}").getBytes(StandardCharsets.UTF_8);
         assertThatThrownBy(() -> wide.json(body, 0, body.length, 0)).hasMessageContaining("at most 50000 rows");
+    }
+
+    @Test
+    void commonSpellingsArePlain() {
+        for (String body : List.of(PLAIN, PLAIN.replace(",", " ,\n").replace("\":", "\": ")))
+            assertThat(new PlainBatchReader(new Rows(SCHEMA), 10).read(body.getBytes(StandardCharsets.UTF_8)))
+                    .isNotNull();
+    }
+
+    /** A byte order mark sends a body to the general parser. */
+    @Property(tries = 50_000)
+    void plainAndGeneralParsersAgree(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        var body = new StringBuilder(PLAIN);
+        for (int i = random.nextInt(3); i > 0; i--) {
+            int at = random.nextInt(1, body.length());
+            int mark = random.nextInt(MARKS.length());
+            body.replace(at, at + random.nextInt(2), MARKS.substring(mark, mark + random.nextInt(2)));
+        }
+        assertThat(outcome(body.toString())).as("%s", body).isEqualTo(outcome("\uFEFF" + body));
+    }
+
+    private List<Object> outcome(String body) {
+        try {
+            ParsedBatch parsed = parse(body);
+            return List.of(
+                    parsed.batch().digest(), String.valueOf(parsed.site()), parsed.rejected(), parsed.lateWindows());
+        } catch (MalformedException refused) {
+            return List.of();
+        }
     }
 
     @Property(tries = 20_000)

@@ -57,14 +57,7 @@ public final class WireReader {
     public void packed(long[] values, int first, int count, long base, int width) {
         int start = skip((int) Math.min(Integer.MAX_VALUE, (long) count * width));
         long mask = -1L >>> (64 - 8 * width);
-        int whole = Math.clamp(Math.floorDiv(buffer.length - 8 - start, width) + 1, 0, count);
-        for (int i = 0; i < whole; i++)
-            values[first + i] = base + ((long) WireWriter.LONG.get(buffer, start + i * width) & mask);
-        for (int i = whole; i < count; i++) {
-            long value = 0;
-            for (int b = 0; b < width; b++) value |= (buffer[start + i * width + b] & 0xffL) << (8 * b);
-            values[first + i] = base + value;
-        }
+        for (int i = 0; i < count; i++) values[first + i] = base + (Words.at(buffer, start + i * width) & mask);
     }
 
     /** A varint from 0 to {@code most}. */

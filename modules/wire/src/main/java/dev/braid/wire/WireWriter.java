@@ -68,6 +68,15 @@ public final class WireWriter {
         return this;
     }
 
+    /** The first {@code length} of the 16 bytes of two longs. */
+    public WireWriter pair(long first, long second, int length) {
+        reserve(16);
+        LONG.set(buffer, size, first);
+        LONG.set(buffer, size + 8, second);
+        size += length;
+        return this;
+    }
+
     public WireWriter raw(byte[] bytes) {
         return raw(bytes, 0, bytes.length);
     }
@@ -117,7 +126,10 @@ public final class WireWriter {
     }
 
     private void reserve(int bytes) {
-        if (buffer.length - size < bytes)
-            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), 2 * size));
+        if (buffer.length - size < bytes) grow(bytes);
+    }
+
+    private void grow(int bytes) {
+        buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), 2 * size));
     }
 }
