@@ -4,11 +4,13 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** All of a source's rows from {@code from} up to {@code until}, in the encoding that is sent, stored and digested. */
 public final class Batch {
     private static final int VERSION = 1;
+    private static final BitSet NONE = new BitSet(0);
 
     private final byte[] bytes;
     private final String source;
@@ -51,7 +53,12 @@ public final class Batch {
 
     /** Decodes the rows onto the end of others of the stream's schema. */
     public void appendTo(Rows rows) {
-        BatchColumns.read(new WireReader(bytes, columnsAt, bytes.length - columnsAt), rowCount, rows);
+        appendTo(rows, NONE);
+    }
+
+    /** The same, but the columns to skip get rows of no particular value. */
+    public void appendTo(Rows rows, BitSet skipped) {
+        BatchColumns.read(new WireReader(bytes, columnsAt, bytes.length - columnsAt), rowCount, rows, skipped);
     }
 
     public byte[] bytes() {

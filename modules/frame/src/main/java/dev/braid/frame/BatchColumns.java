@@ -4,6 +4,7 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import dev.braid.wire.Words;
+import java.util.BitSet;
 
 /** The columns of a batch. Each is its null rows, then its values. */
 final class BatchColumns {
@@ -27,27 +28,42 @@ final class BatchColumns {
         }
     }
 
-    static void read(WireReader in, int count, Rows rows) {
+    static void read(WireReader in, int count, Rows rows, BitSet skipped) {
         for (int c = 0; c < rows.schema().size(); c++) {
             Column column = rows.column(c);
             int first = column.extend(count);
             int nullBytes = in.bool() ? (count + 7) / 8 : 0;
             int nullsAt = in.skip(nullBytes);
-            switch (column) {
-                case LongColumn longs -> readLongs(in, longs.values(), first, count);
-                case TextColumn texts -> {
-                    for (int row = first; row < first + count; row++) texts.values()[row] = in.text();
-                }
-                case NetColumn nets -> readNets(in, nets, first, count);
+            if (skipped.get(c)) {
+                skip(in, column, count);
+                continue;
             }
-            for (int i = 0; i < nullBytes; i++)
-                for (int bits = in.array()[nullsAt + i] & 0xff; bits != 0; bits &= bits - 1) {
-                    int row = 8 * i + Integer.numberOfTrailingZeros(bits);
-                    if (row >= count) throw new MalformedException("a null lies past the last row");
-                    column.setNull(first + row);
-                }
+            if (column instanceof LongColumn longs) readLongs(in, longs.values(), first, count);
+            else if (column instanceof NetColumn nets) readNets(in, nets, first, count);
+            else for (int row = first; row < first + count; row++) ((TextColumn) column).values()[row] = in.text();
+            if (nullBytes > 0) readNulls(in.array(), nullsAt, column, first, count);
         }
         if (in.remaining() > 0) throw new MalformedException("the batch has more columns than its stream");
+    }
+
+    private static void skip(WireReader in, Column column, int count) {
+        if (column instanceof LongColumn) {
+            in.varint();
+            in.skip(count * in.u8());
+        } else if (column instanceof NetColumn) {
+            int at = in.position();
+            for (int row = 0; row < count; row++) at += 5 + (12 & v6Mask(in.array()[at] & 0xff));
+            in.skip(at - in.position());
+        } else for (int row = 0; row < count; row++) in.skip(in.bounded(in.remaining()));
+    }
+
+    private static void readNulls(byte[] bytes, int at, Column column, int first, int count) {
+        for (int from = 0; from < count; from += Byte.SIZE)
+            for (int bits = bytes[at++] & 0xff; bits != 0; bits &= bits - 1) {
+                int row = from + Integer.numberOfTrailingZeros(bits);
+                if (row >= count) throw new MalformedException("a null lies past the last row");
+                column.setNull(first + row);
+            }
     }
 
     private static void writeNulls(Column column, WireWriter out) {
@@ -99,14 +115,27 @@ final class BatchColumns {
         long[] lows = nets.lows();
         short[] shapes = nets.shapes();
         int at = in.position();
-        for (int row = first; row < first + count; row++) {
-            int tag = (int) Words.at(bytes, at) & 0xff;
-            int v6 = (V4_ADDRESS - tag) >> 31;
+        int row = first;
+        // Until the first IPv6, no read has to wait for the tag before it.
+        for (; row < first + count; row++, at += 5) {
+            long word = Words.at(bytes, at);
+            if ((word & 0xff) > V4_ADDRESS) break;
+            shapes[row] = (short) (word & 0xff);
+            highs[row] = word >>> 8 << 32;
+            lows[row] = 0;
+        }
+        for (; row < first + count && at < bytes.length; row++) {
+            int tag = bytes[at] & 0xff;
+            int v6 = v6Mask(tag);
             shapes[row] = (short) (tag + (v6 & V6_TAG_OFFSET));
             highs[row] = Words.at(bytes, at + 1) << (32 & ~v6);
             lows[row] = Words.at(bytes, at + 9) & v6;
             at += 5 + (12 & v6);
         }
-        in.skip(at - in.position());
+        in.skip(row < first + count ? Integer.MAX_VALUE : at - in.position());
+    }
+
+    private static int v6Mask(int tag) {
+        return (V4_ADDRESS - tag) >> 31;
     }
 }

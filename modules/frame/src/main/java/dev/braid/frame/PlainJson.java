@@ -52,7 +52,7 @@ final class PlainJson {
         }
 
         private static long mask(int bytes) {
-            return bytes <= 0 ? 0 : bytes >= 8 ? -1 : (1L << 8 * bytes) - 1;
+            return bytes <= 0 ? 0 : bytes >= 8 ? -1 : (1L << (8 * bytes)) - 1;
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.braid.operators.codec;
 
+import dev.braid.operators.vector.Order;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -29,25 +30,23 @@ final class DenseLanes implements LaneCoder {
 
     @Override
     public void write(long[] values, int count, WireWriter out) {
-        long least = values[0];
-        int descents = 0;
-        for (int i = 1; i < count; i++) {
-            least = Math.min(least, values[i]);
-            descents += values[i] < values[i - 1] ? 1 : 0;
-        }
+        if (isConstant(values, count)) out.u8(Form.CONSTANT.ordinal()).signedVarint(values[0]);
+        else writeVaried(values, count, out);
+    }
+
+    private static boolean isConstant(long[] values, int count) {
+        return Arrays.equals(values, 0, count - 1, values, 1, count);
+    }
+
+    private void writeVaried(long[] values, int count, WireWriter out) {
+        long least = least(values, count);
         if (offsets.length < count) {
             offsets = new long[count];
             steps = new long[count];
         }
-        int above = 0;
-        for (int i = 0; i < count; i++) {
-            long offset = values[i] - least;
-            offsets[i] = offset;
-            above += (int) ((offset | -offset) >>> 63);
-        }
-        if (above == 0) out.u8(Form.CONSTANT.ordinal()).signedVarint(least);
-        else if (above * SPARSE <= count) writeSparse(values, count, least, above, out);
-        else if (descents * 4 < count && stepsAreSmaller(values, count))
+        int above = subtract(values, least, offsets, count);
+        if (above * SPARSE <= count) writeSparse(values, count, least, above, out);
+        else if (seldomDescends(values, count) && stepsAreSmaller(values, count))
             code.write(steps, count, out.u8(Form.STEPS.ordinal()).signedVarint(values[0]));
         else code.write(offsets, count, out.u8(Form.OFFSETS.ordinal()).signedVarint(least));
     }
@@ -68,6 +67,29 @@ final class DenseLanes implements LaneCoder {
                 for (int i = 0; i < count; i++) values[i] = base += values[i];
             }
         }
+    }
+
+    private static long least(long[] values, int count) {
+        long least = values[0];
+        for (int i = 0; i < count; i++) least = Math.min(least, values[i]);
+        return least;
+    }
+
+    /** Returns how many of the offsets aren't zero. */
+    private static int subtract(long[] values, long least, long[] offsets, int count) {
+        long above = 0;
+        for (int i = 0; i < count; i++) {
+            long offset = values[i] - least;
+            offsets[i] = offset;
+            above += (offset | -offset) >>> 63;
+        }
+        return (int) above;
+    }
+
+    private static boolean seldomDescends(long[] values, int count) {
+        long descents = 0;
+        for (int i = 1; i < count; i++) descents += Order.less(values[i], values[i - 1]);
+        return descents * 4 < count;
     }
 
     private boolean stepsAreSmaller(long[] values, int count) {

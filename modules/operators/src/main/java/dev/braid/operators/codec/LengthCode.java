@@ -26,7 +26,10 @@ final class LengthCode {
     private final int[] counts = new int[LENGTHS];
     private final int[] codeBits = new int[LENGTHS];
     private final int[] codes = new int[LENGTHS];
-    private final short[] table = new short[1 << MOST_CODE_BITS];
+    private final long[] addends = new long[LENGTHS];
+    /** By the next bits, a byte each for: the number's whole size, its code's, and its length. */
+    private final int[] table = new int[1 << MOST_CODE_BITS];
+
     private final byte[] buffer = new byte[Chunk.ROWS * (MOST_CODE_BITS + Long.SIZE) / 8 + 2 * Long.BYTES];
 
     void write(long[] values, int count, WireWriter out) {
@@ -43,7 +46,7 @@ final class LengthCode {
         out.u8(shift).u8(shortest).u8(longest);
         for (int length = shortest; length <= longest; length += 2)
             out.u8(codeBits[length] | (length < longest ? codeBits[length + 1] << 4 : 0));
-        int bytes = encode(values, count, shift);
+        int bytes = encode(values, count, shift, shortest, longest);
         out.varint(bytes).raw(buffer, 0, bytes);
     }
 
@@ -58,31 +61,36 @@ final class LengthCode {
             if (length < longest) codeBits[length + 1] = pair >> 4;
         }
         int tableBits = assignCodes();
-        Arrays.fill(table, 0, 1 << tableBits, (short) 0);
+        Arrays.fill(table, 0, 1 << tableBits, 0);
         for (int length = shortest; length <= longest; length++)
             for (int at = codes[length]; codeBits[length] > 0 && at < 1 << tableBits; at += 1 << codeBits[length])
-                table[at] = (short) (length << 4 | codeBits[length]);
+                table[at] = length << 16 | codeBits[length] << 8 | (codeBits[length] + Math.max(0, length - 1));
         int bytes = in.bounded(buffer.length);
         System.arraycopy(in.array(), in.skip(bytes), buffer, 0, bytes);
         if ((decode(values, count, shift, (1 << tableBits) - 1) + 7) / 8 != bytes)
             throw new MalformedException("a lane's bits don't match its length");
     }
 
-    private int encode(long[] values, int count, int shift) {
+    private int encode(long[] values, int count, int shift, int shortest, int longest) {
+        // Adding this to a value that has made room for its code takes off its top bit and puts the code in.
+        for (int length = shortest; length <= longest; length++)
+            addends[length] = codes[length] - (topBit(length) << codeBits[length]);
         long pending = 0;
         int position = 0;
         for (int i = 0; i < count; i++) {
             long value = values[i] >>> shift;
             int length = length(value);
-            int rest = Math.max(0, length - 1);
-            int near = Math.min(rest, NEAR_BITS);
-            int bits = codeBits[length] + near;
-            pending = put(pending, position, codes[length] | (value & lowBits(near)) << codeBits[length], bits);
-            position += bits;
-            if (rest > near) {
-                pending = put(pending, position, (value >>> near) & lowBits(rest - near), rest - near);
-                position += rest - near;
+            int bits = codeBits[length] + length - (-length >>> 31);
+            long word = (value << codeBits[length]) + addends[length];
+            if (length > NEAR_BITS + 1) {
+                int near = codeBits[length] + NEAR_BITS;
+                pending = put(pending, position, word & lowBits(near), near);
+                position += near;
+                word = (value ^ topBit(length)) >>> NEAR_BITS;
+                bits -= near;
             }
+            pending = put(pending, position, word, bits);
+            position += bits;
         }
         return (position + 7) / 8;
     }
@@ -96,16 +104,22 @@ final class LengthCode {
 
     private int decode(long[] values, int count, int shift, int tableMask) {
         int position = 0;
+        long ahead = bitsAt(0);
         for (int i = 0; i < count; i++) {
+            // The next code is taken from this word, so that its look-up need not wait for another read.
+            int entry = table[(int) ahead & tableMask];
             long word = bitsAt(position);
-            int entry = table[(int) word & tableMask];
-            int length = entry >> 4;
-            int rest = Math.max(0, length - 1);
-            position += entry & 15;
-            long bits = word >>> (entry & 15);
-            if (rest > NEAR_BITS) bits = (bits & lowBits(NEAR_BITS)) | bitsAt(position + NEAR_BITS) << NEAR_BITS;
-            position += rest;
-            values[i] = ((bits & lowBits(rest)) | (long) (length - rest) << rest) << shift;
+            int size = entry & 0xff;
+            int code = (entry >> 8) & 0xff;
+            long bits = word >>> code;
+            ahead = word >>> size;
+            if (size > NEAR_BITS) {
+                bits = (bitsAt(position + code) & lowBits(NEAR_BITS))
+                        | bitsAt(position + code + NEAR_BITS) << NEAR_BITS;
+                ahead = bitsAt(position + size);
+            }
+            position += size;
+            values[i] = ((bits & lowBits(size - code)) | topBit(entry >> 16)) << shift;
         }
         return position;
     }
@@ -168,6 +182,10 @@ final class LengthCode {
 
     private static int length(long value) {
         return Long.SIZE - Long.numberOfLeadingZeros(value);
+    }
+
+    private static long topBit(int length) {
+        return (long) (-length >>> 31) << (length - 1);
     }
 
     private static long lowBits(int count) {

@@ -30,12 +30,6 @@ record Comparison(Op op) implements Kernel {
         }
     }
 
-    /** 1 if {@code a < b}, and otherwise 0. */
-    static long less(long a, long b) {
-        long difference = a - b;
-        return (difference ^ ((a ^ b) & (difference ^ a))) >>> 63;
-    }
-
     private static void less(Vector a, Vector b, long flip, long[] result, int count) {
         if (a.laneCount() != 1 || a.type().scale() != b.type().scale())
             for (int i = 0; i < count; i++) result[i] = (compare(a, b, i) >>> 31) ^ flip;
@@ -44,11 +38,11 @@ record Comparison(Op op) implements Kernel {
     }
 
     private static void lessLongs(long[] a, long[] b, long flip, long[] result, int count) {
-        for (int i = 0; i < count; i++) result[i] = less(a[i], b[i]) ^ flip;
+        for (int i = 0; i < count; i++) result[i] = Order.less(a[i], b[i]) ^ flip;
     }
 
     private static void lessDoubles(long[] a, long[] b, long flip, long[] result, int count) {
-        for (int i = 0; i < count; i++) result[i] = less(Order.sortable(a[i]), Order.sortable(b[i])) ^ flip;
+        for (int i = 0; i < count; i++) result[i] = Order.less(Order.sortable(a[i]), Order.sortable(b[i])) ^ flip;
     }
 
     private static void differ(Vector a, Vector b, long[] result, int count) {

@@ -13,6 +13,7 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Vector;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -28,6 +29,8 @@ final class ScanNode extends Node {
     private final Vector[] columns;
     private final Selector selector = new Selector();
     private final int[] inside = new int[Chunk.ROWS];
+    private final BitSet unread = new BitSet();
+    private final BitSet unreadButTime;
     private Rows decoded;
 
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads.
@@ -45,23 +48,38 @@ final class ScanNode extends Node {
             columns[c] = needed.get(c) ? Vector.of(types.get(c)) : Vector.constant(types.get(c), null);
         columns[schema.size() + 1] = Vector.constant(Type.VARCHAR, context.site);
         columns[schema.size() + 2] = Vector.constant(Type.VARCHAR, context.region);
+        unread.set(0, schema.size());
+        unread.andNot(needed);
+        unreadButTime = (BitSet) unread.clone();
+        unreadButTime.clear(0);
     }
 
     @Override
     void finish() {
+        var within = new ArrayList<Batch>(context.batches.size());
+        var straddling = new ArrayList<Batch>();
+        long start = Windows.startMillis(context.window);
+        long end = Windows.endMillis(context.window);
+        for (Batch batch : context.batches)
+            (batch.from() >= start && batch.until() <= end ? within : straddling).add(batch);
+        scan(within, false);
+        scan(straddling, true);
+    }
+
+    /** Only batches that reach outside the window need their rows' times looked at. */
+    private void scan(List<Batch> batches, boolean checkTimes) {
         boolean withSource = !columns[schema.size()].isConstant();
-        List<Batch> batches = context.batches;
         for (int b = 0; b < batches.size(); b++) {
             if (b % READ_AHEAD == 0) touch(batches.subList(b, Math.min(batches.size(), b + READ_AHEAD)));
             Batch batch = batches.get(b);
-            if (decoded.size() + batch.rowCount() > Chunk.ROWS) flush();
+            if (decoded.size() + batch.rowCount() > Chunk.ROWS) flush(checkTimes);
             int first = decoded.size();
-            batch.appendTo(decoded);
+            batch.appendTo(decoded, checkTimes ? unreadButTime : unread);
             if (!withSource) continue;
             if (sources.length < decoded.size()) sources = Arrays.copyOf(sources, Math.max(Chunk.ROWS, decoded.size()));
             Arrays.fill(sources, first, decoded.size(), batch.source());
         }
-        flush();
+        flush(checkTimes);
     }
 
     /** Decoding would wait for memory once in each cache line of each small batch. Here those waits overlap. */
@@ -74,9 +92,10 @@ final class ScanNode extends Node {
         touched = sum;
     }
 
-    private void flush() {
+    private void flush(boolean checkTimes) {
         int size = decoded.size();
-        for (int from = 0; from < size; from += Chunk.ROWS) emitRange(from, Math.min(Chunk.ROWS, size - from));
+        for (int from = 0; from < size; from += Chunk.ROWS)
+            emitRange(from, Math.min(Chunk.ROWS, size - from), checkTimes);
         decoded.truncate(0);
         if (size > 16 * Chunk.ROWS) {
             decoded = new Rows(schema);
@@ -84,8 +103,8 @@ final class ScanNode extends Node {
         }
     }
 
-    private void emitRange(int from, int count) {
-        int kept = rowsInWindow(decoded.longs(0).values(), from, count);
+    private void emitRange(int from, int count, boolean checkTimes) {
+        int kept = checkTimes ? rowsInWindow(decoded.longs(0).values(), from, count) : count;
         if (kept == 0) return;
         for (int c = 0; c < schema.size(); c++)
             if (!columns[c].isConstant()) copy(decoded.column(c), from, count, columns[c].reset(count));
@@ -96,15 +115,15 @@ final class ScanNode extends Node {
         emit(kept == count ? chunk : selector.select(chunk, inside, kept));
     }
 
-    /** Lists them in {@link #inside}, unless all are. */
+    /** Lists them in {@link #inside}. */
     private int rowsInWindow(long[] times, int from, int count) {
         long first = Windows.startMillis(context.window);
         long last = Windows.endMillis(context.window) - 1;
-        long outside = 0;
-        for (int i = from; i < from + count; i++) outside |= (times[i] - first) | (last - times[i]);
-        if (outside >= 0) return count;
         int kept = 0;
-        for (int i = 0; i < count; i++) if (times[from + i] >= first && times[from + i] <= last) inside[kept++] = i;
+        for (int i = 0; i < count; i++) {
+            inside[kept] = i;
+            kept += (int) (~((times[from + i] - first) | (last - times[from + i])) >>> 63);
+        }
         return kept;
     }
 

@@ -80,6 +80,11 @@ final class KeyLayout {
         for (int i = 0; i < count; i++) values[i] = (Long.rotateRight(word[i], rotation) & mask) | fixed;
     }
 
+    boolean holdsOneKey() {
+        for (long mask : masks) if (mask != 0) return false;
+        return true;
+    }
+
     boolean isAlwaysZero(int lane) {
         return (masks[lane] | bases[lane]) == 0;
     }

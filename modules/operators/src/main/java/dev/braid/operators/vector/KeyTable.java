@@ -65,8 +65,10 @@ public final class KeyTable {
         }
         KeyLayout wider = layout.widenedFor(lanes, count);
         if (!wider.equals(layout)) adopt(wider);
-        pack(count);
-        table.insert(words, count, ids);
+        int distinct = layout.holdsOneKey() ? Math.min(1, count) : count;
+        pack(distinct);
+        table.insert(words, distinct, ids);
+        Arrays.fill(ids, distinct, count, 0);
     }
 
     /** Gives each row its key's number, or -1. */

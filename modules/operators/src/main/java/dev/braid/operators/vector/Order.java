@@ -41,6 +41,12 @@ public final class Order {
         };
     }
 
+    /** 1 if {@code a < b}, and otherwise 0, with no branch. */
+    public static long less(long a, long b) {
+        long difference = a - b;
+        return (difference ^ ((a ^ b) & (difference ^ a))) >>> 63;
+    }
+
     /** Turns a double's bits into a long that sorts as the double does, and back. */
     public static long sortable(long doubleBits) {
         return doubleBits ^ (doubleBits >> 63 >>> 1);

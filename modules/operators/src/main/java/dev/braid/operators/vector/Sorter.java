@@ -10,7 +10,7 @@ import java.util.List;
 /** Orders rows a word at a time: a radix sort on the bits that vary, then each run of ties by the next word. */
 public final class Sorter {
     private static final int INSERTION_ROWS = 40;
-    private static final int WIDE_DIGIT_ROWS = 1024;
+    private static final int MOST_DIGIT_BITS = 12;
 
     /** The words of a key, most significant first. */
     private enum Part {
@@ -123,38 +123,57 @@ public final class Sorter {
         }
     }
 
+    /** Passes go back and forth between the arrays and their spares, each with the fewest bits that keep their number down. */
     private void radixSort(int from, int to) {
-        long varying = 0;
-        for (int i = from; i < to; i++) varying |= words[i] ^ words[from];
+        long varying = varying(words, from, to);
         if (varying == 0) return;
-        int count = to - from;
-        if (spareOrder.length < count) {
-            spareOrder = new int[count];
-            spareWords = new long[count];
+        if (spareOrder.length == 0) {
+            spareOrder = new int[order.length];
+            spareWords = new long[order.length];
         }
-        int digitBits = count >= WIDE_DIGIT_ROWS ? 10 : 7;
-        var starts = new int[1 << digitBits];
-        while (varying != 0) {
+        int span = Long.SIZE - Long.numberOfLeadingZeros(varying) - Long.numberOfTrailingZeros(varying);
+        int mostBits = Math.min(MOST_DIGIT_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(to - from));
+        var starts = new int[1 << Math.ceilDiv(span, Math.ceilDiv(span, mostBits))];
+        boolean inSpares = false;
+        for (; varying != 0; inSpares = !inSpares) {
             int shift = Long.numberOfTrailingZeros(varying);
-            distribute(from, to, shift, starts);
+            count(inSpares ? spareWords : words, from, to, shift, starts);
+            if (inSpares) distribute(spareWords, spareOrder, from, to, shift, starts, words, order);
+            else distribute(words, order, from, to, shift, starts, spareWords, spareOrder);
             varying &= ~((starts.length - 1L) << shift);
         }
+        if (!inSpares) return;
+        System.arraycopy(spareWords, from, words, from, to - from);
+        System.arraycopy(spareOrder, from, order, from, to - from);
     }
 
-    private void distribute(int from, int to, int shift, int[] starts) {
+    private static long varying(long[] words, int from, int to) {
+        long first = words[from];
+        long varying = 0;
+        for (int i = from; i < to; i++) varying |= words[i] ^ first;
+        return varying;
+    }
+
+    /** Finds where each digit's rows start. */
+    private static void count(long[] words, int from, int to, int shift, int[] starts) {
         int mask = starts.length - 1;
         Arrays.fill(starts, 0);
         for (int i = from; i < to; i++) starts[(int) ((words[i] ^ Long.MIN_VALUE) >>> shift) & mask]++;
-        for (int digit = 0, total = 0; digit <= mask; digit++) {
-            total += starts[digit];
-            starts[digit] = total - starts[digit];
+        for (int digit = 0, total = from; digit <= mask; digit++) {
+            int rows = starts[digit];
+            starts[digit] = total;
+            total += rows;
         }
+    }
+
+    private static void distribute(
+            long[] words, int[] order, int from, int to, int shift, int[] starts, long[] newWords, int[] newOrder) {
+        int mask = starts.length - 1;
         for (int i = from; i < to; i++) {
-            int at = starts[(int) ((words[i] ^ Long.MIN_VALUE) >>> shift) & mask]++;
-            spareWords[at] = words[i];
-            spareOrder[at] = order[i];
+            long word = words[i];
+            int at = starts[(int) ((word ^ Long.MIN_VALUE) >>> shift) & mask]++;
+            newWords[at] = word;
+            newOrder[at] = order[i];
         }
-        System.arraycopy(spareWords, 0, words, from, to - from);
-        System.arraycopy(spareOrder, 0, order, from, to - from);
     }
 }

@@ -57,15 +57,24 @@ final class WordTable {
         int misses = guess(words, count, ids);
         int[] table = slots;
         long[] known = keys[0];
+        int last = table.length - 1;
         int used = size;
         for (int m = 0; m < misses; m++) {
             int row = missed[m];
-            int slot = narrowSlotOf(words[row], row);
-            if (table[slot] == 0) {
-                known[used] = words[row];
-                table[slot] = ++used;
-            }
-            ids[row] = table[slot] - 1;
+            long word = words[row];
+            // An empty slot stands for the next number, which has this key, so only a collision takes a branch.
+            known[used] = word;
+            int slot = homes[row] - 1;
+            int id;
+            int empty;
+            do {
+                slot = (slot + 1) & last;
+                empty = (table[slot] - 1) >> 31;
+                id = table[slot] - 1 + (empty & (used + 1));
+            } while (known[id] != word);
+            table[slot] = id + 1;
+            used -= empty;
+            ids[row] = id;
         }
         size = used;
     }
