@@ -1,5 +1,8 @@
 package dev.braid.simulator;
 
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Tool;
 import java.io.IOException;

@@ -1,5 +1,18 @@
 package dev.braid.simulator;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.CatalogCensus;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.check.ExportCheck;
+import dev.braid.simulator.fault.Nemesis;
+import dev.braid.simulator.operator.OnCall;
+import dev.braid.simulator.operator.Prelude;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Site;
@@ -110,7 +123,7 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
                         .name()
                         .equals(cluster.siteOf(path.to).name()));
         for (Effect effect : Effect.values())
-            cluster.census.add("effect", effect.name().toLowerCase(Locale.ROOT).replace('_', ' '), world.count(effect));
+            cluster.census.add("effect", effect.toString(), world.count(effect));
         return new Outcome(world.eventCount(), cluster.census, batches, deliveries.delaysMillis(), bytes);
     }
 

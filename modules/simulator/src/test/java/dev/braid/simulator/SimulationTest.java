@@ -1,19 +1,22 @@
 package dev.braid.simulator;
 
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.cluster.RememberingPlanner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.operators.plan.Planner;
+import dev.braid.world.Effect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    private static final List<String> KNOWN_LIMITS = List.of("late-after-brief-cut", "suspended-console-overran");
+    private static final int SEEDS = Math.clamp(10L * Runtime.getRuntime().availableProcessors(), 30, 320);
     private static final Planner PLANNER = new RememberingPlanner();
 
     private static Simulation.Outcome run(long seed, int storms) {
@@ -27,23 +30,38 @@ class SimulationTest {
         }
     }
 
-    /** Ten seeds a processor. Only the two limits that the docs state may show, and only rarely. */
     @Test
     void thePromisesHoldThroughStormsOfFaults() {
-        int seeds = 10 * Runtime.getRuntime().availableProcessors();
-        var faults = new LongAdder();
-        var atKnownLimits = new LongAdder();
-        LongStream.rangeClosed(1, seeds).parallel().forEach(seed -> {
+        var census = new Census();
+        LongStream.rangeClosed(1, SEEDS).parallel().forEach(seed -> {
             try {
-                faults.add(run(seed, 2).census().total(Census.FAULT));
+                census.addAll(run(seed, 2).census());
             } catch (AssertionError failure) {
-                if (!(failure.getCause() instanceof Violation violation) || !KNOWN_LIMITS.contains(violation.kind()))
+                if (!(failure.getCause() instanceof Violation violation) || !violation.kind().equals("late-after-brief-cut"))
                     throw failure;
-                atKnownLimits.increment();
+                census.add("known", "limit");
             }
         });
-        assertThat(faults.sum()).isGreaterThan(10L * seeds);
-        assertThat(atKnownLimits.sum()).isLessThanOrEqualTo(1 + seeds / 20);
+        assertThat(census.total("known")).isLessThanOrEqualTo(1 + SEEDS / 20);
+        assertThat(census.happened())
+                .containsAll(List.of(Effect.values()).stream().map(effect -> "effect: " + effect).toList())
+                .contains(
+                        "victim: the placer",
+                        "victim: a catalog member",
+                        "catalog: query created",
+                        "catalog: query replaced",
+                        "catalog: query dropped",
+                        "catalog: query leaves a suspended site out",
+                        "catalog: query counts a resumed site",
+                        "catalog: replica moved",
+                        "catalog: node added",
+                        "catalog: trio member replaced",
+                        "catalog: node removed",
+                        "catalog: site added",
+                        "confirmed: restore",
+                        "confirmed: restart in turn",
+                        "effect: sources released",
+                        "metric: braid_replica_starts_total snapshot");
     }
 
     @Test

@@ -1,5 +1,11 @@
 package dev.braid.simulator;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;

@@ -1,5 +1,7 @@
 package dev.braid.world;
 
+import java.util.Locale;
+
 /** What faults really did, as against what was set up to happen. */
 public enum Effect {
     DATAGRAM_CUT_OFF,
@@ -14,5 +16,10 @@ public enum Effect {
     UNSYNCED_WRITE_LOST,
     UNSYNCED_NAME_LOST,
     BIT_FLIPPED,
-    WRITE_REFUSED
+    WRITE_REFUSED;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
 }

@@ -1,5 +1,6 @@
-package dev.braid.simulator;
+package dev.braid.simulator.operator;
 
+import dev.braid.simulator.cluster.Census;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.world.Machine;

@@ -1,5 +1,7 @@
-package dev.braid.simulator;
+package dev.braid.simulator.operator;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Geography;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;

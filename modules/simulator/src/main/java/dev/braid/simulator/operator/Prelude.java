@@ -1,5 +1,9 @@
-package dev.braid.simulator;
+package dev.braid.simulator.operator;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.client.Deliveries;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
@@ -16,18 +20,18 @@ import java.util.stream.Collectors;
  * What a few runs go through before their first storm. The placer needs half a calm minute to notice a hot stage or a
  * limping machine, and the storm then breaks just as it acts.
  */
-enum Prelude {
+public enum Prelude {
     NONE,
     HOT_STAGE,
     LIMPING_MACHINE,
     ROLLING_RESTART;
 
-    static final int MOST_SITES = 10;
+    public static final int MOST_SITES = 10;
     private static final long TOIL_NANOS = 350_000_000;
     private static final Duration NOTICING = Duration.ofSeconds(90);
     private static final Duration RESTART = Duration.ofSeconds(20);
 
-    static Prelude draw(RandomGenerator random) {
+    public static Prelude draw(RandomGenerator random) {
         return switch (random.nextInt(40)) {
             case 0, 1, 2 -> HOT_STAGE;
             case 3, 4 -> LIMPING_MACHINE;
@@ -37,7 +41,7 @@ enum Prelude {
     }
 
     /** Returns what ends any slowness that it leaves in force. */
-    Runnable play(SimulatedCluster cluster, Deliveries deliveries) {
+    public Runnable play(SimulatedCluster cluster, Deliveries deliveries) {
         var client = new ControlClient(cluster);
         return switch (this) {
             case NONE -> () -> {};

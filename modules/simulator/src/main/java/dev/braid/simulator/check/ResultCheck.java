@@ -1,5 +1,10 @@
-package dev.braid.simulator;
+package dev.braid.simulator.check;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SentBatch;
+import dev.braid.simulator.client.Deliveries;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
@@ -20,7 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 
 /** Holds every delivered window against one fault-free, unreplicated run over the batches that have receipts. */
-final class ResultCheck {
+public final class ResultCheck {
     private record Feeder(Site site, String stream) {}
 
     private final Catalog catalog;
@@ -28,7 +33,7 @@ final class ResultCheck {
     private final Map<Long, Set<String>> lateSources = new HashMap<>();
     private final Map<Long, Map<Feeder, List<Batch>>> counted = new HashMap<>();
 
-    ResultCheck(SimulatedCluster cluster, List<Source> sources, Deliveries deliveries) {
+    public ResultCheck(SimulatedCluster cluster, List<Source> sources, Deliveries deliveries) {
         catalog = cluster.catalog();
         this.deliveries = deliveries;
         for (Source source : sources)
@@ -44,20 +49,23 @@ final class ResultCheck {
                                 .add(source.name);
     }
 
-    void run() {
-        long checked = 0;
+    public void run() {
         for (Query query : catalog.queries()) {
             if (query.stoppedBecause() != null)
                 throw new Violation("query-stopped", query.name() + ": " + query.stoppedBecause());
-            checked += check(query);
+            check(query);
         }
-        if (checked != deliveries.count())
-            throw new Violation(
-                    "invented-window",
-                    "of " + deliveries.count() + " windows, " + checked + " belong to a version of a query");
+        for (String name : deliveries.queries())
+            for (long window : deliveries.of(name).keySet())
+                if (catalog.queries().stream().noneMatch(query -> answersFor(query, name, window)))
+                    throw new Violation("invented-window", name + " window " + window + " belongs to no version");
     }
 
-    private int check(Query query) {
+    private static boolean answersFor(Query query, String name, long window) {
+        return query.name().equals(name) && window >= query.firstWindow() && window < query.endWindow();
+    }
+
+    private void check(Query query) {
         SortedMap<Long, ResultWindow> delivered = deliveries
                 .of(query.name())
                 .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
@@ -81,7 +89,6 @@ final class ResultCheck {
                         "gave-up-wrongly",
                         what + " misses " + got.missingSources() + " sources, and only " + late + " were late for it");
         }
-        return delivered.size();
     }
 
     private List<ReferenceRun.Input> inputs(Query query, long window) {

@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.fault;
 
 /** A fault that is in force. Faults are counted by kind; the detail is for the trace. */
 record Fault(String kind, String detail, Runnable undo) {

@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.cluster;
 
 /** A promise that a simulated run broke. The kind is a short stable name, such as {@code wrong-window}. */
 public final class Violation extends RuntimeException {
@@ -6,7 +6,7 @@ public final class Violation extends RuntimeException {
 
     private final String kind;
 
-    Violation(String kind, String detail) {
+    public Violation(String kind, String detail) {
         super(kind + ": " + detail, null, false, false);
         this.kind = kind;
     }

@@ -1,5 +1,9 @@
-package dev.braid.simulator;
+package dev.braid.simulator.check;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SentBatch;
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.wire.Digest;
@@ -14,7 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Holds each ingest node's export against the batches that were sent. */
-final class ExportCheck {
+public final class ExportCheck {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration RETRY = Duration.ofMillis(500);
 
@@ -24,13 +28,13 @@ final class ExportCheck {
     private final Set<String> pending = new TreeSet<>();
     private String lastExcuse = "no reply";
 
-    ExportCheck(SimulatedCluster cluster, long firstWindow, long lastWindow) {
+    public ExportCheck(SimulatedCluster cluster, long firstWindow, long lastWindow) {
         this.cluster = cluster;
         this.firstWindow = firstWindow;
         this.lastWindow = lastWindow;
     }
 
-    void run(List<Source> sources) {
+    public void run(List<Source> sources) {
         var bySiteAndStream = new LinkedHashMap<String, List<SentBatch>>();
         for (Source source : sources)
             for (SentBatch sent : source.batches)

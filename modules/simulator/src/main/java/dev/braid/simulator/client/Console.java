@@ -1,5 +1,7 @@
-package dev.braid.simulator;
+package dev.braid.simulator.client;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.gateway.live.Subscriber;
@@ -12,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one query at a site's nodes, one at a time, and resumes at the next when one fails or falls silent. */
-final class Console {
+public final class Console {
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final long SILENCE_NANOS = 3_000_000_000L;
 
@@ -27,7 +29,7 @@ final class Console {
     private @Nullable Connection connection;
     private @Nullable String endedBecause;
 
-    Console(SimulatedCluster cluster, Site site, int turn, String query, long from, Deliveries deliveries) {
+    public Console(SimulatedCluster cluster, Site site, int turn, String query, long from, Deliveries deliveries) {
         this.cluster = cluster;
         this.site = site;
         this.turn = turn;
@@ -39,7 +41,7 @@ final class Console {
     }
 
     /** Whether it still waits for a window that is past its deadline. */
-    boolean isLagging() {
+    public boolean isLagging() {
         if (cluster.world.millis() <= Windows.deadlineMillis(next)) return false;
         long end = firstWindow;
         for (Query version : cluster.catalog().queries())

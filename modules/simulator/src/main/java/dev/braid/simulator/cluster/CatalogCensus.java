@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.cluster;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Counts what took effect in the catalog, whoever asked for it. */
-record CatalogCensus(Census census) {
-    void count(Catalog before, Catalog after) {
+public record CatalogCensus(Census census) {
+    public void count(Catalog before, Catalog after) {
         Set<Long> known = before.queries().stream().map(Query::id).collect(Collectors.toSet());
         for (Query query : after.queries()) if (!known.contains(query.id())) note(newVersion(before, query));
         for (Query query : before.queries())

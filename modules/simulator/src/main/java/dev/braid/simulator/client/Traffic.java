@@ -1,5 +1,6 @@
-package dev.braid.simulator;
+package dev.braid.simulator.client;
 
+import dev.braid.simulator.cluster.Geography;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;

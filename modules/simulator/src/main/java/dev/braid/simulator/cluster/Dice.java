@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.cluster;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Draws from lists. */
-record Dice(RandomGenerator random) {
-    <T> T one(List<T> items) {
+public record Dice(RandomGenerator random) {
+    public <T> T one(List<T> items) {
         return items.get(random.nextInt(items.size()));
     }
 
-    <T> List<T> some(List<T> items, int count) {
+    public <T> List<T> some(List<T> items, int count) {
         var shuffled = new ArrayList<>(items);
         Collections.shuffle(shuffled, random);
         return shuffled.subList(0, Math.min(count, shuffled.size()));

@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.cluster;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.ClusterFile;
@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The shipped members on virtual machines, and a client's way to reach them. */
-final class SimulatedCluster {
+public final class SimulatedCluster {
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CLIENT_DELAY = Duration.ofNanos(200_000);
     private static final List<Duration> RESENDS = List.of(Duration.ofMillis(200), Duration.ofMillis(400));
@@ -37,16 +37,16 @@ final class SimulatedCluster {
     private record BriefCut(List<NodeId> nodes, long sinceMillis) {}
 
     /** One start of a node. */
-    record Running(NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics) {}
+    public record Running(NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics) {}
 
-    final World world;
-    final Census census = new Census();
+    public final World world;
+    public final Census census = new Census();
 
     /** The nodes whose disk or clock may fail. No two share a trio or the catalog: the promises allow one such failure. */
-    final List<NodeId> unlucky = new ArrayList<>();
+    public final List<NodeId> unlucky = new ArrayList<>();
 
     /** As the newest catalog has it. */
-    Topology topology;
+    public Topology topology;
 
     private final ClusterFile file;
     private final Planner planner;
@@ -57,7 +57,7 @@ final class SimulatedCluster {
     private @Nullable Catalog newest;
     private final List<BiConsumer<Catalog, Catalog>> listeners = new ArrayList<>();
 
-    SimulatedCluster(World world, ClusterFile file, Planner planner, long farthestMillis) {
+    public SimulatedCluster(World world, ClusterFile file, Planner planner, long farthestMillis) {
         this.world = world;
         this.file = file;
         this.planner = planner;
@@ -67,7 +67,7 @@ final class SimulatedCluster {
     }
 
     /** Starts the site's new nodes, as an operator would: with a cluster file that has them, and before the catalog does. */
-    void startMachines(Site site) {
+    public void startMachines(Site site) {
         var grown = ClusterFile.of(
                 topology.with(site),
                 file.secrets().getFirst(),
@@ -78,7 +78,7 @@ final class SimulatedCluster {
     }
 
     /** Tells of each change of the catalog, with the versions before and after it, when the first node learns of it. */
-    void onChange(BiConsumer<Catalog, Catalog> listener) {
+    public void onChange(BiConsumer<Catalog, Catalog> listener) {
         listeners.add(listener);
     }
 
@@ -103,21 +103,21 @@ final class SimulatedCluster {
         if (before != null) listeners.forEach(listener -> listener.accept(before, catalog));
     }
 
-    Machine machine(NodeId node) {
+    public Machine machine(NodeId node) {
         return world.machine(node.name());
     }
 
-    Site siteOf(Machine machine) {
+    public Site siteOf(Machine machine) {
         return Objects.requireNonNull(sitesByMachine.get(machine.name()));
     }
 
-    List<NodeId> trioOf(Site site) {
+    public List<NodeId> trioOf(Site site) {
         return topology.trio(site.name()).members();
     }
 
     /** Null while the node is down, and once it has been removed. */
     @Nullable
-    Running running(NodeId node) {
+    public Running running(NodeId node) {
         return machine(node).isUp() && topology.contains(node) ? latest.get(node) : null;
     }
 
@@ -126,13 +126,13 @@ final class SimulatedCluster {
         return running == null ? null : running.member();
     }
 
-    boolean ready(NodeId node) {
+    public boolean ready(NodeId node) {
         Member member = member(node);
         return member != null && member.ready();
     }
 
     /** The running nodes that take themselves for the placer: usually one. */
-    List<NodeId> placers() {
+    public List<NodeId> placers() {
         return catalog().members().stream()
                 .filter(node -> running(node) instanceof Running running
                         && running.metrics().isPlacer())
@@ -140,12 +140,12 @@ final class SimulatedCluster {
     }
 
     /** The newest version that any node has had. */
-    Catalog catalog() {
+    public Catalog catalog() {
         return Objects.requireNonNull(newest);
     }
 
     /** Keeps clients from some nodes, and returns what lets them back. */
-    Runnable shutClientsOut(List<NodeId> nodes) {
+    public Runnable shutClientsOut(List<NodeId> nodes) {
         shutOut.addAll(nodes);
         long since = world.millis();
         return () -> {
@@ -155,7 +155,7 @@ final class SimulatedCluster {
     }
 
     /** Whether the site's clients were cut off, too briefly for any node to notice, as they sent this window's rows. */
-    boolean wasBrieflyCut(Site site, long window) {
+    public boolean wasBrieflyCut(Site site, long window) {
         return briefCuts.stream()
                 .anyMatch(cut -> !Collections.disjoint(cut.nodes(), trioOf(site))
                         && cut.sinceMillis() >= Windows.startMillis(window)
@@ -163,7 +163,7 @@ final class SimulatedCluster {
     }
 
     /** A request as HTTP would carry it: refused at once by a dead node, and timing out at a silent one. */
-    <T> void call(NodeId node, BiConsumer<Member, Consumer<T>> request, Consumer<T> reply, Runnable failed) {
+    public <T> void call(NodeId node, BiConsumer<Member, Consumer<T>> request, Consumer<T> reply, Runnable failed) {
         Member member = member(node);
         if (member == null) {
             world.after(CLIENT_DELAY, failed);
@@ -192,7 +192,7 @@ final class SimulatedCluster {
     }
 
     /** What the nodes say is wrong, for a failure's message. */
-    String complaints() {
+    public String complaints() {
         var text = new StringBuilder();
         for (Node node : topology.nodes()) {
             Member member = member(node.id());

@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.cluster;
 
 import dev.braid.platform.Metrics;
 import java.util.List;

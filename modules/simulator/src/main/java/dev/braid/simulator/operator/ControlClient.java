@@ -1,5 +1,9 @@
-package dev.braid.simulator;
+package dev.braid.simulator.operator;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.Violation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.control.Control;

@@ -1,5 +1,7 @@
-package dev.braid.simulator;
+package dev.braid.simulator.client;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trios;
@@ -19,13 +21,13 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /** A probe or a route feed. It makes a batch every 250 ms, and sends each until it has a receipt. */
-final class Source {
+public final class Source {
     private static final long BATCH_MILLIS = 250;
     private static final int MOST_IN_FLIGHT = 8;
     private static final long NOT_AWAITED = Long.MAX_VALUE;
 
     /** How a source looks for a node that answers. */
-    enum Manner {
+    public enum Manner {
         /** Tries another node after 50 ms, with several batches under way. */
         HEDGING,
         /** Sends one batch at a time to one node, until that fails or takes 3 s. */
@@ -34,9 +36,9 @@ final class Source {
         FLAKY
     }
 
-    final String name;
-    final Site site;
-    final List<SentBatch> batches = new ArrayList<>();
+    public final String name;
+    public final Site site;
+    public final List<SentBatch> batches = new ArrayList<>();
 
     private final SimulatedCluster cluster;
     private final World world;
@@ -54,7 +56,7 @@ final class Source {
     private boolean stopping;
     private boolean stopped;
 
-    Source(SimulatedCluster cluster, Site site, StreamDefinition stream, int number, Manner manner) {
+    public Source(SimulatedCluster cluster, Site site, StreamDefinition stream, int number, Manner manner) {
         this.cluster = cluster;
         this.site = site;
         this.stream = stream;
@@ -65,22 +67,22 @@ final class Source {
         preferred = number;
     }
 
-    void start() {
+    public void start() {
         long now = world.millis() / BATCH_MILLIS * BATCH_MILLIS;
         enqueue(Batch.of(name, now - BATCH_MILLIS, now, false, new Rows(stream.schema())));
         coverFrom(now);
     }
 
-    void stop() {
+    public void stop() {
         stopping = true;
     }
 
-    boolean finished() {
+    public boolean finished() {
         return stopped && inFlight == 0 && backlog.isEmpty();
     }
 
     /** Sends no new batch for a while. */
-    void fallSilent(Duration time) {
+    public void fallSilent(Duration time) {
         Runnable endPardon = pardon();
         silences++;
         world.after(time, () -> {
@@ -91,7 +93,7 @@ final class Source {
     }
 
     /** Allows late windows until the returned task has run and the source has caught up. */
-    Runnable pardon() {
+    public Runnable pardon() {
         pardons++;
         awaitedFromMillis = NOT_AWAITED;
         return () -> {

@@ -1,5 +1,8 @@
-package dev.braid.simulator;
+package dev.braid.simulator.fault;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.Dice;
 import dev.braid.cluster.NodeId;
 import dev.braid.wire.Windows;
 import dev.braid.world.World;
@@ -13,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Starts overlapping faults of every kind at random, and undoes each after a while. */
-final class Nemesis {
+public final class Nemesis {
     private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
     private static final long LONGEST_MILLIS = 10_000;
 
@@ -30,7 +33,7 @@ final class Nemesis {
     private final List<Fault> active = new ArrayList<>();
     private boolean huntsPlacer;
 
-    Nemesis(SimulatedCluster cluster) {
+    public Nemesis(SimulatedCluster cluster) {
         this.cluster = cluster;
         world = cluster.world;
         random = world.forkRandom();
@@ -49,7 +52,7 @@ final class Nemesis {
     }
 
     /** Each storm draws its own few kinds and its own pace, which reaches states that an even mix never does. */
-    void storm(Duration length) {
+    public void storm(Duration length) {
         nodeFaults.chooseUnluckyNodes();
         List<Supplier<@Nullable Fault>> chosen = dice.some(kinds, random.nextInt(2, kinds.size() + 1));
         long meanGapMillis = dice.one(List.of(300L, 800L, 2000L));

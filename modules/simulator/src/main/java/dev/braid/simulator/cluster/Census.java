@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.cluster;
 
 import java.util.Map;
 import java.util.Set;
@@ -7,24 +7,24 @@ import java.util.TreeMap;
 
 /** How often things happened in some runs. A storm that never does a thing proves nothing about it. */
 public final class Census {
-    static final String FAULT = "fault";
-    static final String CONFIRMED = "confirmed";
+    public static final String FAULT = "fault";
+    public static final String CONFIRMED = "confirmed";
 
     private final SortedMap<String, Long> counts = new TreeMap<>();
 
-    void add(String group, String what) {
+    public void add(String group, String what) {
         add(group, what, 1);
     }
 
-    void add(String group, String what, long times) {
+    public void add(String group, String what, long times) {
         if (times > 0) counts.merge(group + ": " + what, times, Long::sum);
     }
 
-    synchronized void addAll(Census other) {
+    public synchronized void addAll(Census other) {
         other.counts.forEach((name, times) -> counts.merge(name, times, Long::sum));
     }
 
-    long total(String group) {
+    public long total(String group) {
         return counts.entrySet().stream()
                 .filter(count -> count.getKey().startsWith(group + ": "))
                 .mapToLong(Map.Entry::getValue)
@@ -32,7 +32,7 @@ public final class Census {
     }
 
     /** Each as "group: what". */
-    Set<String> happened() {
+    public Set<String> happened() {
         return counts.keySet();
     }
 

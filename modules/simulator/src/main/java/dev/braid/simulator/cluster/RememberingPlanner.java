@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.cluster;
 
 import dev.braid.operators.plan.Planner;
 import dev.braid.sql.SqlPlanner;

@@ -1,4 +1,4 @@
-package dev.braid.simulator;
+package dev.braid.simulator.cluster;
 
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
@@ -16,8 +16,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** Draws the sites of a simulated cluster, and the network between them. */
-final class Geography {
-    static final String MEASUREMENTS = "measurements";
+public final class Geography {
+    public static final String MEASUREMENTS = "measurements";
     static final String ROUTE_CHANGES = "route_changes";
 
     private static final double FARTHEST_KM = 20_000;
@@ -35,7 +35,7 @@ final class Geography {
     private Geography() {}
 
     /** Three nodes a site. A small cluster may also have a site of two that borrows, and one with a spare. */
-    static Topology draw(int siteCount, RandomGenerator random) {
+    public static Topology draw(int siteCount, RandomGenerator random) {
         int regions = siteCount <= 6
                 ? random.nextInt(2, Math.min(siteCount, 4) + 1)
                 : siteCount < 100 ? 5 : CONTINENTS.size();
@@ -70,7 +70,7 @@ final class Geography {
     }
 
     /** One more site, in a region that may be new too. */
-    static Site newSite(Topology topology, RandomGenerator random) {
+    public static Site newSite(Topology topology, RandomGenerator random) {
         Site site = site(
                 topology.sites().size(),
                 random.nextInt(topology.regions().size() + 1) % CONTINENTS.size(),
@@ -80,7 +80,7 @@ final class Geography {
         return Trios.form(site, List.of(List.of()), topology);
     }
 
-    static Node node(String site, int number) {
+    public static Node node(String site, int number) {
         return new Node(
                 new NodeId(site + "-" + number), site, site + ":" + (7000 + number), site + ":" + (8000 + number));
     }

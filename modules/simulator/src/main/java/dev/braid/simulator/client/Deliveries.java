@@ -1,47 +1,45 @@
-package dev.braid.simulator;
+package dev.braid.simulator.client;
 
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** What the consoles got. Every copy of a window must be the same. */
-final class Deliveries {
+public final class Deliveries {
     /** A window's first copy at one console site. */
     private record Arrival(String query, long window, String site) {}
 
     private final SortedMap<String, SortedMap<Long, ResultWindow>> byQuery = new TreeMap<>();
     private final Map<Arrival, Long> delays = new LinkedHashMap<>();
 
-    void add(String query, String site, ResultWindow window, long nowMillis) {
+    public void add(String query, String site, ResultWindow window, long nowMillis) {
         ResultWindow first =
                 byQuery.computeIfAbsent(query, _ -> new TreeMap<>()).putIfAbsent(window.window(), window);
         if (first != null && !describe(first).equals(describe(window)))
             throw new Violation(
-                    (first.leftOutSites().contains(site)
-                                            && !window.leftOutSites().contains(site))
-                                    || isOverrun(query, first, window)
-                            ? "suspended-console-overran"
-                            : "consoles-disagree",
+                    "consoles-disagree",
                     query + " window " + window.window() + " was " + describe(first) + ", and at " + site + " "
                             + describe(window));
         delays.putIfAbsent(new Arrival(query, window.window(), site), nowMillis - Windows.endMillis(window.window()));
     }
 
-    SortedMap<Long, ResultWindow> of(String query) {
+    public SortedMap<Long, ResultWindow> of(String query) {
         return byQuery.getOrDefault(query, new TreeMap<>());
     }
 
-    int count() {
-        return byQuery.values().stream().mapToInt(Map::size).sum();
+    public Set<String> queries() {
+        return byQuery.keySet();
     }
 
     /** The windows from this one on that reached some console site after their deadline. */
-    List<String> lateFrom(long window) {
+    public List<String> lateFrom(long window) {
         return delays.entrySet().stream()
                 .filter(delay -> delay.getKey().window() >= window && delay.getValue() > Windows.DEADLINE_MILLIS)
                 .map(delay -> delay.getKey() + " after " + delay.getValue() + " ms")
@@ -49,15 +47,8 @@ final class Deliveries {
     }
 
     /** The delay of each window's first copy at each console site, in ascending order. */
-    long[] delaysMillis() {
+    public long[] delaysMillis() {
         return delays.values().stream().mapToLong(Long::longValue).sorted().toArray();
-    }
-
-    /** Whether only consoles at suspended sites had the earlier answer: a known limit, which is still a failure. */
-    private boolean isOverrun(String query, ResultWindow first, ResultWindow later) {
-        return delays.keySet().stream()
-                .filter(arrival -> arrival.query().equals(query) && arrival.window() == first.window())
-                .allMatch(arrival -> later.leftOutSites().contains(arrival.site()));
     }
 
     private static String describe(ResultWindow window) {

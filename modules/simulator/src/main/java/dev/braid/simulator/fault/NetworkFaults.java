@@ -1,5 +1,7 @@
-package dev.braid.simulator;
+package dev.braid.simulator.fault;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Dice;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;

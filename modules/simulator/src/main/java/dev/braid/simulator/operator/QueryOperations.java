@@ -1,5 +1,6 @@
-package dev.braid.simulator;
+package dev.braid.simulator.operator;
 
+import dev.braid.simulator.cluster.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
-package dev.braid.simulator;
+package dev.braid.simulator.client;
 
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
@@ -8,11 +9,11 @@ import dev.braid.wire.Windows;
 import org.jspecify.annotations.Nullable;
 
 /** A batch that a source made, and the first receipt that it got. */
-final class SentBatch {
-    final Site site;
-    final String stream;
-    final Batch batch;
-    SaveOutcome.@Nullable Saved receipt;
+public final class SentBatch {
+    public final Site site;
+    public final String stream;
+    public final Batch batch;
+    public SaveOutcome.@Nullable Saved receipt;
 
     SentBatch(Site site, String stream, Batch batch) {
         this.site = site;
@@ -20,11 +21,11 @@ final class SentBatch {
         this.batch = batch;
     }
 
-    long firstWindow() {
+    public long firstWindow() {
         return Windows.of(batch.from());
     }
 
-    long lastWindow() {
+    public long lastWindow() {
         return Windows.of(batch.until() - 1);
     }
 

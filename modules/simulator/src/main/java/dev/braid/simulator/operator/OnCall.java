@@ -1,11 +1,13 @@
-package dev.braid.simulator;
+package dev.braid.simulator.operator;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.client.Source;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
 /** An operator who changes the cluster at the worst moments. */
-final class OnCall {
+public final class OnCall {
     private static final int MOST_OPERATIONS_A_STORM = 6;
     private static final List<String> PAGES =
             List.of("status", "why-stale", "nodes", "network", "queries/recent/explain");
@@ -16,7 +18,7 @@ final class OnCall {
     private long stormEndNanos;
     private boolean rolling;
 
-    OnCall(SimulatedCluster cluster, List<Source> sources) {
+    public OnCall(SimulatedCluster cluster, List<Source> sources) {
         client = new ControlClient(cluster);
         machines = new MachineOperations(client);
         operations.addAll(machines.all());
@@ -25,7 +27,7 @@ final class OnCall {
         operations.add(this::roll);
     }
 
-    void actDuring(Duration length) {
+    public void actDuring(Duration length) {
         stormEndNanos = client.cluster.world.nanos() + length.toNanos();
         for (int left = client.random.nextInt(MOST_OPERATIONS_A_STORM + 1); left > 0; left--)
             client.within(length, client.dice.one(operations));
@@ -34,7 +36,7 @@ final class OnCall {
     }
 
     /** Whether every change of machines that was begun has been seen through. */
-    boolean isIdle() {
+    public boolean isIdle() {
         return machines.isIdle() && !rolling;
     }
 

@@ -1,5 +1,7 @@
-package dev.braid.simulator;
+package dev.braid.simulator.fault;
 
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Dice;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;

@@ -1,0 +1,2 @@
+/** Probes and consoles, which check each answer as it comes. */
+package dev.braid.simulator.client;

@@ -1,0 +1,2 @@
+/** What goes wrong in a storm. */
+package dev.braid.simulator.fault;

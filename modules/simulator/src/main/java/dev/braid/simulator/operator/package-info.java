@@ -1,0 +1,2 @@
+/** What an operator does meanwhile. */
+package dev.braid.simulator.operator;
