@@ -1,10 +1,10 @@
 package dev.braid.simulator;
 
-import dev.braid.simulator.cluster.Census;
-import dev.braid.simulator.cluster.Violation;
-import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Tool;
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.cluster.Violation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,24 +1,24 @@
 package dev.braid.simulator;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Geography;
-import dev.braid.simulator.cluster.Census;
-import dev.braid.simulator.cluster.CatalogCensus;
-import dev.braid.simulator.cluster.Violation;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.client.Console;
-import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.check.ResultCheck;
-import dev.braid.simulator.check.ExportCheck;
-import dev.braid.simulator.fault.Nemesis;
-import dev.braid.simulator.operator.OnCall;
-import dev.braid.simulator.operator.Prelude;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
+import dev.braid.simulator.check.ExportCheck;
+import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.CatalogCensus;
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.fault.Nemesis;
+import dev.braid.simulator.operator.OnCall;
+import dev.braid.simulator.operator.Prelude;
 import dev.braid.wire.Windows;
 import dev.braid.world.Effect;
 import dev.braid.world.Machine;
@@ -27,7 +27,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -122,8 +121,7 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
                 .bytes(path -> !cluster.siteOf(path.from)
                         .name()
                         .equals(cluster.siteOf(path.to).name()));
-        for (Effect effect : Effect.values())
-            cluster.census.add("effect", effect.toString(), world.count(effect));
+        for (Effect effect : Effect.values()) cluster.census.add("effect", effect.toString(), world.count(effect));
         return new Outcome(world.eventCount(), cluster.census, batches, deliveries.delaysMillis(), bytes);
     }
 

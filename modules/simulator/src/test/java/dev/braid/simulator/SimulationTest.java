@@ -1,11 +1,11 @@
 package dev.braid.simulator;
 
-import dev.braid.simulator.cluster.Census;
-import dev.braid.simulator.cluster.Violation;
-import dev.braid.simulator.cluster.RememberingPlanner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.operators.plan.Planner;
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.world.Effect;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,14 +37,16 @@ class SimulationTest {
             try {
                 census.addAll(run(seed, 2).census());
             } catch (AssertionError failure) {
-                if (!(failure.getCause() instanceof Violation violation) || !violation.kind().equals("late-after-brief-cut"))
-                    throw failure;
+                if (!(failure.getCause() instanceof Violation violation)
+                        || !violation.kind().equals("late-after-brief-cut")) throw failure;
                 census.add("known", "limit");
             }
         });
         assertThat(census.total("known")).isLessThanOrEqualTo(1 + SEEDS / 20);
         assertThat(census.happened())
-                .containsAll(List.of(Effect.values()).stream().map(effect -> "effect: " + effect).toList())
+                .containsAll(List.of(Effect.values()).stream()
+                        .map(effect -> "effect: " + effect)
+                        .toList())
                 .contains(
                         "victim: the placer",
                         "victim: a catalog member",

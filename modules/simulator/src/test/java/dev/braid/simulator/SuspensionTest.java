@@ -1,11 +1,5 @@
 package dev.braid.simulator;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Geography;
-import dev.braid.simulator.cluster.RememberingPlanner;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.client.Console;
-import dev.braid.simulator.client.Deliveries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
@@ -17,6 +11,12 @@ import dev.braid.control.Control;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.results.ResultWindow;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;

@@ -1,11 +1,11 @@
 package dev.braid.simulator.check;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Violation;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.client.SentBatch;
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.ExportOutcome;
+import dev.braid.simulator.client.SentBatch;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Digest;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,16 +1,16 @@
 package dev.braid.simulator.check;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Violation;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.client.SentBatch;
-import dev.braid.simulator.client.Deliveries;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
 import dev.braid.results.ResultWindow;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.client.SentBatch;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.sql.ReferenceRun;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -61,14 +61,23 @@ public final class ResultCheck {
                     throw new Violation("invented-window", name + " window " + window + " belongs to no version");
     }
 
-    private static boolean answersFor(Query query, String name, long window) {
-        return query.name().equals(name) && window >= query.firstWindow() && window < query.endWindow();
+    private boolean answersFor(Query query, String name, long window) {
+        return query.name().equals(name) && window >= query.firstWindow() && window < checkedEnd(query);
+    }
+
+    /** A drop waits for nobody, so a console that is cut off may get more windows. They must still be the query's. */
+    private long checkedEnd(Query query) {
+        return catalog.queries().stream()
+                .filter(later -> later.name().equals(query.name()) && later.id() > query.id())
+                .mapToLong(Query::firstWindow)
+                .min()
+                .orElse(Query.OPEN);
     }
 
     private void check(Query query) {
         SortedMap<Long, ResultWindow> delivered = deliveries
                 .of(query.name())
-                .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
+                .subMap(query.firstWindow(), Math.max(query.firstWindow(), checkedEnd(query)));
         var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), query.inputFromWindow());
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));

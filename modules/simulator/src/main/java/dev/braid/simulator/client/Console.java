@@ -1,13 +1,13 @@
 package dev.braid.simulator.client;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Violation;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.gateway.live.Subscriber;
 import dev.braid.gateway.live.Subscription;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +38,10 @@ public final class Console {
         firstWindow = from;
         next = from;
         watchOver();
+    }
+
+    public long nextWindow() {
+        return next;
     }
 
     /** Whether it still waits for a window that is past its deadline. */

@@ -1,7 +1,7 @@
 package dev.braid.simulator.client;
 
-import dev.braid.simulator.cluster.Violation;
 import dev.braid.results.ResultWindow;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package dev.braid.simulator.client;
 
-import dev.braid.simulator.cluster.Violation;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import org.jspecify.annotations.Nullable;
 

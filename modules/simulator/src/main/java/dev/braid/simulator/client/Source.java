@@ -1,7 +1,5 @@
 package dev.braid.simulator.client;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Violation;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trios;
@@ -9,6 +7,8 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import dev.braid.world.World;
 import java.time.Duration;

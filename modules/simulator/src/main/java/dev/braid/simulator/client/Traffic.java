@@ -1,9 +1,9 @@
 package dev.braid.simulator.client;
 
-import dev.braid.simulator.cluster.Geography;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.simulator.cluster.Geography;
 import dev.braid.wire.Windows;
 import java.util.random.RandomGenerator;
 

@@ -1,9 +1,9 @@
 package dev.braid.simulator.fault;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.cluster.NodeId;
 import dev.braid.simulator.cluster.Census;
 import dev.braid.simulator.cluster.Dice;
-import dev.braid.cluster.NodeId;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
 import dev.braid.world.World;
 import java.time.Duration;

@@ -1,20 +1,22 @@
 package dev.braid.simulator.fault;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Dice;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Bottleneck;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualNetwork;
 import dev.braid.world.VirtualPath;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What can happen between machines. */
@@ -25,10 +27,14 @@ final class NetworkFaults {
     private final Dice dice;
 
     /** A region, a site or a node. */
-    private record Place(String name, List<NodeId> nodes) implements Predicate<Machine> {
+    private record Place(String name, List<NodeId> nodes, Set<String> names) implements Predicate<Machine> {
+        Place(String name, List<NodeId> nodes) {
+            this(name, nodes, nodes.stream().map(NodeId::name).collect(Collectors.toSet()));
+        }
+
         @Override
         public boolean test(Machine machine) {
-            return nodes.contains(new NodeId(machine.name()));
+            return names.contains(machine.name());
         }
     }
 

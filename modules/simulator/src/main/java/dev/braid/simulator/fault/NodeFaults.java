@@ -1,12 +1,12 @@
 package dev.braid.simulator.fault;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Dice;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Census;
-import dev.braid.simulator.cluster.Dice;
-import dev.braid.simulator.cluster.Violation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.control.Control;
+import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

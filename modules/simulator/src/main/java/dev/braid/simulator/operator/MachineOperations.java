@@ -1,11 +1,11 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Geography;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,13 +1,13 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Dice;
-import dev.braid.simulator.cluster.Violation;
-import dev.braid.simulator.client.Deliveries;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.cluster.Census;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.simulator.cluster.Census;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayDeque;

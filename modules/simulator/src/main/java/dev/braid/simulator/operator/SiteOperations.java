@@ -1,8 +1,8 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.client.Source;
 import dev.braid.cluster.Site;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
