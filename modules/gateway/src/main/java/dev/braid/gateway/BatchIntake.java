@@ -37,7 +37,7 @@ final class BatchIntake {
         loop = backend.loop();
         decoder = new BatchDecoder(backend);
         Runtime runtime = Runtime.getRuntime();
-        queue = new BatchQueue(loop, runtime.availableProcessors(), runtime.maxMemory(), backend.ingest()::turnedAway);
+        queue = new BatchQueue(loop, runtime.availableProcessors(), runtime.maxMemory(), backend.ingest()::heldUp);
         receiptTiming = metrics.timing("braid_http_receipt_seconds", "From a batch's last byte to its receipt");
         savedRows = metrics.counter("braid_http_saved_rows_total", "Rows in receipts, repeats included");
         rejectedRows = metrics.counter("braid_http_rejected_rows_total", "Bad rows that receipts listed");
@@ -111,6 +111,7 @@ final class BatchIntake {
 
         @Override
         public void refuse() {
+            backend.ingest().turnedAway();
             exchange.refuse(new Refusal(
                     429, "this node has more batches than it can parse; send it again, here or to another node"));
         }

@@ -24,7 +24,10 @@ public interface Ingest {
 
     List<Warning> warnings();
 
-    /** The gateway has refused a batch before it got here, for overload: its source may be slow to try another node. */
+    /** Requests are waiting where ingest can't see them, so the last 100 ms and the next don't count against sources. */
+    default void heldUp() {}
+
+    /** The gateway has refused or dropped a request, for overload: its source may be slow to try another node. */
     default void turnedAway() {}
 
     /**

@@ -111,6 +111,11 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public void heldUp() {
+        for (TrioMember member : members.values()) member.heldUp();
+    }
+
+    @Override
     public void turnedAway() {
         for (TrioMember member : members.values()) member.turnedAway();
     }

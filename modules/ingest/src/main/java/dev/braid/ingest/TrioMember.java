@@ -46,6 +46,7 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -196,6 +197,10 @@ final class TrioMember implements Peer.Handler {
         return !watchdog.wasTroubledWithin(LATELY_NANOS);
     }
 
+    void heldUp() {
+        watchdog.heldUp();
+    }
+
     void turnedAway() {
         watchdog.refused();
     }
@@ -228,7 +233,7 @@ final class TrioMember implements Peer.Handler {
                 recovery.isReady(),
                 isStoring(),
                 watchdog.failures(),
-                watchdog.stalls(),
+                watchdog.stalledMillis(),
                 ledger.syncedSealsBefore(),
                 ledger.settledBefore());
     }
@@ -270,7 +275,12 @@ final class TrioMember implements Peer.Handler {
 
     @Override
     public void stumbled(Peer peer) {
-        roster.excuse(peer.slot(), peers.siteMillis());
+        roster.stumbled(peer.slot());
+    }
+
+    @Override
+    public void delayed(long nanos) {
+        watchdog.delayed(nanos);
     }
 
     @Override
@@ -308,12 +318,12 @@ final class TrioMember implements Peer.Handler {
         if (retired) return;
         loop.schedule(Watchdog.TICK_NANOS, this::tick);
         watchdog.wake();
-        watchdog.tick();
+        watchdog.tick(nextPeer().slot());
         for (Peer peer : peers) peer.tick();
         if (receipts.tick()) watchdog.refused();
         recovery.tick();
         if (recovery.isReady()) history.tick();
-        roster.watchForOutage(peers.siteMillis());
+        closer.tick();
         if (holdings.regainedRoom()) for (Peer peer : peers) peer.reset();
 
         store.log().prepare();
@@ -333,6 +343,11 @@ final class TrioMember implements Peer.Handler {
     private int releaseHere() {
         closer.reconsider();
         return roster.releaseSilent(peers.siteMillis());
+    }
+
+    private Peer nextPeer() {
+        List<NodeId> members = trio.members();
+        return Objects.requireNonNull(peers.find(members.get((members.indexOf(self) + 1) % members.size())));
     }
 
     private boolean isStoring() {

@@ -164,4 +164,14 @@ class ClosingTest {
         long before = site.run(3000).wires.messages;
         assertThat(site.run(10_000).wires.messages - before).isLessThanOrEqualTo(10 * 14);
     }
+
+    @Test
+    void threeMembersWithTheSameBatchesSealAfterOneSyncOfTheirOwn() {
+        site.addProbes(30, false);
+        site.run(15_000).world.machines().forEach(machine -> machine.disk().syncNanos = 10_000_000);
+        long window = site.window();
+        // The last batches may have to wait for a sync that is under way.
+        assertThat(site.run(30_000).worstDelayMillis(window)).isLessThan(23);
+        Promises.check(site);
+    }
 }

@@ -61,7 +61,7 @@ final class Faults {
 
     private void inject(int node, long millis) {
         Machine machine = site.machine(node);
-        int kind = random.nextInt(15);
+        int kind = random.nextInt(19);
         LOG.debug(
                 "at {} ms: fault {} on node {} for {} ms",
                 site.world.millis() - World.START_MILLIS,
@@ -97,10 +97,35 @@ final class Faults {
                         site.machine(0)::mendClock);
             case 12 -> site.addProbe(node, random.nextBoolean());
             case 13 -> disturbProbe(millis);
+            case 14 -> {
+                site.cutFromClients(node);
+                during(millis % 700, () -> site.isolate(node), site::heal);
+            }
+            case 15 -> crashAsAWindowCloses(node, millis);
+            case 16 -> starve(machine, millis);
+            case 17 -> site.addProbe(node, true);
             default -> {
                 backups.put(node, machine.disk().copy());
                 site.publish();
             }
+        }
+    }
+
+    /** One member fails within a few syncs of a window's end, and often another soon after. */
+    private void crashAsAWindowCloses(int node, long millis) {
+        site.runToPhase(0).run(random.nextLong(random.nextBoolean() ? 5 : 100));
+        during(millis % 1000, () -> harmDisk(node), site.machine(node)::start);
+        Machine other = site.run(random.nextLong(3) * random.nextLong(300)).machine(random.nextInt(3));
+        during(random.nextLong(1000), other::losePower, other::start);
+    }
+
+    /** Short stalls, back to back. */
+    private void starve(Machine machine, long forMillis) {
+        long longest = random.nextLong(50, 600);
+        for (long at = 0; at < forMillis; ) {
+            long millis = random.nextLong(longest);
+            site.world.after(Duration.ofMillis(at), () -> during(millis, machine::pause, machine::resume));
+            at += millis + 1 + random.nextLong(10);
         }
     }
 

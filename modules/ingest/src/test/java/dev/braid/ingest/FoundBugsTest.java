@@ -79,7 +79,7 @@ class FoundBugsTest {
         probe.queueMillis = 900;
         site.run(5000);
         probe.queueMillis = 0;
-        site.run(1000).machine(0).load = 0.5;
+        site.machine(0).load = 0.5;
         Promises.check(site.run(5000));
     }
 
@@ -141,5 +141,20 @@ class FoundBugsTest {
         site.run(30_000).probes.add(new Probe(site, "a", 0, false));
         site.run(15_000);
         assertThat(site.windows().lastKey()).isGreaterThan(site.window() - 3);
+    }
+
+    @Test
+    void aSourceThatIsAwaitedOnlyFromItsResendIsStillAwaitedAfterAPowerCut() {
+        site.addProbes(6, false);
+        site.run(3000).isolate(0);
+        Batch first = TestSite.batch("a", site.run(100).world.millis() - 250, site.world.millis(), false, 0);
+        site.save(0, first);
+        site.run(2000).heal();
+        var receipt = (SaveOutcome.Saved) site.run(1000).runToPhase(300).save(1, first);
+        site.world.machines().forEach(Machine::losePower);
+        site.world.machines().forEach(Machine::start);
+        Batch backlog = TestSite.batch("a", first.until(), site.run(3000).world.millis(), true, 9);
+        assertThat(SavingTest.late(site.save(1, backlog)))
+                .allMatch(window -> Windows.startMillis(window) < receipt.openFromMillis());
     }
 }

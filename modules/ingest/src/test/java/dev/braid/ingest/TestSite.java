@@ -56,6 +56,8 @@ final class TestSite {
     long safeBeforeWindow = Long.MAX_VALUE;
     long version = 1;
     long requests;
+    /** Whether a request that meets a cut is lost for good, as when a firewall has forgotten its connection. */
+    boolean requestsVanish;
 
     private final Set<Integer> cutFromClients = new HashSet<>();
     private final Map<Integer, TrioIngest> running = new HashMap<>();
@@ -68,6 +70,7 @@ final class TestSite {
     /** The first three nodes form a trio, unless {@link #trios} is changed before the start. */
     TestSite(long seed, int nodes) {
         world = new World(seed);
+        world.traced = Boolean.getBoolean("ingest.trace");
         wires = new Wires(world);
         for (int i = 0; i < nodes; i++) {
             int index = i;
@@ -252,7 +255,7 @@ final class TestSite {
             if (!cutFromClients.contains(node)) arrive.run();
         };
         if (!cutFromClients.contains(node)) world.afterNanos(100_000, arrive);
-        else
+        else if (!requestsVanish)
             world.after(
                     Duration.ofMillis(200),
                     () -> world.after(Duration.ofMillis(cutFromClients.contains(node) ? 400 : 0), lastTry));

@@ -4,6 +4,8 @@ import dev.braid.platform.Metrics;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -42,7 +44,7 @@ public final class HttpServer {
     public interface Handler {
         void serve(Exchange exchange);
 
-        /** The server has itself answered 429, for want of memory or connections. */
+        /** The server has itself answered 429, or may have dropped a connection unread. */
         default void overloaded() {}
     }
 
@@ -84,6 +86,7 @@ public final class HttpServer {
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_PASS))
+                .handler(new AcceptCounter())
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
@@ -125,8 +128,10 @@ public final class HttpServer {
 
     /** The oldest connection without a token makes way, so that strangers can't shut out a probe. */
     private void admit(Channel channel) {
-        if (trusted.size() + strangers.size() >= limits.connections() + MOST_TURNED_AWAY)
+        if (trusted.size() + strangers.size() >= limits.connections() + MOST_TURNED_AWAY) {
             strangers.removeFirst().evict();
+            handler.overloaded();
+        }
         var connection = new HttpConnection(this, limits, channel);
         strangers.add(connection);
         channel.closeFuture().addListener(_ -> {
@@ -140,5 +145,23 @@ public final class HttpServer {
     private void tick() {
         for (HttpConnection connection : List.copyOf(strangers)) connection.tick(TICK_SECONDS);
         for (HttpConnection connection : List.copyOf(trusted)) connection.tick(TICK_SECONDS);
+    }
+
+    /** A pass that accepts all it may leaves others in the kernel's backlog, which drops them in silence once it is full. */
+    private final class AcceptCounter extends ChannelInboundHandlerAdapter {
+        private int accepted;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object connection) {
+            accepted++;
+            context.fireChannelRead(connection);
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            if (accepted >= ACCEPTS_PER_PASS) handler.overloaded();
+            accepted = 0;
+            context.fireChannelReadComplete();
+        }
     }
 }

@@ -11,9 +11,7 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes each window once it has ended and every awaited source has covered it or been given up on. Before giving up, it
- * hears from every live peer, after the grace, that the peer has nothing more and knows of no reason to wait.
+ * Closes windows in two steps. A member <i>judges</i> a window once it has ended and every awaited source has covered it or
+ * been given up on, which takes the word of every live peer. It closes the window only when a peer has judged it too. Two
+ * members store a source's first batch, so one of any two knows of it, and no member makes rows late on its own.
  */
 public final class Closer {
     /** What closing needs from the rest of the member. */
@@ -37,21 +36,17 @@ public final class Closer {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Closer.class);
-
     /** Sources that are still missing then may have reached only the other peer, through a member that has died. */
     private static final long STALL_MILLIS = 80;
 
+    /** While both peers answer, what one has and this member lacks is nearly always on its way. */
+    private static final long COPY_LAG_MILLIS = 30;
+
     private static final long LOOK_AGAIN_MILLIS = 100, FORWARDER_MILLIS = 10;
-
-    /** What one peer has said since the grace ran out. */
-    private static final class Poll {
-        final long id;
-        long remainingMillis = -1;
-
-        Poll(long id) {
-            this.id = id;
-        }
-    }
+    /** Without sources the first member judges first, which saves an idle trio the others' messages. */
+    private static final long IDLE_TURN_MILLIS = 25;
+    /** The answer to no poll says how far its sender has judged, and whether the last window is plain. Older releases ignore it. */
+    private static final long UNASKED = 0;
 
     private final Loop loop;
     private final Pulse pulse;
@@ -63,12 +58,15 @@ public final class Closer {
     private final Surroundings surroundings;
     private final Watchdog watchdog;
     private final Patience patience;
-    private final @Nullable Poll[] polls = new Poll[2];
-    private long pollCount;
+    private final Polls polls;
+    private final long[] toldBefore = new long[2];
+
     private long waitingWindow;
     private long lookAt;
-    private long firstPolledAt;
+    private long mostMissingAt;
+    private long peerJudgedAt;
     private boolean askedStalled;
+    private boolean askedForAll;
 
     public Closer(
             Loop loop,
@@ -89,34 +87,30 @@ public final class Closer {
         this.agreement = agreement;
         this.surroundings = surroundings;
         patience = new Patience(roster, health);
+        polls = new Polls(peers);
     }
 
     public void step() {
-        while (ledger.closedBefore() - ledger.sealedBefore() < Agreement.MAX_UNDECIDED) {
-            long window = ledger.closedBefore();
-            long now = peers.siteMillis();
-            if (now < Windows.endMillis(window)) {
-                wakeIn(Windows.endMillis(window) - now);
-                return;
-            }
-            // Alone, a member may not know of every source, and could seal nothing anyway.
-            if (watchdog.hasJustWoken() || (!isInTouch(peers.get(0)) && !isInTouch(peers.get(1)))) return;
-            List<SourceId> missing = roster.covered(window) ? List.of() : giveUp(window, now);
-            if (missing == null || !agreement.close(missing)) return;
-            if (!missing.isEmpty())
-                LOG.info(
-                        "Window {} gave up on {} of {} sources, such as {}",
-                        window,
-                        missing.size(),
-                        roster.awaitedCount(),
-                        missing.getFirst().name());
-            roster.gaveUp(window, missing, now);
+        while (roster.judgedBefore() - ledger.sealedBefore() < Agreement.MAX_UNDECIDED && judge()) {}
+        long judgedBefore = roster.judgedBefore();
+        for (long window = ledger.closedBefore(); window < judgedBefore && isSeconded(window); window++)
+            if (!agreement.close()) break;
+        if (roster.awaitedCount() == 0 && judgedBefore == ledger.closedBefore()) return;
+        for (int slot = 0; slot < 2; slot++) {
+            if (toldBefore[slot] == judgedBefore || !peers.get(slot).isOpen()) continue;
+            toldBefore[slot] = judgedBefore;
+            int plain = agreement.isPlain(judgedBefore - 1) ? 1 : 0;
+            peers.get(slot).send(Item.POLL_ANSWER).varint(UNASKED).varint(judgedBefore << 1 | plain);
         }
     }
 
-    /** The sources that the first open window is waiting for. */
+    public void tick() {
+        patience.survey(peers.siteMillis());
+    }
+
+    /** The sources that the first window to be judged is waiting for. */
     public List<SourceId> waitingFor() {
-        return ids(uncovered(ledger.closedBefore()));
+        return ids(uncovered(roster.judgedBefore()));
     }
 
     /** Looks at the sources again in the next pass. */
@@ -138,60 +132,98 @@ public final class Closer {
             if (source != null
                     && source.awaited
                     && source.releasedThroughWindow < window
-                    && (source.reliesOn(Roster.SELF) || source.excuse != Source.Excuse.NONE)) sources.add(source);
+                    && (source.reliesOn(1 << Roster.SELF) || source.excuse.isGranted())) sources.add(source);
         }
         surroundings.supply(peer, window, reaches);
-        long remaining =
-                watchdog.isUnsure() ? LOOK_AGAIN_MILLIS : remainingMillis(sources, endedAt(window, peers.siteMillis()));
-        peer.send(Item.POLL_ANSWER).varint(id).varint(remaining);
+        long endedAt = endedAt(window, peers.siteMillis());
+        peer.send(Item.POLL_ANSWER).varint(id).varint(remainingMillis(sources, endedAt, endedAt));
     }
 
     public void receiveAnswer(Peer peer, WireReader in) {
         long id = in.varint();
-        long remainingMillis = in.varint();
-        Poll poll = polls[peer.slot()];
-        if (poll != null && poll.id == id) poll.remainingMillis = remainingMillis;
+        long value = in.varint();
+        if (id != UNASKED) {
+            polls.answered(peer, id, value);
+            return;
+        }
+        if (roster.peersJudgedBefore() <= roster.judgedBefore()) peerJudgedAt = health.nowMillis();
+        roster.peerJudged(peer.slot(), value >>> 1);
+        if ((value & 1) != 0) agreement.receivePlain(peer, (value >>> 1) - 1);
     }
 
     public void forget(Peer peer) {
-        polls[peer.slot()] = null;
+        polls.forget(peer);
+        toldBefore[peer.slot()] = 0;
+        roster.peerJudged(peer.slot(), 0);
+    }
+
+    /** False if the next window has to wait. */
+    private boolean judge() {
+        long window = roster.judgedBefore();
+        long now = peers.siteMillis();
+        long due = Windows.endMillis(window);
+        if (now >= due && roster.awaitedCount() == 0 && agreement.rank() > 0 && !isSeconded(window))
+            due += IDLE_TURN_MILLIS;
+        if (now < due) {
+            wakeIn(due - now);
+            return false;
+        }
+        if (!peers.get(0).isCaughtUp() && !peers.get(1).isCaughtUp()) return false;
+        List<SourceId> absent = roster.covered(window) ? List.of() : giveUp(window, now);
+        if (absent == null) return false;
+        if (!absent.isEmpty())
+            LOG.info(
+                    "Window {} gave up on {} of {} sources, such as {}",
+                    window,
+                    absent.size(),
+                    roster.awaitedCount(),
+                    absent.getFirst().name());
+        agreement.judged(window, absent);
+        roster.judged(window, absent, now);
+        return true;
+    }
+
+    private boolean isSeconded(long window) {
+        return window < roster.peersJudgedBefore() || agreement.isClosedAtAPeer(window);
     }
 
     /** The sources to give up on, or null to go on waiting. */
     private @Nullable List<SourceId> giveUp(long window, long now) {
+        long endedAt = endedAt(window, now);
         if (window != waitingWindow) {
             waitingWindow = window;
-            askedStalled = false;
-            firstPolledAt = Long.MAX_VALUE;
+            askedStalled = askedForAll = false;
+            mostMissingAt = endedAt;
             pause(Windows.endMillis(window) + STALL_MILLIS - now);
         }
+        askForSpares(window, now - Windows.endMillis(window));
         if (health.nowMillis() < lookAt) {
             wakeIn(lookAt - health.nowMillis());
             return null;
         }
         List<Source> uncovered = uncovered(window);
-        askIfStalled(window, uncovered);
         List<Source> pending = new ArrayList<>(uncovered);
         pending.removeIf(source -> source.releasedThroughWindow >= window);
         if (pending.isEmpty()) return ids(uncovered);
-        // Batches still reach this member from a peer that it has lost touch with, through the third.
-        for (Peer peer : peers) if (!peer.isStoring()) roster.excuse(peer.slot(), now);
-        long endedAt = endedAt(window, now);
-        long remaining = remainingMillis(pending, endedAt);
+        // While most sources are missing, the delay is one that they share. If it outlasts the grace it is an outage.
+        if (patience.isHalf(pending.size()) && patience.remainingMillis(pending, endedAt, endedAt) > 0)
+            mostMissingAt = health.nowMillis();
+        long remaining = remainingMillis(pending, endedAt, mostMissingAt);
         if (remaining <= 0) {
-            firstPolledAt = Math.min(firstPolledAt, health.nowMillis());
-            if (!pollPeers(window, pending)) return null;
-            remaining = peersRemainingMillis(pending);
-            if (remaining <= 0 && !patience.suspectsOutage(window, now)) return ids(uncovered);
+            remaining = polls.remainingMillis(window, pending);
+            if (remaining < 0) return null;
+            if (remaining == 0 && !patience.suspectsOutage(window, endedAt, now)) return ids(uncovered);
         }
         pause(remaining <= 0 ? LOOK_AGAIN_MILLIS : Math.min(remaining, LOOK_AGAIN_MILLIS));
         return null;
     }
 
-    private long remainingMillis(List<Source> sources, long endedAt) {
-        long remaining = patience.remainingMillis(sources, endedAt, peers.siteMillis());
+    private long remainingMillis(List<Source> sources, long endedAt, long dueAt) {
+        long remaining = patience.remainingMillis(sources, endedAt, dueAt);
         if (remaining > 0) return remaining;
         for (Source source : sources) {
+            if (watchdog.isUnsure() && health.nowMillis() - dueAt < source.stream.failoverGraceMillis())
+                return LOOK_AGAIN_MILLIS;
             if (source.forwarder == null) continue;
             if (!source.askingForwarder) checkOn(source.forwarder, source);
             remaining = FORWARDER_MILLIS;
@@ -204,59 +236,36 @@ public final class Closer {
         surroundings.checkOn(forwarder, well -> {
             source.askingForwarder = false;
             source.forwarder = null;
-            if (!well) roster.refused(source.id, peers.siteMillis());
+            if (!well) source.excuse.renew(Roster.NOBODY, health.nowMillis());
         });
     }
 
     private void pause(long millis) {
-        Arrays.fill(polls, null);
+        for (Peer peer : peers) polls.forget(peer);
         lookAt = health.nowMillis() + millis;
         if (millis > 0) wakeIn(millis);
     }
 
-    private void askIfStalled(long window, List<Source> uncovered) {
-        if (askedStalled || peers.get(0).isPrompt() == peers.get(1).isPrompt()) return;
-        askedStalled = true;
-        int silent = peers.get(0).isPrompt() ? 1 : 0;
-        ask(
-                peers.get(1 - silent),
-                window,
-                uncovered.stream().filter(source -> source.reliesOn(silent)).toList());
-    }
-
-    /** Whether every live peer has answered. A member with none is unable to save, and its clock stands still. */
-    private boolean pollPeers(long window, List<Source> pending) {
-        boolean answered = peers.anyStoring();
-        for (Peer peer : peers) {
-            if (!peer.isStoring()) continue;
-            Poll poll = polls[peer.slot()];
-            if (poll == null) poll = ask(peer, window, pending);
-            polls[peer.slot()] = poll;
-            answered &= poll.remainingMillis >= 0 && peer.isCaughtUp();
+    /** A batch whose taker has died or been cut off may have reached only the other peer. */
+    private void askForSpares(long window, long sinceEndMillis) {
+        boolean bothPrompt = peers.bothPrompt();
+        for (int slot = 0; slot < 2; slot++) {
+            Peer peer = peers.get(slot);
+            if (!peer.isPrompt()) continue;
+            boolean hasAll = window < roster.peerJudgedBefore(slot);
+            if (hasAll ? askedForAll : askedStalled || bothPrompt || sinceEndMillis < STALL_MILLIS) continue;
+            long waitMillis = hasAll && bothPrompt ? peerJudgedAt + COPY_LAG_MILLIS - health.nowMillis() : 0;
+            if (waitMillis > 0) {
+                wakeIn(waitMillis);
+                return;
+            }
+            askedStalled = true;
+            askedForAll = hasAll;
+            List<Source> sources = uncovered(window);
+            int silent = 1 << (1 - slot);
+            if (!hasAll) sources.removeIf(source -> !source.reliesOn(silent));
+            polls.ask(peer, window, sources);
         }
-        return answered;
-    }
-
-    private Poll ask(Peer peer, long window, List<Source> pending) {
-        var poll = new Poll(++pollCount);
-        WireWriter out = peer.send(Item.POLL).varint(poll.id).varint(window).varint(pending.size());
-        for (Source source : pending) {
-            source.id.write(out);
-            out.varint(source.reach(window));
-        }
-        return poll;
-    }
-
-    /** How much longer the peers would wait. One that is always in trouble holds a window only for the failover grace. */
-    private long peersRemainingMillis(List<Source> pending) {
-        long longest = 0;
-        for (Source source : pending) longest = Math.max(longest, source.stream.failoverGraceMillis());
-        long remaining = watchdog.isUnsure() ? LOOK_AGAIN_MILLIS : 0;
-        for (Peer peer : peers) {
-            Poll poll = polls[peer.slot()];
-            if (poll != null && peer.isStoring()) remaining = Math.max(remaining, poll.remainingMillis);
-        }
-        return Math.min(remaining, longest - health.healthyMillisSince(firstPolledAt));
     }
 
     private List<Source> uncovered(long window) {
@@ -273,10 +282,6 @@ public final class Closer {
 
     private long endedAt(long window, long siteMillis) {
         return health.nowMillis() - (siteMillis - Windows.endMillis(window));
-    }
-
-    private static boolean isInTouch(Peer peer) {
-        return peer.isCaughtUp() && peer.isVoting() && !peer.isHesitating();
     }
 
     private void wakeIn(long millis) {

@@ -10,28 +10,53 @@ final class Patience {
     /** This many sources of one member falling silent together point to the member, even if its peers still hear it. */
     private static final int FEWEST_TO_BLAME_A_MEMBER = 3;
 
-    private static final long NOT_BACK = Long.MAX_VALUE;
+    private static final long NO_OUTAGE = Long.MAX_VALUE;
 
     private final Roster roster;
     private final HealthClock health;
-    private long mostBackAt = NOT_BACK;
+    private long outageSinceAt = NO_OUTAGE;
 
     Patience(Roster roster, HealthClock health) {
         this.roster = roster;
         this.health = health;
     }
 
-    /** The least healthy time that must still pass before all of them may be given up on. */
-    long remainingMillis(List<Source> uncovered, long windowEndedAt, long nowMillis) {
-        // Back means caught up. While most are behind, the delay may be in this site's own queues, where it can't be
-        // seen.
-        int behind = 0;
-        for (Source source : roster.awaited())
-            if (source.excuse == Source.Excuse.OUTAGE && !source.isCurrent(nowMillis)) behind++;
-        mostBackAt = 2 * behind >= roster.awaited().size() ? NOT_BACK : Math.min(mostBackAt, health.nowMillis());
+    /**
+     * The least time that must still pass before all of them may be given up on.
+     *
+     * @param dueAt when the grace began, for a window that ended at {@code endedAt}
+     */
+    long remainingMillis(List<Source> uncovered, long endedAt, long dueAt) {
         long remaining = 0;
-        for (Source source : uncovered) remaining = Math.max(remaining, remainingMillis(source, windowEndedAt));
+        for (Source source : uncovered)
+            remaining = Math.max(remaining, Math.max(graceLeft(source, dueAt), excuseLeft(source, endedAt)));
         return remaining;
+    }
+
+    /**
+     * Notes an outage as it happens: by the end of the grace most sources may be back, while others still wait for a
+     * request that was lost in it. It lasts until most have caught up, since until then the delay may be in this site's
+     * own queues.
+     */
+    void survey(long nowMillis) {
+        int overdue = 0;
+        int behind = 0;
+        for (Source source : roster.awaited()) {
+            long overdueMillis = source.overdueMillis(nowMillis);
+            long slack = source.stream.graceMillis() / 2;
+            if (overdueMillis > slack && health.healthyMillisSince(health.nowMillis() - overdueMillis) > slack)
+                overdue++;
+            if (source.excuse.isGranted() && !source.isCurrent(nowMillis)) behind++;
+        }
+        boolean outage = isHalf(behind);
+        outageSinceAt = outage ? Math.min(outageSinceAt, health.nowMillis()) : NO_OUTAGE;
+        if (!outage && !isHalf(overdue)) return;
+        roster.noteTrouble();
+        for (Source source : roster.awaited()) {
+            if (source.overdueMillis(nowMillis) > 0) source.excuse.grant(Roster.NOBODY, health.nowMillis());
+            if (outage && source.excuse.isGranted() && !source.isCurrent(nowMillis))
+                source.excuse.renew(Roster.NOBODY, health.nowMillis());
+        }
     }
 
     /**
@@ -40,56 +65,53 @@ final class Patience {
      *
      * @return whether to go on waiting
      */
-    boolean suspectsOutage(long window, long nowMillis) {
+    boolean suspectsOutage(long window, long endedAt, long nowMillis) {
         var silent = new ArrayList<Source>();
         int overdue = 0;
         int[] sources = new int[Roster.UNKNOWN + 1];
         int[] silentSources = new int[sources.length];
         for (Source source : roster.awaited()) {
             long grace = source.stream.graceMillis();
-            boolean isSilent = !source.covers(window) || source.isOverdue(nowMillis, grace);
+            boolean isSilent = !source.covers(window) || source.overdueMillis(nowMillis) > grace;
             sources[source.taker]++;
             if (isSilent) {
                 silent.add(source);
                 silentSources[source.taker]++;
             }
-            if (isSilent || source.isOverdue(nowMillis, grace / 4)) overdue++;
+            if (isSilent || source.overdueMillis(nowMillis) > grace / 4) overdue++;
         }
-        boolean wait = false;
+        boolean wait = isHalf(overdue) && !isHalf(silent.size());
         for (Source source : silent) {
-            if (source.excuse == Source.Excuse.OUTAGE) continue;
             int taker = source.taker;
-            if (2 * silent.size() >= roster.awaited().size()) roster.shutOut(source, nowMillis);
-            else if (source.excuse == Source.Excuse.NONE
-                    && source.heardSinceExcuse
-                    && taker != Roster.UNKNOWN
+            boolean withItsMember = taker != Roster.UNKNOWN
                     && sources[taker] >= FEWEST_TO_BLAME_A_MEMBER
-                    && silentSources[taker] == sources[taker]) roster.excuse(taker, nowMillis);
-            else continue;
+                    && silentSources[taker] == sources[taker];
+            if (source.excuse.remainingMillis(source.stream, endedAt) > 0 || !(isHalf(silent.size()) || withItsMember))
+                continue;
+            source.excuse.renew(Roster.NOBODY, health.nowMillis());
             wait = true;
         }
-        return wait
-                || (2 * overdue >= roster.awaited().size()
-                        && 2 * silent.size() < roster.awaited().size());
+        return wait;
     }
 
-    private long remainingMillis(Source source, long windowEndedAt) {
+    boolean isHalf(int sources) {
+        return sources > 0 && 2 * sources >= roster.awaitedCount();
+    }
+
+    /** A member that is never healthy has excused its sources, so its clock need not run. */
+    private long graceLeft(Source source, long dueAt) {
+        long from = Math.max(dueAt, source.awaitedAt);
+        long longest = Math.max(source.stream.graceMillis(), source.stream.failoverGraceMillis());
+        return Math.min(
+                source.stream.graceMillis() - health.healthyMillisSince(from), from + longest - health.nowMillis());
+    }
+
+    private long excuseLeft(Source source, long endedAt) {
+        if (source.excuse.keepsPace() && outageSinceAt == NO_OUTAGE) return 0;
         StreamDefinition stream = source.stream;
-        long grace = left(stream.graceMillis(), Math.max(windowEndedAt, source.awaitedAt));
-        long excused = switch (source.excuse) {
-            case NONE -> 0;
-            case FAILOVER -> left(stream.failoverGraceMillis(), source.excusedAt);
-            case OUTAGE ->
-                Math.min(
-                        left(stream.outageGraceMillis() + Windows.LENGTH_MILLIS, source.excusedAt),
-                        mostBackAt == NOT_BACK
-                                ? Long.MAX_VALUE
-                                : left(stream.failoverGraceMillis(), Math.max(mostBackAt, source.gainedAt)));
-        };
-        return Math.max(grace, excused);
-    }
-
-    private long left(long allowedMillis, long sinceAt) {
-        return allowedMillis - health.healthyMillisSince(sinceAt);
+        long longest = Math.max(stream.failoverGraceMillis(), stream.outageGraceMillis()) + Windows.LENGTH_MILLIS;
+        return Math.min(
+                source.excuse.remainingMillis(stream, health.nowMillis()),
+                longest - health.healthyMillisSince(Math.min(endedAt, outageSinceAt)));
     }
 }

@@ -4,6 +4,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Marks;
@@ -30,6 +31,9 @@ public final class Roster {
     /** How many sealed windows a starting member reads to learn who is awaited. */
     public static final int LOOKBACK_WINDOWS = 16;
 
+    /** Sets of members, which have a bit for each. */
+    static final int NOBODY = 0, EVERYBODY = 7;
+
     private static final int MAX_SOURCES = 100_000;
     private static final long FORGET_MILLIS = 600_000;
     private static final StreamDefinition UNDECLARED = StreamDefinition.withDefaultGraces("", new Schema(List.of()));
@@ -40,6 +44,9 @@ public final class Roster {
     private final ArrayList<Source> awaited = new ArrayList<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private long lastTroubleAt;
+    private int outOfTouch = EVERYBODY & ~(1 << SELF);
+    private long judgedBefore;
+    private final long[] peersJudgedBefore = new long[2];
 
     /** Shared by nearly all the batches of a window. */
     private Marks awaitedMarks = new Marks(0, 0, 0);
@@ -72,10 +79,11 @@ public final class Roster {
         return source == null ? 0 : source.newestUntil;
     }
 
-    /** The first window in which this member has awaited the source without a break, or else the first open one. */
+    /** The first window that is sure to wait for the source: it is awaited here since, and no peer had judged that. */
     public long awaitedFrom(SourceId id) {
         Source source = sources.get(id);
-        return source != null && source.awaited ? source.awaitedFromWindow : ledger.closedBefore();
+        long here = source != null && source.awaited ? source.awaitedFromWindow : judgedBefore();
+        return Math.max(here, peersJudgedBefore());
     }
 
     /** Notes a batch that this member took from its source, and returns the label to store it under. */
@@ -90,20 +98,34 @@ public final class Roster {
     /** Notes a batch that a peer has just taken, or one fetched later, and returns the label to store it under. */
     public Label copy(Label batch, int taker, long nowMillis) {
         Source source = source(batch.source());
-        long lapsedIn =
-                taker == UNKNOWN ? Math.max(source.lapsedInWindow, ledger.sealedBefore() - 1) : source.lapsedInWindow;
         long awaitedFrom = batch.marks().awaitedFrom();
-        boolean joins = awaitedFrom != Marks.NEVER && (awaitedFrom > lapsedIn || batch.until() >= openMillis());
+        boolean joins = !source.awaited
+                && awaitedFrom != Marks.NEVER
+                && (batch.until() >= openMillis()
+                        || (awaitedFrom > source.lapsedInWindow
+                                && (taker != UNKNOWN || isOwedSince(source, awaitedFrom))));
         return hear(source, batch, taker, joins, nowMillis);
     }
 
-    /** Notes that a source has sent a batch again. If that is its first, it has yet to learn when it is awaited from. */
-    public void repeat(Label batch, int taker, long nowMillis) {
-        Source source = sources.get(batch.source());
-        if (source == null || batch.until() != source.newestUntil) return;
-        source.repeaters |= 1 << taker;
-        boolean isNew = source.lapsedInWindow == Marks.NEVER && source.stopsUntil == Source.UNENDING;
-        if (isNew && !source.awaited && mayAnnounce(source, batch)) await(source, batch, nowMillis);
+    /**
+     * Notes that a source has sent a batch again. If that is its first, it has yet to learn when it is awaited from.
+     *
+     * @param sent as the taker has labelled it
+     * @return its label, with a new mark if only now is its source awaited
+     */
+    public Label repeat(Label held, Label sent, int taker, long nowMillis) {
+        Source source = sources.get(held.source());
+        if (source == null || held.until() != source.newestUntil) return held;
+        source.members |= 1 << taker;
+        boolean announces = taker == SELF
+                ? mayAnnounce(source, held)
+                : sent.marks().awaitedFrom() >= ledger.sealedBefore() - LOOKBACK_WINDOWS;
+        if (announces && !source.awaited && !source.wasGivenUpOn && source.stopsUntil == Source.UNENDING)
+            await(source, held, nowMillis);
+        excuseIfOutOfTouch(source);
+        Marks marks = held.marks();
+        if (!source.awaited || marks.awaitedFrom() >= source.awaitedFromWindow) return held;
+        return held.with(source.id, new Marks(marks.countsFrom(), marks.ownFrom(), judgedBefore()));
     }
 
     /** Starts afresh from the batches of the live windows. */
@@ -125,10 +147,11 @@ public final class Roster {
         for (SourceId id : missing) {
             Source source = sources.get(id);
             if (source == null || !source.awaited || source.awaitedFromWindow > window) continue;
+            source.wasGivenUpOn = true;
             if (source.isCurrent(nowMillis) && source.newestUntil >= Windows.endMillis(window)) {
                 source.awaitedFromWindow = window + 1;
                 source.since = Math.max(source.since, source.coverage.latestStart());
-                source.excuse = Source.Excuse.NONE;
+                source.excuse = new Excuse();
             } else lapse(source, window);
         }
     }
@@ -136,47 +159,24 @@ public final class Roster {
     /** Stops awaiting the sources that never reached a window which this member skipped to. */
     public void skippedTo(long window) {
         for (Source source : List.copyOf(awaited))
-            if (source.awaitedFromWindow < window && source.newestUntil < Windows.startMillis(window))
+            if (source.newestUntil < Windows.startMillis(window) && !isOwedSince(source, source.awaitedFromWindow))
                 lapse(source, window - 1);
     }
 
-    /** A member has failed the sources that relied on it. */
-    public void excuse(int taker, long nowMillis) {
-        lastTroubleAt = health.nowMillis();
-        for (Source source : awaited)
-            if (source.reliesOn(taker) && source.heardSinceExcuse && source.excuse != Source.Excuse.OUTAGE)
-                grant(source, Source.Excuse.FAILOVER, nowMillis);
+    /** A peer has reported that it failed the sources that relied on it. */
+    public void stumbled(int slot) {
+        excuse(1 << slot);
     }
 
     /** This member has just turned a source away, so its silence is not its own. */
     public void refused(SourceId id, long nowMillis) {
         Source source = sources.get(id);
-        if (source == null || !source.awaited) return;
-        if (source.excuse == Source.Excuse.OUTAGE) source.gainedAt = health.nowMillis();
-        else grant(source, Source.Excuse.FAILOVER, nowMillis);
+        if (source != null) source.excuse.renew(1 << SELF, health.nowMillis());
     }
 
     public void forwarded(SourceId id, NodeId forwarder) {
         Source source = sources.get(id);
         if (source != null) source.forwarder = forwarder;
-    }
-
-    /** For all that this member knows, the whole site has been unable to save. */
-    public void shutOutAll(long nowMillis) {
-        lastTroubleAt = health.nowMillis();
-        for (Source source : awaited) shutOut(source, nowMillis);
-    }
-
-    /**
-     * Notes an outage as it happens. By the end of the grace most sources may be back, while others still wait for a request
-     * that was lost in it.
-     */
-    public void watchForOutage(long nowMillis) {
-        int overdue = 0;
-        for (Source source : awaited) if (source.isOverdue(nowMillis, source.stream.graceMillis() / 2)) overdue++;
-        if (2 * overdue < awaited.size()) return;
-        for (Source source : awaited)
-            if (source.excuse != Source.Excuse.OUTAGE && source.isOverdue(nowMillis, 0)) shutOut(source, nowMillis);
     }
 
     /** Expects nothing more from a source up to a window, but goes on awaiting it after that. */
@@ -189,7 +189,7 @@ public final class Roster {
     public int releaseSilent(long nowMillis) {
         int released = 0;
         for (Source source : awaited) {
-            if (source.isCurrent(nowMillis) || !source.isOverdue(nowMillis, source.stream.graceMillis())) continue;
+            if (source.isCurrent(nowMillis) || source.overdueMillis(nowMillis) <= source.stream.graceMillis()) continue;
             source.releasedThroughWindow = Windows.of(nowMillis);
             released++;
         }
@@ -202,7 +202,59 @@ public final class Roster {
         sources.values().removeIf(source -> !source.awaited && source.heardAt < horizon);
     }
 
-    /** Whether every awaited source has covered a window, which must be the first open one. */
+    /** Some members have failed the sources that relied on them, and any that were looking for another. */
+    void excuse(int members) {
+        noteTrouble();
+        for (Source source : awaited) {
+            if (source.reliesOn(members)) source.excuse.grant(members, lastTroubleAt);
+            source.excuse.extend(members, source.stream, lastTroubleAt);
+        }
+    }
+
+    void inTouch(int slot, boolean now) {
+        outOfTouch = now ? outOfTouch & ~(1 << slot) : outOfTouch | 1 << slot;
+        if (!now) excuse(1 << slot);
+    }
+
+    /** For all that this member knows, the whole site has been unable to save. */
+    void shutOutAll() {
+        noteTrouble();
+        for (Source source : awaited) source.excuse.renew(NOBODY, lastTroubleAt);
+    }
+
+    boolean expectsABatchHere(long nowMillis) {
+        for (Source source : awaited)
+            if (source.reliesOn(1 << SELF) && source.overdueMillis(nowMillis) > 0) return true;
+        return false;
+    }
+
+    void noteTrouble() {
+        lastTroubleAt = health.nowMillis();
+    }
+
+    /** The first window that may still wait for a source. */
+    long judgedBefore() {
+        return Math.max(judgedBefore, ledger.closedBefore());
+    }
+
+    void judged(long window, List<SourceId> missing, long nowMillis) {
+        judgedBefore = window + 1;
+        gaveUp(window, missing, nowMillis);
+    }
+
+    long peersJudgedBefore() {
+        return Math.max(peersJudgedBefore[0], peersJudgedBefore[1]);
+    }
+
+    long peerJudgedBefore(int slot) {
+        return peersJudgedBefore[slot];
+    }
+
+    void peerJudged(int slot, long beforeWindow) {
+        peersJudgedBefore[slot] = beforeWindow;
+    }
+
+    /** Whether every awaited source has covered a window, which must be the next to be judged. */
     boolean covered(long window) {
         if (window != checkedWindow) {
             checkedWindow = window;
@@ -226,11 +278,6 @@ public final class Roster {
         return awaited;
     }
 
-    void shutOut(Source source, long nowMillis) {
-        lastTroubleAt = health.nowMillis();
-        grant(source, Source.Excuse.OUTAGE, nowMillis);
-    }
-
     private Label hear(Source source, Label batch, int taker, boolean joins, long nowMillis) {
         long open = ledger.closedBefore();
         if (batch.until() > source.stopsUntil) {
@@ -242,21 +289,35 @@ public final class Roster {
             source.newestUntil = batch.until();
             source.newestSpan = batch.until() - batch.from();
             source.taker = taker;
-            source.repeaters = 0;
+            source.members = taker == UNKNOWN ? EVERYBODY : 1 << taker;
             source.forwarder = null;
             if (batch.last()) source.stopsUntil = batch.until();
         }
         source.coverage.add(batch.from(), batch.until(), openMillis());
         source.heardAt = health.nowMillis();
-        source.heardSinceExcuse = true;
-        if (source.excuse != Source.Excuse.NONE) follow(source, nowMillis);
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
-        return batch.with(source.id, source.awaited ? awaitedMarks(open) : new Marks(open, open, Marks.NEVER));
+        if (!source.awaited) return batch.with(source.id, new Marks(open, open, Marks.NEVER));
+        long reach = Math.min(source.newestUntil, source.reach(judgedBefore()));
+        source.excuse.hear(nowMillis - reach, source.stream, health);
+        excuseIfOutOfTouch(source);
+        if (awaitedMarks.ownFrom() != open || awaitedMarks.awaitedFrom() != judgedBefore())
+            awaitedMarks = new Marks(open, open, judgedBefore());
+        return batch.with(source.id, awaitedMarks);
     }
 
-    private Marks awaitedMarks(long open) {
-        if (awaitedMarks.ownFrom() != open) awaitedMarks = new Marks(open, open, open);
-        return awaitedMarks;
+    /** Whether the seals from a window on are here, and none has given up on the source. */
+    private boolean isOwedSince(Source source, long window) {
+        if (window < ledger.sealedBefore() - Ledger.LIVE_SEALED_WINDOWS) return false;
+        for (long sealed = window; sealed < ledger.sealedBefore(); sealed++) {
+            Seal seal = ledger.seal(sealed);
+            if (seal == null || seal.missing().contains(source.id)) return false;
+        }
+        return true;
+    }
+
+    /** Batches still come, through the third member, from a peer whose next failure would go unseen here. */
+    private void excuseIfOutOfTouch(Source source) {
+        if (source.reliesOn(outOfTouch)) source.excuse.grant(outOfTouch, health.nowMillis());
     }
 
     /** An old first batch is a backfill, unless trouble here may have held it up. */
@@ -273,35 +334,14 @@ public final class Roster {
 
     private void await(Source source, Label batch, long nowMillis) {
         source.awaited = true;
-        source.awaitedFromWindow = ledger.closedBefore();
+        source.awaitedFromWindow = judgedBefore();
         source.awaitedAt = health.nowMillis();
         source.since = batch.from();
-        source.excuse = Source.Excuse.NONE;
+        source.excuse = new Excuse();
         awaited.add(source);
         // Trouble here may have held up its first batch, and then it has a backlog too.
-        if (!source.isCurrent(nowMillis) && wasTroubledLately(source)) {
-            grant(source, Source.Excuse.FAILOVER, nowMillis);
-            source.heardSinceExcuse = true;
-        }
-    }
-
-    /** Ends an excuse once the source has caught up, and notes whether it is gaining. */
-    private void follow(Source source, long nowMillis) {
-        long reach = source.reach(ledger.closedBefore());
-        long lag = nowMillis - reach;
-        if (reach > source.excusedMillis && lag <= source.stream.graceMillis() / 2) source.excuse = Source.Excuse.NONE;
-        else if (lag < source.leastLag - source.stream.graceMillis()) {
-            source.leastLag = lag;
-            source.gainedAt = health.nowMillis();
-        }
-    }
-
-    private void grant(Source source, Source.Excuse excuse, long nowMillis) {
-        source.excuse = excuse;
-        source.excusedAt = source.gainedAt = health.nowMillis();
-        source.excusedMillis = nowMillis;
-        source.leastLag = Long.MAX_VALUE;
-        source.heardSinceExcuse = false;
+        if (!source.isCurrent(nowMillis) && (outOfTouch != NOBODY || wasTroubledLately(source)))
+            source.excuse.renew(NOBODY, health.nowMillis());
     }
 
     private void lapse(Source source, long window) {
@@ -310,7 +350,6 @@ public final class Roster {
         if (index < checked) checked--;
         source.awaited = false;
         source.lapsedInWindow = window;
-        source.excuse = Source.Excuse.NONE;
     }
 
     private Source source(SourceId id) {
@@ -326,6 +365,6 @@ public final class Roster {
     }
 
     private long openMillis() {
-        return Windows.startMillis(ledger.closedBefore());
+        return Windows.startMillis(judgedBefore());
     }
 }

@@ -9,13 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a member knows about a source. Times named {@code At} are on the {@link HealthClock}, the others the site's. */
 final class Source {
-    /** Why the site waits for it longer than the grace. */
-    enum Excuse {
-        NONE,
-        FAILOVER,
-        OUTAGE
-    }
-
     static final long UNENDING = Long.MAX_VALUE;
 
     final SourceId id;
@@ -30,9 +23,8 @@ final class Source {
     /** The member that took its newest batch. */
     int taker = Roster.UNKNOWN;
 
-    /** The members that it has sent that batch to again, one bit each. It may go on with any of them. */
-    int repeaters;
-
+    /** The members that it has sent that batch to, one bit each. It may go on with any of them. */
+    int members;
     /** The node outside the trio that passed its newest batch to this member, until that node is known to be well. */
     @Nullable
     NodeId forwarder;
@@ -41,6 +33,7 @@ final class Source {
     long heardAt;
 
     boolean awaited;
+    boolean wasGivenUpOn;
     long awaitedFromWindow;
     long awaitedAt;
 
@@ -52,12 +45,7 @@ final class Source {
     /** An operator has said not to wait for it up to this window. */
     long releasedThroughWindow = Marks.NEVER;
 
-    Excuse excuse = Excuse.NONE;
-    boolean heardSinceExcuse = true;
-    long excusedAt;
-    long excusedMillis;
-    long leastLag;
-    long gainedAt;
+    Excuse excuse = new Excuse();
 
     Source(SourceId id, StreamDefinition stream) {
         this.id = id;
@@ -69,8 +57,8 @@ final class Source {
         return coverage.reach(Math.max(since, Windows.startMillis(window)));
     }
 
-    boolean reliesOn(int member) {
-        return taker == member || taker == Roster.UNKNOWN || (repeaters & (1 << member)) != 0;
+    boolean reliesOn(int anyOfMembers) {
+        return (members & anyOfMembers) != 0;
     }
 
     boolean covers(long window) {
@@ -81,8 +69,8 @@ final class Source {
         return newestUntil >= nowMillis - stream.graceMillis();
     }
 
-    /** Whether its next batch should have come by now, judging by the length of its newest. */
-    boolean isOverdue(long nowMillis, long slackMillis) {
-        return stopsUntil == UNENDING && nowMillis - newestUntil > newestSpan + slackMillis;
+    /** How long ago its next batch should have come, judging by the length of its newest. */
+    long overdueMillis(long nowMillis) {
+        return stopsUntil == UNENDING ? nowMillis - newestUntil - newestSpan : 0;
     }
 }

@@ -8,32 +8,44 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Works out whose trouble a silence may be, from this member's own stalls and its peers' answers. */
+/**
+ * Gathers the evidence that a member has served its sources: its timers fired on time, its queues were short, and its peers'
+ * heartbeats came promptly. Time without that evidence is lost. If a request may have been lost too, the member has failed
+ * the sources that relied on it.
+ */
 public final class Watchdog {
     public static final long TICK_NANOS = 100_000_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
-
-    /** A gap between events longer than this is time lost. */
+    private static final int SELF = 1 << Roster.SELF;
+    /** A gap between events longer than this is a stall. */
     private static final long STALL_NANOS = 3 * TICK_NANOS / 2;
-
     /** A stall that outlasts the default grace counts as a failure. */
     private static final long FAILURE_NANOS = 6 * TICK_NANOS;
-
-    /** Time to read what came during a pause, which may tell of new sources. */
-    private static final long DROWSY_NANOS = 50_000_000;
+    /** A timer is late by one pass of the loop, and a request on a new connection takes three. */
+    private static final long LATE_TICK_NANOS = 25_000_000, PASSES_PER_REQUEST = 3;
+    /** A member that has lost most of so much time is making sources with one request at a time fall behind. */
+    private static final long STRAIN_MILLIS = 2000;
+    /** A delay this long that no stall explains was a cut. */
+    private static final long CUT_MILLIS = 150;
 
     private static final double SATURATED = 0.9;
 
     /** What is known of one peer. */
     private static final class Side {
+        /** Stands still while either end stalls. */
+        final HealthClock running;
+
         boolean storing;
         boolean open;
-        long stalls;
-        long stalledNanos;
+        long stalledMillis;
         boolean hesitated;
-        long silentSinceNanos;
-        long answeredNanos;
+        long silentAt;
+        long answeredAt;
+
+        Side(Loop loop) {
+            running = new HealthClock(loop);
+        }
     }
 
     private final Loop loop;
@@ -41,12 +53,12 @@ public final class Watchdog {
     private final Roster roster;
     final HealthClock health;
     private final Consumer<Peer> onPeerLost;
-    private final Side[] sides = {new Side(), new Side()};
+    private final Side[] sides;
     private long seenNanos;
-    private long drowsyUntilNanos;
+    private long tickedNanos;
     private long troubledNanos;
     private long failures;
-    private long stalls;
+    private long stalledMillis;
     private boolean able;
 
     public Watchdog(Loop loop, Peers peers, Roster roster, HealthClock health, Consumer<Peer> onPeerLost) {
@@ -55,8 +67,8 @@ public final class Watchdog {
         this.roster = roster;
         this.health = health;
         this.onPeerLost = onPeerLost;
-        seenNanos = troubledNanos = drowsyUntilNanos = loop.nanos();
-        for (Side side : sides) side.stalledNanos = seenNanos;
+        sides = new Side[] {new Side(loop), new Side(loop)};
+        seenNanos = troubledNanos = tickedNanos = loop.nanos();
     }
 
     public long failures() {
@@ -68,8 +80,8 @@ public final class Watchdog {
         return loop.nanos() - troubledNanos < nanos;
     }
 
-    public long stalls() {
-        return stalls;
+    public long stalledMillis() {
+        return stalledMillis;
     }
 
     /** Notices a stall. Call it first on every event, because a timer that ran during one means nothing. */
@@ -78,56 +90,75 @@ public final class Watchdog {
         seenNanos += gap;
         if (!able || gap > STALL_NANOS) health.lose(gap, 0);
         if (gap <= STALL_NANOS) return;
-        stalls++;
+        stalledMillis += gap / 1_000_000;
         troubledNanos = seenNanos;
         for (Peer peer : peers) {
             peer.stalled(gap);
-            sides[peer.slot()].stalledNanos = seenNanos;
+            sides[peer.slot()].running.lose(gap, 0);
             peer.send(Item.STATUS);
         }
         if (gap <= FAILURE_NANOS) return;
-        drowsyUntilNanos = seenNanos + DROWSY_NANOS;
         LOG.warn("This node stood still for {} ms", gap / 1_000_000);
         outage();
     }
 
-    /** A saturated node's requests queue up where it can't see them, so its time counts for a tenth. */
-    public void tick() {
-        if (loop.load() > SATURATED) health.lose(TICK_NANOS * 9 / 10, 0);
+    /** @param next the slot of the peer that follows this member in the trio */
+    public void tick(int next) {
+        long lateNanos = seenNanos - tickedNanos - TICK_NANOS;
+        tickedNanos = seenNanos;
+        if (lateNanos > LATE_TICK_NANOS)
+            health.lose(lateNanos, Math.min(TICK_NANOS, (PASSES_PER_REQUEST - 1) * lateNanos));
+        if (loop.load() > SATURATED) heldUp();
+        if (2 * health.healthyMillisSince(health.nowMillis() - STRAIN_MILLIS) < STRAIN_MILLIS) roster.excuse(SELF);
+        // A cut shows as a late message. One that is keeping a request out right now must not fall between two.
+        Peer listener = peers.get(sides[next].storing ? next : 1 - next);
+        if (roster.expectsABatchHere(peers.siteMillis())) for (Peer peer : peers) peer.send(Item.STATUS);
+        else if (roster.awaitedCount() > 0 && listener.wasLeftAlone()) listener.send(Item.STATUS);
+    }
+
+    /** Requests are queueing where ingest can't see them. */
+    public void heldUp() {
+        health.lose(TICK_NANOS, TICK_NANOS);
     }
 
     /** Notices members that have failed. */
     public void step(boolean storing) {
         for (Peer peer : peers) {
             Side side = sides[peer.slot()];
-            boolean wasStoring = side.storing;
-            side.storing = peer.isStoring();
-            if (side.storing != wasStoring)
+            if (side.storing != peer.isStoring()) {
+                side.storing = !side.storing;
                 LOG.info(side.storing ? "{} is in touch" : "{} is silent, restarting or full", peer.id());
-            if (wasStoring && !side.storing) roster.excuse(peer.slot(), peers.siteMillis());
+                roster.inTouch(peer.slot(), side.storing);
+            }
             if (side.open && !peer.isOpen()) onPeerLost.accept(peer);
+            long stalled = peer.status().stalledMillis();
+            if (side.open && stalled > side.stalledMillis)
+                side.running.lose((stalled - side.stalledMillis) * 1_000_000, 0);
             side.open = peer.isOpen();
-            if (side.stalls != peer.status().stalls()) side.stalledNanos = loop.nanos();
-            side.stalls = peer.status().stalls();
-            if (side.hesitated && loop.nanos() - side.answeredNanos >= TICK_NANOS) judge(peer, side);
+            if (peer.status().ready()) side.stalledMillis = stalled;
+            if (side.hesitated && side.running.nowMillis() - side.answeredAt >= TICK_NANOS / 1_000_000)
+                explain(peer, side);
         }
         boolean wasAble = able;
         able = storing && (sides[0].storing || sides[1].storing);
         if (able && !wasAble) outage();
     }
 
-    /** A peer has answered late. Its sources may have been held up too, until it is clear why. */
-    public void hesitated(Peer peer, long silenceNanos) {
-        Side side = sides[peer.slot()];
-        if (!side.storing || side.hesitated) return;
-        health.lose(silenceNanos, 2 * TICK_NANOS);
-        side.hesitated = true;
-        side.answeredNanos = loop.nanos();
-        side.silentSinceNanos = loop.nanos() - silenceNanos;
+    /**
+     * A message has taken so much longer than usual. If a cut held it up, that began up to a heartbeat earlier, and TCP
+     * needs the rest of the grace to send again what the sources lost in it.
+     */
+    public void delayed(long nanos) {
+        health.lose(Math.min(nanos + TICK_NANOS, FAILURE_NANOS), 0);
     }
 
-    boolean hasJustWoken() {
-        return loop.nanos() - drowsyUntilNanos < 0;
+    /** A peer has answered late. The verdict waits a tick, for it to report a stall. */
+    public void hesitated(Peer peer, long silenceNanos) {
+        Side side = sides[peer.slot()];
+        if (side.hesitated) return;
+        side.hesitated = true;
+        side.answeredAt = side.running.nowMillis();
+        side.silentAt = side.answeredAt - silenceNanos / 1_000_000;
     }
 
     /** Whether a peer's silence has yet to be explained, or to be deemed a failure. */
@@ -140,19 +171,19 @@ public final class Watchdog {
     public void refused() {
         troubledNanos = loop.nanos();
         failures++;
-        roster.excuse(Roster.SELF, peers.siteMillis());
+        roster.excuse(SELF);
     }
 
     /** A member that was only held up has lost no request. Otherwise one of the two was cut off, and may have. */
-    private void judge(Peer peer, Side side) {
+    private void explain(Peer peer, Side side) {
         side.hesitated = false;
-        if (side.stalledNanos - side.silentSinceNanos >= 0) return;
-        roster.excuse(peer.slot(), peers.siteMillis());
-        roster.excuse(Roster.SELF, peers.siteMillis());
+        HealthClock running = side.running;
+        if (running.healthyMillisSince(side.silentAt) - running.healthyMillisSince(side.answeredAt) > CUT_MILLIS)
+            roster.excuse(SELF | 1 << peer.slot());
     }
 
     private void outage() {
         failures++;
-        roster.shutOutAll(peers.siteMillis());
+        roster.shutOutAll();
     }
 }

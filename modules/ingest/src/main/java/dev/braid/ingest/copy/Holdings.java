@@ -102,8 +102,8 @@ public final class Holdings {
                 && (own == null
                         || (couldInherit(own)
                                 && batch.marks().countsFrom() < own.marks().countsFrom()));
-        if (own != null && taker != Roster.UNKNOWN) roster.repeat(own, taker, peers.siteMillis());
-        if (own != null && !inherits && !store.isDamaged(own.key())) return own;
+        if (own != null && taker != Roster.UNKNOWN) own = roster.repeat(own, batch, taker, peers.siteMillis());
+        if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return own;
         if (!store.log().hasRoomForBatch(bytes.length + OVERHEAD_BYTES)) {
             full = true;
             return null;
@@ -117,7 +117,12 @@ public final class Holdings {
             long countsFrom = Math.min(marks.countsFrom(), batch.marks().countsFrom());
             own = own.with(
                     own.source(),
-                    new Marks(countsFrom, marks.ownFrom(), batch.marks().awaitedFrom()));
+                    new Marks(
+                            countsFrom,
+                            marks.ownFrom(),
+                            Math.max(
+                                    held == null ? Marks.NEVER : marks.awaitedFrom(),
+                                    batch.marks().awaitedFrom())));
         }
         store.add(own, bytes);
         return own;

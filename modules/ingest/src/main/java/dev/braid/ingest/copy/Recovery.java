@@ -27,9 +27,6 @@ public final class Recovery {
 
     private static final long RETRY_NANOS = 200_000_000;
 
-    /** The newest sealed windows show who is awaited. Earlier ones are left to the history. */
-    private static final int LIVE_SEALED_WINDOWS = 3;
-
     /** A seal that a peer has on disk and this member still lacks after so long has gone astray. */
     private static final int BEHIND_TICKS = 3;
 
@@ -198,7 +195,7 @@ public final class Recovery {
                 side.greeting.progress().settledBefore(),
                 side.greeting.progress().oldestKept());
         long skippedTo = ledger.sealedBefore();
-        long first = skippedTo - LIVE_SEALED_WINDOWS;
+        long first = skippedTo - Ledger.LIVE_SEALED_WINDOWS;
         history.due(peer, first);
         var purpose = ready ? Reconciler.Purpose.LIVE : Reconciler.Purpose.MERGE;
         reconciler.compare(peer, purpose, first, Reconciler.ALL_LATER, result -> {

@@ -19,6 +19,7 @@ public enum Item {
     POLL(true),
     /** A batch of one of those sources that the asker lacks. */
     SPARE(false),
+    /** How much longer the sender would wait or, unasked, how far it has judged. */
     POLL_ANSWER(false),
     /** An operator has said not to wait for silent sources. */
     RELEASE(false),

@@ -22,6 +22,9 @@ public final class Peer {
         /** The peer has reported trouble of its own. */
         void stumbled(Peer peer);
 
+        /** A message from the peer has taken so much longer than usual. */
+        void delayed(long nanos);
+
         /** The peer has answered, after a silence. */
         void hesitated(Peer peer, long silenceNanos);
     }
@@ -29,6 +32,8 @@ public final class Peer {
     /** Silence beyond the round trip after which others stop deferring to a peer, note it, and deem it failed. */
     private static final long QUIET_NANOS = 40_000_000, HESITANT_NANOS = 200_000_000, FAILED_NANOS = 600_000_000;
 
+    /** A cut that outlasts TCP's first retransmission, after 200 ms, holds some heartbeat up for longer than this. */
+    private static final long DELAYED_MILLIS = 90;
     /** A longer delay would have ended the session, so it is a clock that has stepped. */
     private static final long LONGEST_LAG_MILLIS = 3500;
 
@@ -52,6 +57,7 @@ public final class Peer {
     private long clockOffsetMillis = Long.MIN_VALUE;
     private long periodOffsetMillis = Long.MIN_VALUE;
     private int ticks;
+    private boolean sentSinceTick;
 
     public Peer(NodeId id, int slot, String trio, Loop loop, Messenger messenger, Pulse pulse, Handler handler) {
         this.id = id;
@@ -142,6 +148,7 @@ public final class Peer {
         if (link.isOpen()) {
             WireWriter message = link.begin(items.size(), demandsAnswer);
             handler.status().write(message);
+            sentSinceTick = true;
             link.send(message.raw(items.array(), 0, items.size()), demandsAnswer);
         }
         dropItems();
@@ -151,8 +158,14 @@ public final class Peer {
         link.receive(envelope);
     }
 
+    /** Whether nothing has been sent to it since the last {@link #tick}. */
+    public boolean wasLeftAlone() {
+        return !sentSinceTick;
+    }
+
     public void tick() {
         link.tick();
+        sentSinceTick = false;
         if (++ticks % CLOCK_PERIOD_TICKS != 0 || periodOffsetMillis == Long.MIN_VALUE) return;
         clockOffsetMillis = periodOffsetMillis;
         periodOffsetMillis = Long.MIN_VALUE;
@@ -206,8 +219,11 @@ public final class Peer {
             long offsetMillis = status.wallMillis() - monotonicMillis();
             // A member that sends nothing during a cut learns of it only from how long its peers' messages took.
             long lagMillis = clockOffsetMillis == Long.MIN_VALUE ? 0 : clockOffsetMillis - offsetMillis;
-            if (lagMillis > 0 && lagMillis < LONGEST_LAG_MILLIS)
-                answered(lagMillis * 1_000_000 - in.remaining() * Link.NANOS_PER_BYTE);
+            if (lagMillis > DELAYED_MILLIS && lagMillis < LONGEST_LAG_MILLIS) {
+                long lagNanos = lagMillis * 1_000_000 - in.remaining() * Link.NANOS_PER_BYTE;
+                if (lagNanos > DELAYED_MILLIS * 1_000_000) handler.delayed(lagNanos);
+                answered(lagNanos);
+            }
             periodOffsetMillis = Math.max(periodOffsetMillis, offsetMillis);
             clockOffsetMillis = Math.max(clockOffsetMillis, periodOffsetMillis);
             if (status.failures() != failures) handler.stumbled(Peer.this);

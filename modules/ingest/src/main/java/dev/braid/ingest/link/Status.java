@@ -9,7 +9,7 @@ import dev.braid.wire.WireWriter;
  * @param ready it has merged with its peers since it started
  * @param storing it is ready and has room for batches
  * @param failures how often it has been paused, been alone or turned a source away
- * @param stalls how often it has been held up, however briefly
+ * @param stalledMillis for how long in all it has been held up
  * @param syncedSealsBefore the end of the seals that are on its disk, apart from settled ones that it skipped
  */
 public record Status(
@@ -17,7 +17,7 @@ public record Status(
         boolean ready,
         boolean storing,
         long failures,
-        long stalls,
+        long stalledMillis,
         long syncedSealsBefore,
         long settledBefore) {
     static final Status UNKNOWN = new Status(0, false, false, 0, 0, 0, 0);
@@ -27,7 +27,7 @@ public record Status(
     }
 
     void write(WireWriter out) {
-        out.varint(wallMillis).bool(ready).bool(storing).varint(failures).varint(stalls);
+        out.varint(wallMillis).bool(ready).bool(storing).varint(failures).varint(stalledMillis);
         out.varint(syncedSealsBefore).varint(settledBefore);
     }
 }

@@ -16,6 +16,7 @@ import dev.braid.paxos.Proposal;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -25,8 +26,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides each closed window's seal with one round of Paxos. Closing a window is also a promise to the first live
- * member's standing ballot, so the usual cost is that member's vote and one other. The rest propose in turn if it is slow.
+ * Decides each closed window's seal. Usually all three members close it with the same batches, and that settles it.
+ * Meanwhile one round of Paxos runs, which needs only two. Closing a window is also a promise to the first live member's
+ * standing ballot, so that round costs that member's vote and one other. The rest propose in turn if it is slow.
  *
  * <p>A member tells its peers only what it has synced, and only a closed member promises.
  */
@@ -43,6 +45,9 @@ public final class Agreement {
     public static final int MAX_UNDECIDED = 256;
 
     private static final long STAGGER_NANOS = 25_000_000;
+    /** A batch may end 10 s ahead, so an earlier life may have had a part in so many windows after a start. */
+    private static final int INHERITED_WINDOWS = 11;
+
     private static final int MAX_DOUBLINGS = 6;
 
     /** A peer's copies normally arrive within this time of its closing. If not, whoever took them may have died. */
@@ -59,6 +64,7 @@ public final class Agreement {
     private final TreeMap<Long, Instance> instances = new TreeMap<>();
     private List<NodeId> members = List.of();
     private long catalogVersion;
+    private long firstJudged = Long.MAX_VALUE;
 
     public Agreement(
             Loop loop, Pulse pulse, NodeId self, Store store, Ledger ledger, Peers peers, Surroundings surroundings) {
@@ -128,11 +134,35 @@ public final class Agreement {
         }
     }
 
-    /** Closes the first open window. False if out of room. */
-    public boolean close(List<SourceId> missing) {
-        Instance instance = instance(ledger.closedBefore());
+    /** Notes what this member would add to an open window's seal, besides batches. */
+    public void judged(long window, List<SourceId> missing) {
+        Instance instance = instance(window);
+        Seal last = ledger.sealedBefore() > ledger.firstWindow() ? ledger.seal(ledger.sealedBefore() - 1) : null;
         instance.missing = missing;
+        instance.announces = last != null && last.catalogVersion() >= catalogVersion ? 0 : catalogVersion;
+        if (firstJudged == Long.MAX_VALUE) firstJudged = Windows.of(peers.siteMillis());
+        instance.plain = missing.isEmpty() && instance.announces == 0 && window > firstJudged + INHERITED_WINDOWS;
+    }
+
+    /** Whether this member has only batches to add to a window's seal, and no earlier life of it had any. */
+    public boolean isPlain(long window) {
+        Instance instance = instances.get(window);
+        return instance != null && instance.plain;
+    }
+
+    public void receivePlain(Peer peer, long window) {
+        if (isInReach(window)) instance(window).sides[peer.slot()].plain = true;
+    }
+
+    /** Closes the first open window. False if out of room. */
+    public boolean close() {
+        Instance instance = instance(ledger.closedBefore());
         return change(instance, instance.state.promise(openingBallot(instance)));
+    }
+
+    public boolean isClosedAtAPeer(long window) {
+        Instance instance = instances.get(window);
+        return instance != null && instance.anyPeerClosed();
     }
 
     public void receiveStance(Peer peer, Stance stance) {
@@ -198,6 +228,10 @@ public final class Agreement {
             decide(instance, decided.with(batches));
             return;
         }
+        if (isUnanimous(instance)) {
+            decide(instance, new Seal(onTime(instance), List.of(), 0));
+            return;
+        }
         for (Peer peer : peers) follow(instance, peer);
         if (!isClosed(instance)) return;
         if (!instance.state.promised().isAbove(Ballot.NONE))
@@ -208,6 +242,17 @@ public final class Agreement {
         Seal vote = instance.state.value();
         if (vote != null && (votedAlike(instance, 0) || votedAlike(instance, 1))) decide(instance, vote);
         else retry(instance);
+    }
+
+    /** If all three have closed a plain window with the same batches, no ballot can find another union. */
+    private boolean isUnanimous(Instance instance) {
+        if (!instance.plain || instance.closingTicket == 0 || !store.log().reached(instance.closingTicket))
+            return false;
+        for (Instance.Side side : instance.sides) {
+            if (!side.plain || side.stance == null) return false;
+            if (!onTime(instance).matches(Objects.requireNonNull(side.stance.onTime()))) return false;
+        }
+        return true;
     }
 
     private void follow(Instance instance, Peer peer) {
@@ -221,8 +266,6 @@ public final class Agreement {
                 && !own.promised().isAbove(theirs.accepted())) {
             BatchSet batches = held(instance, peer, vote.batches());
             if (batches != null) change(instance, own.accept(theirs.accepted(), vote.with(batches)));
-        } else if (!isClosed(instance) && isDue(instance.changedAtNanos + COPY_LAG_NANOS + peer.roundTripNanos())) {
-            held(instance, peer, Objects.requireNonNull(stance.onTime()));
         }
         if (isClosed(instance) && theirs.promised().isAbove(instance.state.promised()))
             change(instance, instance.state.promise(theirs.promised()));
@@ -252,8 +295,9 @@ public final class Agreement {
 
     private Seal union(Instance instance, BatchSet theirs, List<SourceId> theirMissing) {
         BatchSet batches = onTime(instance).union(theirs);
-        return new Seal(
-                batches, unions.missing(instance.window, batches, instance.missing, theirMissing), catalogVersion);
+        // The ledger raises a seal's version to that of the one before, which the first lacks.
+        long version = instance.window == ledger.firstWindow() ? catalogVersion : instance.announces;
+        return new Seal(batches, unions.missing(instance.window, batches, instance.missing, theirMissing), version);
     }
 
     /** Begins a ballot of this member's own if the window is stuck, later the more members come before it. */
@@ -288,7 +332,8 @@ public final class Agreement {
         return new Ballot(member + 1, members.get(member).code());
     }
 
-    private int rank() {
+    /** How many members that answer promptly come before this one. */
+    public int rank() {
         int rank = 0;
         for (Peer peer : peers) if (peer.isPrompt() && members.indexOf(peer.id()) < members.indexOf(self)) rank++;
         return rank;
@@ -367,6 +412,7 @@ public final class Agreement {
         store.add(Label.of(Label.Kind.VOTE, instance.window), out.toBytes());
         instance.state = state;
         instance.ticket = store.log().urgentBarrier();
+        if (instance.closingTicket == 0) instance.closingTicket = instance.ticket;
         instance.changedAtNanos = loop.nanos();
         for (Instance.Side side : instance.sides) side.told = false;
         return true;

@@ -16,6 +16,7 @@ final class Instance {
         @Nullable
         Seal decided;
 
+        boolean plain;
         boolean told;
         boolean wantsKeys;
         boolean askedForKeys;
@@ -28,6 +29,12 @@ final class Instance {
 
     /** The state is on disk once the log has reached this. */
     long ticket;
+    /** The first such ticket, or 0. */
+    long closingTicket;
+    /** The catalog version that this member would announce, or 0 if an earlier seal has. */
+    long announces;
+    /** See {@link Agreement#isPlain}. */
+    boolean plain;
 
     /** Known once the window is closed, and fixed from then on. */
     @Nullable

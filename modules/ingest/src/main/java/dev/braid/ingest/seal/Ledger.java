@@ -17,6 +17,9 @@ public final class Ledger {
     /** A kept batch may begin this much earlier, and its receipt needs the seals of all its windows. */
     public static final long MARGIN_WINDOWS = Label.MAX_SPAN_MILLIS / Windows.LENGTH_MILLIS + 1;
 
+    /** The newest sealed windows show who is awaited, so a member fetches them at once. Earlier ones are history. */
+    public static final int LIVE_SEALED_WINDOWS = 3;
+
     private static final int CACHED_SEALS = 8;
 
     private final Store store;

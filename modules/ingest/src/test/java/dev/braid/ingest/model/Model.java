@@ -3,6 +3,7 @@ package dev.braid.ingest.model;
 import dev.braid.ingest.model.State.Member;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -111,11 +112,13 @@ final class Model {
             if (mayStore(next) && isReady(me)) conclude(state, me, said(next));
             if (mayStore(me) && isReady(next)) conclude(state, next, said(me));
         }
+        concludeWithoutVotes(state, said(state.members[0]), said(state.members[1]), said(state.members[2]));
         if (state.from == state.to) return;
         Member hearer = state.members[state.to];
         Member third = state.members[3 - state.from - state.to];
         conclude(state, hearer, state.message);
         if (!mayStore(third)) return;
+        concludeWithoutVotes(state, said(hearer), state.message, said(third));
 
         // A member whose own copy is late may still answer, once both peers have on-time ones.
         state.onTimeReceipt |= hearer.holds() && isOnTime(third) && isOnTime(state.message);
@@ -130,9 +133,21 @@ final class Model {
         state.sealedWithout |= !first.voteHasBatch;
     }
 
+    private void concludeWithoutVotes(State state, Member first, Member second, Member third) {
+        int alike = 0;
+        for (Member member : List.of(first, second, third))
+            if (member.closed
+                    && member.counts() == first.counts()
+                    && !(member.reborn && has(Rule.UNANIMITY_OF_FIRST_LIVES))) alike++;
+        if (alike < (has(Rule.UNANIMITY_OF_THREE) ? 3 : 2)) return;
+        state.sealedWith |= first.counts();
+        state.sealedWithout |= !first.counts();
+        outcomes.add("sealed without a vote");
+    }
+
     /** A member that is still merging confirms copies, and says nothing else. */
     private static Member said(Member member) {
-        return Member.unpack(member.pack() & (isReady(member) ? 255 : 3));
+        return Member.unpack(member.pack() & (isReady(member) ? State.SAID : 3));
     }
 
     private void vote(Member me, int self, int ballot, boolean withBatch) {
@@ -194,6 +209,7 @@ final class Model {
     private void restart(int self, Member disk, boolean lost) {
         boolean merges = has(Rule.MERGE_AT_EVERY_START) || (disk.pack() & 255) == 0;
         disk.proposing = false;
+        disk.reborn = true;
         disk.greeted = disk.pulled = !merges ? State.BOTH : has(Rule.MERGE_FROM_BOTH) ? 0 : 1;
         for (int each = 0; each < 3; each++) {
             int hearer = each;

@@ -16,7 +16,8 @@ class ModelTest {
     void noPromiseIsBrokenInAnyState(int standingBallots) {
         var model = new Model(EnumSet.allOf(Rule.class), standingBallots, BALLOTS);
         assertThat(model.explore()).isNull();
-        assertThat(model.outcomes()).containsExactly("sealed with the batch", "sealed without it");
+        assertThat(model.outcomes())
+                .containsExactly("sealed with the batch", "sealed without a vote", "sealed without it");
     }
 
     @ParameterizedTest

@@ -30,5 +30,9 @@ enum Rule {
     /** Rule 1: no answer from a life that has ended completes a quorum, once its successor has merged from here. */
     FENCE,
     /** A vote inherited under a higher promise decides nothing. */
-    VOTE_MATCHES_PROMISE
+    VOTE_MATCHES_PROMISE,
+    /** Equal on-time sets seal a window without a vote only if all three members have closed it. */
+    UNANIMITY_OF_THREE,
+    /** And only if none has restarted, since a vote for another set may be left from its earlier life. */
+    UNANIMITY_OF_FIRST_LIVES
 }

@@ -4,6 +4,8 @@ package dev.braid.ingest.model;
 final class State {
     static final int NO_COPY = 0, ON_TIME = 1, LATE = 2, INHERITED = 3;
     static final int BOTH = 3;
+    /** The bits of a packed member that its messages carry. */
+    static final int SAID = 511;
 
     /** A member, or what a message says about it. */
     static final class Member {
@@ -12,6 +14,7 @@ final class State {
         int promised;
         int accepted;
         boolean voteHasBatch;
+        boolean reborn;
         boolean proposing;
 
         /** The peers that it has greeted and pulled from since it started, one bit each. */
@@ -31,9 +34,10 @@ final class State {
                     | promised << 3
                     | accepted << 5
                     | bit(voteHasBatch) << 7
-                    | bit(proposing) << 8
-                    | greeted << 9
-                    | pulled << 11;
+                    | bit(reborn) << 8
+                    | bit(proposing) << 9
+                    | greeted << 10
+                    | pulled << 12;
         }
 
         static Member unpack(long packed) {
@@ -44,9 +48,10 @@ final class State {
             member.promised = bits >> 3 & 3;
             member.accepted = bits >> 5 & 3;
             member.voteHasBatch = (bits & 128) != 0;
-            member.proposing = (bits & 256) != 0;
-            member.greeted = bits >> 9 & 3;
-            member.pulled = bits >> 11 & 3;
+            member.reborn = (bits & 256) != 0;
+            member.proposing = (bits & 512) != 0;
+            member.greeted = bits >> 10 & 3;
+            member.pulled = bits >> 12 & 3;
             return member;
         }
     }
@@ -80,24 +85,25 @@ final class State {
                 | bit(onTimeReceipt) << 2
                 | bit(sealedWith) << 3
                 | bit(sealedWithout) << 4;
-        long packed = (((flags << 2 | lastBallot) << 2 | from) << 2 | to) << 8 | (message.pack() & 255);
-        for (Member member : members) packed = packed << 13 | member.pack();
+        long packed = (((flags << 2 | lastBallot) << 2 | from) << 2 | to) << 9 | (message.pack() & SAID);
+        for (Member member : members) packed = packed << 14 | member.pack();
         return packed;
     }
 
     static State unpack(long packed) {
         var state = new State();
-        for (int i = 2; i >= 0; i--, packed >>= 13) state.members[i] = Member.unpack(packed & 0x1fff);
+        for (int i = 2; i >= 0; i--, packed >>= 14) state.members[i] = Member.unpack(packed & 0x3fff);
         int bits = (int) packed;
-        state.message = Member.unpack(bits & 255);
-        state.to = bits >> 8 & 3;
-        state.from = bits >> 10 & 3;
-        state.lastBallot = bits >> 12 & 3;
-        state.diskLost = (bits >> 14 & 1) != 0;
-        state.restarted = (bits >> 15 & 1) != 0;
-        state.onTimeReceipt = (bits >> 16 & 1) != 0;
-        state.sealedWith = (bits >> 17 & 1) != 0;
-        state.sealedWithout = (bits >> 18 & 1) != 0;
+        state.message = Member.unpack(bits & SAID);
+        bits >>= 9;
+        state.to = bits & 3;
+        state.from = bits >> 2 & 3;
+        state.lastBallot = bits >> 4 & 3;
+        state.diskLost = (bits >> 6 & 1) != 0;
+        state.restarted = (bits >> 7 & 1) != 0;
+        state.onTimeReceipt = (bits >> 8 & 1) != 0;
+        state.sealedWith = (bits >> 9 & 1) != 0;
+        state.sealedWithout = (bits >> 10 & 1) != 0;
         return state;
     }
 

@@ -1,0 +1,78 @@
+package dev.braid.ingest.closing;
+
+import dev.braid.frame.StreamDefinition;
+
+/**
+ * Whether the site may be to blame for one source's being behind. If so the source has the failover grace, which begins
+ * again whenever it gains on its backlog or another member fails it. Times are on the {@link HealthClock}.
+ */
+final class Excuse {
+    private static final long NONE = Long.MIN_VALUE / 2;
+
+    private long troubleAt = NONE;
+    private long graceFromAt = NONE;
+    private int blamedMembers;
+    private boolean heardSince = true;
+    private long leastLagMillis;
+
+    private boolean wasEverCurrent;
+    private long paceLagMillis;
+    private long paceAt;
+    private boolean keepsPace;
+
+    boolean isGranted() {
+        return troubleAt != NONE;
+    }
+
+    /** What is left of the failover grace at some moment. Not positive if there is no excuse. */
+    long remainingMillis(StreamDefinition stream, long at) {
+        return graceFromAt + stream.failoverGraceMillis() - at;
+    }
+
+    /** Whether it has always been behind, and by the same: a slow clock, which waiting doesn't mend. */
+    boolean keepsPace() {
+        return keepsPace;
+    }
+
+    /** Does nothing to a source that has been silent since it was last excused. */
+    void grant(int members, long at) {
+        if (heardSince) renew(members, at);
+    }
+
+    /** The source has left the members that failed it, and may have turned to these. */
+    void extend(int failedMembers, StreamDefinition stream, long at) {
+        if ((failedMembers & blamedMembers) == 0 && remainingMillis(stream, at) > 0) renew(failedMembers, at);
+    }
+
+    void renew(int members, long at) {
+        troubleAt = graceFromAt = at;
+        blamedMembers = members;
+        heardSince = false;
+        leastLagMillis = Long.MAX_VALUE;
+    }
+
+    /** Notes a batch, which leaves the source so far behind. The excuse ends once it has caught up past the trouble. */
+    void hear(long lagMillis, StreamDefinition stream, HealthClock health) {
+        heardSince = true;
+        long grace = stream.graceMillis();
+        wasEverCurrent |= lagMillis <= grace;
+        keepsPace = !wasEverCurrent && isSteady(lagMillis, grace, health);
+        if (!isGranted()) return;
+        long now = health.nowMillis();
+        if (now - lagMillis > troubleAt && lagMillis <= grace / 2) troubleAt = graceFromAt = NONE;
+        else if (lagMillis < leastLagMillis - grace && remainingMillis(stream, now) > 0) {
+            leastLagMillis = lagMillis;
+            graceFromAt = now;
+        }
+    }
+
+    /** Slow receipts can keep a source with a backlog to its own pace too, so most of the time must have been healthy. */
+    private boolean isSteady(long lagMillis, long graceMillis, HealthClock health) {
+        long now = health.nowMillis();
+        if (Math.abs(lagMillis - paceLagMillis) > graceMillis / 4) {
+            paceLagMillis = lagMillis;
+            paceAt = now;
+        }
+        return now - paceAt >= 2 * graceMillis && 2 * health.healthyMillisSince(paceAt) > now - paceAt;
+    }
+}

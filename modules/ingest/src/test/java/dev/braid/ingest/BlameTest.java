@@ -1,0 +1,121 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Trouble at the site makes no source late, and holds no window for a source that it didn't touch. */
+class BlameTest {
+    private final TestSite site = new TestSite(1).start();
+
+    @Test
+    void noCutOfAMembersLinkIsTooBriefToNotice() {
+        for (long length = 150; length <= 700; length += 50)
+            for (long phase = 400; phase <= 1000; phase += 37) cut(length + 1, phase, false);
+    }
+
+    @Test
+    void aRequestThatVanishesInACutIsWaitedFor() {
+        for (long length = 410; length <= 710; length += 100)
+            for (long phase = 400; phase <= 1000; phase += 37) cut(length, phase, true);
+    }
+
+    @Test
+    void aSlowClockHoldsNoWindowPastItsDeadlineWhileMembersTurnRequestsAway() {
+        site.addProbes(9, false);
+        Probe slow = site.run(3000).addProbe(0, false);
+        slow.clockMillis = -2700;
+        slow.atFault = true;
+        long window = site.window();
+        for (int second = 0; second < 20; second++) {
+            int node = second % 3;
+            site.machine(node).run(() -> site.ingest(node).turnedAway());
+            site.run(1000);
+        }
+        assertThat(site.worstDelayMillis(window)).isLessThan(1500);
+        assertThat(site.worstDelayMillis(window + 2)).isLessThan(8);
+        Promises.check(site);
+    }
+
+    @Test
+    void aSourceThatDiesDuringAHiccupCostsOnlyTheHiccupMore() {
+        site.addProbes(9, false);
+        long window = site.run(15_000).runToPhase(800).window();
+        site.probes.getFirst().die();
+        site.runToPhase(100).machine(0).run(() -> site.ingest(0).heldUp());
+        site.run(150).machine(0).pause();
+        site.run(250).machine(0).resume();
+        assertThat(site.run(12_000).worstDelayMillis(window)).isBetween(500L, 1500L);
+        Promises.check(site);
+    }
+
+    @Test
+    void aDeadSourceOfAMemberThatIsAlwaysSlowCostsOneFailoverGrace() {
+        site.addProbes(9, false);
+        site.run(3000).world.machines().forEach(machine -> machine.load = 1);
+        site.run(3000).probes.getFirst().die();
+        assertThat(site.run(30_000).worstDelayMillis(TestSite.FIRST_WINDOW)).isBetween(9000L, 11_000L);
+        Promises.check(site);
+    }
+
+    @Test
+    void aSourceThatFallsBehindAMemberWhichKeepsStallingIsWaitedFor() {
+        site.addProbes(9, false);
+        Probe probe = site.addProbe(0, true);
+        site.run(3000);
+        probe.queueMillis = 600;
+        for (int stall = 0; stall < 150; stall++) {
+            site.machine(0).pause();
+            site.run(135).machine(0).resume();
+            site.run(1);
+        }
+        probe.queueMillis = 0;
+        Promises.check(site.run(5000));
+    }
+
+    @Test
+    void aSourceIsWaitedForWhileOneMemberAfterAnotherFailsIt() {
+        site.addProbes(9, false);
+        site.addProbe(0, true);
+        site.run(3000).runToPhase(200);
+        // Each is cut off from just before the source turns to it until just after.
+        for (int turn = 0; turn < 5; turn++) {
+            site.cutFromClients(turn % 3);
+            site.isolate(turn % 3);
+            site.run(1500).heal();
+            site.run(1500);
+        }
+        Promises.check(site.run(5000));
+    }
+
+    @Test
+    void aMemberThatHasNotHeardOfASourceClosesNoWindowOnItsOwn() {
+        for (int restarted = 1; restarted < 3; restarted++) {
+            var other = new TestSite(restarted).start();
+            other.run(3000).runToPhase(100).wires.cut(other.ids.get(1), other.ids.get(0));
+            Probe probe = other.addProbe(1, true);
+            other.run(700);
+            probe.queueMillis = 300;
+            other.runToPhase(10).machine(restarted).kill();
+            other.heal();
+            other.machine(restarted).start();
+            other.world.after(Duration.ofMillis(400), () -> probe.queueMillis = 0);
+            Promises.check(other.run(5000));
+        }
+    }
+
+    private static void cut(long lengthMillis, long phaseMillis, boolean requestsVanish) {
+        int node = (int) (phaseMillis % 3);
+        var site = new TestSite(phaseMillis).start();
+        site.requestsVanish = requestsVanish;
+        site.addProbe(node, true);
+        for (int i = 0; i < 3; i++) site.addProbe((node + 1) % 3, false);
+        site.run(3000).runToPhase(phaseMillis).cutFromClients(node);
+        site.isolate(node);
+        site.run(lengthMillis).heal();
+        assertThat(site.run(5000).probes.getFirst().lateWindows())
+                .as("a cut of %d ms at %d", lengthMillis, phaseMillis)
+                .isEmpty();
+    }
+}
