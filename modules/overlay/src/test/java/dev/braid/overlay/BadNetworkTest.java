@@ -57,6 +57,7 @@ class BadNetworkTest {
         });
         globe.run(60);
         expect("loss in bursts", 200, 500, 1500);
+        assertThat(job.mostRouteChanges()).isLessThanOrEqualTo(4);
     }
 
     @Test
@@ -90,7 +91,7 @@ class BadNetworkTest {
         globe.run(3.6);
         globe.cut(AMERICA, ASIA);
         globe.run(24);
-        expect("dead detours", 350, 700, 1300);
+        expect("dead detours", 300, 300, 1300);
     }
 
     @Test

@@ -52,7 +52,7 @@ class FrameStreamsTest {
         globe.run(3.5);
         traffic.stuck.addAll(List.of("lon-1", "lon-2"));
         globe.run(15);
-        assertThat(reader.worst(1)).isLessThan(2200);
+        assertThat(reader.worst(1)).isLessThan(1200);
         assertThat(reader.worst(10)).isLessThan(50);
     }
 
@@ -97,7 +97,7 @@ class FrameStreamsTest {
 
     @Test
     void wantsFollowTheSubscribersAndEndWithThem() {
-        var first = traffic.stream(500, "ams-1", "lon-1");
+        var first = traffic.stream(5000, "ams-1", "lon-1");
         traffic.read(first.key, 1, "ams-2", "lon-1");
         globe.run(3.5);
         assertThat(traffic.taps.get("lon-1").getFirst().wanted).containsExactly(3L, 4L, 5L, 6L, 7L, 8L);

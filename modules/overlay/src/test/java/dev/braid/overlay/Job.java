@@ -34,8 +34,13 @@ final class Job {
     }
 
     Job(Globe globe, int replicas) {
+        this(globe, replicas, 0);
+    }
+
+    Job(Globe globe, int replicas, int staggerMillis) {
         this.globe = globe;
         traffic = new Traffic(globe);
+        traffic.staggerMillis = staggerMillis;
         for (int source = 0; source < SITES.size(); source++)
             for (int target = 0; target < 3; target++) {
                 if (source == target) continue;

@@ -23,6 +23,7 @@ class StarvedNodesTest {
     @Test
     void briefStalls() {
         starve(0.15);
+        assertThat(job.largeMillis(100)).isLessThan(800);
     }
 
     @Test

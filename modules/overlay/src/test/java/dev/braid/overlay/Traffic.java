@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 
@@ -28,6 +29,11 @@ final class Traffic {
     final Set<String> stuck = new HashSet<>(), liars = new HashSet<>();
 
     final Map<String, Long> keptFrom = new HashMap<>();
+
+    /** Streams made from now on get their frames up to this much later, as those of real stages do. */
+    int staggerMillis;
+
+    private final Map<String, Integer> lagMillis = new HashMap<>();
 
     Traffic(Globe globe) {
         this.globe = globe;
@@ -46,6 +52,7 @@ final class Traffic {
     Reader streamFrom(long from, int bytes, String receiver, String... senders) {
         var key = new StreamKey("1/stage/" + frameBytes.size());
         frameBytes.put(key.name(), bytes);
+        lagMillis.put(key.name(), new SplittableRandom(frameBytes.size()).nextInt(staggerMillis + 1));
         for (String sender : senders) {
             if (taps.putIfAbsent(sender, new ArrayList<>()) != null) continue;
             globe.install(sender, overlay -> {
@@ -82,8 +89,19 @@ final class Traffic {
 
     private void tick() {
         globe.after(1, this::tick);
+        for (int lag : new TreeSet<>(lagMillis.values())) globe.after(lag / 1000.0 + 1e-6, () -> answer(lag));
+    }
+
+    private void answer(int lag) {
         for (String node : new TreeSet<>(taps.keySet()))
-            globe.machine(node).run(() -> List.copyOf(taps.get(node)).forEach(Tap::answer));
+            globe.machine(node).run(() -> {
+                for (Tap tap : List.copyOf(taps.get(node))) if (lagMillis.get(tap.key.name()) == lag) tap.answer();
+            });
+    }
+
+    /** The first window of a stream that doesn't exist yet. */
+    private long window(StreamKey key) {
+        return (globe.millis() - lagMillis.get(key.name())) / 1000;
     }
 
     private byte[] frame(StreamKey key, long window) {
@@ -123,7 +141,7 @@ final class Traffic {
         }
 
         void answer() {
-            while (!stuck.contains(node) && !unanswered.isEmpty() && unanswered.first() < window()) {
+            while (!stuck.contains(node) && !unanswered.isEmpty() && unanswered.first() < window(key)) {
                 long window = unanswered.pollFirst();
                 byte[] frame = frame(key, window);
                 if (liars.contains(node)) frame[0]++;
@@ -170,7 +188,7 @@ final class Traffic {
         }
 
         LongStream delays(long from) {
-            return LongStream.range(from, window()).map(window -> delays.getOrDefault(window, age(window)));
+            return LongStream.range(from, window(key)).map(window -> delays.getOrDefault(window, age(window)));
         }
 
         boolean crosses(String from, String to) {
@@ -183,7 +201,7 @@ final class Traffic {
         }
 
         private long age(long window) {
-            return globe.millis() - 1000 * (window + 1);
+            return globe.millis() - 1000 * (window + 1) - lagMillis.get(key.name());
         }
     }
 }

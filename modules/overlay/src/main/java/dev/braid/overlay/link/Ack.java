@@ -23,6 +23,11 @@ record Ack(int path, long newest, long received, int echoStamp, int oneWayMicros
         out.i32(echoStamp).i32(oneWayMicros).u8(stallMillis);
     }
 
+    /** Whether this packet is missing between two that came. */
+    boolean lacksOnly(long sequence) {
+        return !covers(sequence) && covers(sequence - 1) && covers(sequence + 1);
+    }
+
     boolean covers(long sequence) {
         return newest - sequence < Long.SIZE && (received >>> (newest - sequence) & 1) != 0;
     }

@@ -3,8 +3,10 @@ package dev.braid.overlay.link;
 import dev.braid.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
-/** A timer that only ever moves earlier. Ringing too soon is cheaper than rescheduling for every packet. */
+/** A timer that is seldom moved, since rescheduling for every packet would cost more than ringing too soon. */
 public final class Alarm {
+    private static final long IMMINENT_NANOS = 12 * Nanos.MILLI;
+
     private final Loop loop;
     private final Runnable ring;
     private Loop.@Nullable Timer timer;
@@ -23,6 +25,12 @@ public final class Alarm {
         cancel();
         dueAt = nanos;
         timer = loop.schedule(Math.max(0, nanos - loop.nanos()), ring);
+    }
+
+    /** The same, for a caller that has no earlier need. It saves the wake-up that an imminent ring would waste. */
+    void needed(long nanos, long now) {
+        if (dueAt - now < IMMINENT_NANOS && nanos - dueAt > Nanos.MILLI) cancel();
+        noLaterThan(nanos);
     }
 
     public void cancel() {

@@ -35,8 +35,8 @@ final class Arrivals {
             newestStamp = packet.sentStamp();
             newestAt = now;
         } else if (ahead > -Long.SIZE) received |= 1L << -ahead;
-        if (unacknowledged++ == 0) dueAt = now + HOLD_NANOS;
-        if (packet.ackNow()) dueAt = now;
+        long latest = now + packet.answer().holdNanos;
+        dueAt = unacknowledged++ == 0 ? latest : Nanos.earlier(dueAt, latest);
     }
 
     boolean owed() {

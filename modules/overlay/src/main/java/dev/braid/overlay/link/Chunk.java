@@ -46,8 +46,18 @@ public abstract class Chunk {
         return 0;
     }
 
+    /** The window of the frame that it is part of, if any. */
+    protected long window() {
+        return Long.MIN_VALUE;
+    }
+
     /** Whether a copy should take a second path even while the first looks well. */
     protected boolean raced() {
+        return false;
+    }
+
+    /** Whether it must not wait a few milliseconds for others to fill its packet. */
+    protected boolean pressing() {
         return false;
     }
 

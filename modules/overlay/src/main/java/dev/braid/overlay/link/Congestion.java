@@ -19,6 +19,7 @@ final class Congestion {
     private final Reach reach;
     private final long initialWindowBytes;
     private final Timetable live;
+    private final Lossiness lossiness;
     private final Spread spread;
     private final Leftovers leftovers;
     private final Pacer bulkPacer;
@@ -31,7 +32,8 @@ final class Congestion {
     private double randomLoss;
     private int randomSamples;
 
-    Congestion(Reach reach, boolean detour, Timetable live, RandomGenerator random, long now) {
+    Congestion(Reach reach, boolean detour, Timetable live, Lossiness lossiness, RandomGenerator random, long now) {
+        this.lossiness = lossiness;
         this.live = live;
         this.reach = reach;
         initialWindowBytes = reach == Reach.SITE ? 256 << 10 : 1 << 20;
@@ -48,22 +50,29 @@ final class Congestion {
         return flightBytes < (lane == Lane.BULK ? windowBytes : windowBytes / 2);
     }
 
-    /** When the next packet of a paced lane may leave. */
-    long readyAt(Lane lane, long now) {
-        return lane == Lane.BULK ? bulkPacer.readyAt(now) : leftovers.readyAt(now);
+    /** When the next packet of a burst that began at {@code burstAt} may leave. */
+    long bulkReadyAt(long burstAt, long now) {
+        return Nanos.later(bulkPacer.readyAt(now), burstAt + (reach == Reach.WORLD ? spread.headStartNanos() : 0));
+    }
+
+    long catchUpReadyAt(long now) {
+        return leftovers.readyAt(now);
     }
 
     /** Learns from the newest packet of an acknowledgement, the one whose delay it gives. */
-    void timed(Packet packet, Ack ack, Delays delays, long now) {
+    void timed(Packet packet, Delays delays, long now) {
         if (packet.lane != Lane.CATCH_UP) return;
-        long queue = delays.newestQueueNanos() - ack.stallMillis() * Nanos.MILLI;
+        long queue = delays.newestQueueNanos() - delays.peerStallNanos();
         leftovers.sawQueue(packet.sentAt, spreads(now) ? Math.max(0, queue) : 0, now);
     }
 
-    /** @param burstBytes this path's part of the flow's burst */
-    void sent(Lane lane, int bytes, long burstBytes, long now) {
+    /**
+     * @param burstBytes this path's part of the flow's burst
+     * @param dueAt when the packet would have left, had this node not been busy
+     */
+    void sent(Lane lane, int bytes, long burstBytes, long dueAt, long now) {
         if (lane == Lane.BULK && spreads(now)) {
-            bulkPacer.spend(bytes, spread.bytesPerSecond(burstBytes, now), now);
+            bulkPacer.spendSince(dueAt, bytes, spread.bytesPerSecond(burstBytes, now), now);
             live.take(now, now + 5 * Nanos.SECOND / 2);
             // While detours take two thirds of the load, a cable that needs a third of the time is still too narrow.
             if (overloaded(now) && spread.usedShare() > 0.33) overloadAt = now;
@@ -79,7 +88,8 @@ final class Congestion {
     void arrived(Packet packet, long flightBytes, Delays delays, long now) {
         boolean queued = queueInSight(delays);
         count(0, queued);
-        if (packet.lane == Lane.BULK && spreads(now)) spread.sawQueue(delays.burstQueueNanos());
+        if (packet.lane == Lane.BULK && spreads(now))
+            spread.sawQueue(delays.burstQueueNanos() - delays.peerStallNanos());
 
         long ceiling = reach == Reach.SITE ? initialWindowBytes : Math.max(initialWindowBytes, 3 * flightBytes);
         if (packet.sentAt - overflowAt > 0 && windowBytes < Math.min(ceiling, MAX_WINDOW_BYTES))
@@ -94,7 +104,7 @@ final class Congestion {
         // The queue would have grown longer than it could show.
         if (packet.lane == Lane.BULK) spread.sawQueue(delays.standingQueueNanos() + OVERFLOW_QUEUE_NANOS);
         if (packet.sentAt - overflowAt <= 0) return;
-        if (now - overflowAt > 3 * Nanos.SECOND || spread.usedShare() < 0.9) overflowingSince = now;
+        if (!overflowedLately(now) || spread.usedShare() < 0.9) overflowingSince = now;
         overflowAt = now;
         if (now - overflowingSince > 2 * Nanos.SECOND) overloadAt = now;
         windowBytes =
@@ -105,7 +115,22 @@ final class Congestion {
     void overdue(Packet packet, boolean arrived, Delays delays, long now) {
         long queue = delays.standingQueueNanos();
         if (packet.lane == Lane.BULK && spreads(now) && queueInSight(delays))
-            spread.sawQueue(arrived ? delays.burstQueueNanos() : queue + OVERFLOW_QUEUE_NANOS);
+            spread.sawQueue(
+                    arrived ? delays.burstQueueNanos() - delays.peerStallNanos() : queue + OVERFLOW_QUEUE_NANOS);
+    }
+
+    /** A packet is missing though the next one came. */
+    void lostAlone(Delays delays, long now) {
+        if (reach != Reach.SITE && !queueInSight(delays) && !overflowedLately(now)) lossiness.count(1);
+    }
+
+    /** Whether a second copy of a small frame is worth its bytes here. */
+    boolean wantsDoubles(long now) {
+        return reach != Reach.SITE && lossiness.noticeable() && !overflowedLately(now);
+    }
+
+    private boolean overflowedLately(long now) {
+        return now - overflowAt < 3 * Nanos.SECOND;
     }
 
     /** A delay that never drains may just be a longer path, unless it comes with heavy loss. */
@@ -116,6 +141,7 @@ final class Congestion {
     private void count(int lost, boolean explained) {
         loss += (lost - loss) / 64;
         if (explained) return;
+        if (reach != Reach.SITE && lost == 0) lossiness.count(0);
         randomSamples = Math.min(randomSamples + 1, 400);
         randomLoss += (lost - randomLoss) / Math.max(50, randomSamples);
     }
@@ -135,6 +161,6 @@ final class Congestion {
 
     /** Zero while queues overflow, when more redundancy would make things worse. */
     double randomLoss(long now) {
-        return now - overflowAt < 3 * Nanos.SECOND ? 0 : randomLoss;
+        return overflowedLately(now) ? 0 : randomLoss;
     }
 }

@@ -18,6 +18,7 @@ final class Delays {
     private int originMicros;
     private long newestOneWay;
     private long steadyOneWay;
+    private long peerStall;
 
     Delays(long guessNanos, long now) {
         newest = second = third = guessNanos;
@@ -46,6 +47,7 @@ final class Delays {
         long oneWay = (ack.oneWayMicros() - originMicros) * Nanos.MICRO;
         steadyOneWay = Math.min(oneWay, newestOneWay);
         newestOneWay = oneWay;
+        peerStall = ack.stallMillis() * Nanos.MILLI;
         recentBase.add(-oneWay, now);
         lastingBase.add(-oneWay, now);
     }
@@ -86,6 +88,11 @@ final class Delays {
     /** The queue that has built up within the last few seconds. A path that has merely become longer soon shows none. */
     long burstQueueNanos() {
         return hasOrigin ? Math.max(0, steadyOneWay + recentBase.value()) : 0;
+    }
+
+    /** How much of a queue may really be a wait for the peer's loop. */
+    long peerStallNanos() {
+        return peerStall;
     }
 
     /** The queue that the newest packet met, believed at once. */

@@ -56,6 +56,10 @@ public final class Geography {
         return region(node).equals(region(self)) ? Reach.REGION : Reach.WORLD;
     }
 
+    public boolean located(Node node) {
+        return topology.site(node.site()).location() != null;
+    }
+
     /** A round trip. Light in fibre needs 10 microseconds a kilometre for it, and cables don't run straight. */
     public long guessNanos(Node one, Node other) {
         if (one.site().equals(other.site())) return Nanos.MILLI;

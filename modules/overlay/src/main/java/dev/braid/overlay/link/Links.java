@@ -26,6 +26,7 @@ public final class Links {
     public static final long TICK_NANOS = 500 * Nanos.MILLI;
     static final Chunk.Type[] TYPES = Chunk.Type.values();
     private static final int TICKS_PER_KEY_SWEEP = 40;
+    private static final int UDP_AND_IP_BYTES = 28;
 
     /** Reads one chunk, whose type has been read already. */
     public interface Reader {
@@ -40,6 +41,7 @@ public final class Links {
     final Loop loop;
     final Geography geography;
     final Detours detours;
+    final Lossiness lossiness = new Lossiness();
     final WireWriter body = new WireWriter(2 * Network.MAX_DATAGRAM_BYTES);
     private final Network network;
     private final Keyring keyring;
@@ -51,6 +53,7 @@ public final class Links {
     private final List<Consumer<NodeId>> restartListeners = new ArrayList<>();
     private final Metrics.Counter sentBytes;
     private final Metrics.Counter sentDatagrams;
+    private final Metrics.Counter regionBytes;
     private final Metrics.Counter malformed;
     private final Metrics.Counter strangers;
     private final Metrics.Counter forged;
@@ -71,6 +74,8 @@ public final class Links {
         Metrics metrics = platform.metrics();
         sentBytes = metrics.counter("braid_overlay_sent_bytes_total", "Bytes in this node's own datagrams");
         sentDatagrams = metrics.counter("braid_overlay_sent_datagrams_total", "This node's own datagrams");
+        regionBytes = metrics.counter(
+                "braid_overlay_region_bytes_total", "Bytes sent or relayed to other regions, with UDP and IP headers");
         malformed = rejected(metrics, "malformed");
         strangers = rejected(metrics, "unknown_node");
         forged = rejected(metrics, "wrong_secret");
@@ -196,6 +201,9 @@ public final class Links {
     private void sendTo(int code, byte[] buffer, int offset, int length) {
         Peer peer = peers.get(code);
         Node node = peer != null ? peer.node() : geography.topology().findNode(code);
-        if (node != null) network.send(node.peer(), buffer, offset, length);
+        if (node == null) return;
+        network.send(node.peer(), buffer, offset, length);
+        if ((peer != null ? peer.reach() : geography.reach(node)) == Reach.WORLD)
+            regionBytes.add(length + UDP_AND_IP_BYTES);
     }
 }

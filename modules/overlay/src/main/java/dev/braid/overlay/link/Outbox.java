@@ -13,20 +13,30 @@ final class Outbox {
     private static final Comparator<Chunk> BY_RANK =
             (a, b) -> a.rank() != b.rank() ? Long.compare(a.rank(), b.rank()) : Long.compare(a.order, b.order);
 
+    private static final long BURST_GAP_NANOS = 700 * Nanos.MILLI;
+
     private final Queue<Chunk> urgent = new ArrayDeque<>();
     private final Queue<Chunk> bulk = new PriorityQueue<>(BY_RANK);
     private final Queue<Chunk> catchUp = new PriorityQueue<>(BY_RANK);
     private final RecentPeak burst;
     private long bulkBytes;
+    private long burstAt;
+    private long burstWindow = Long.MIN_VALUE;
+    private long urgentBytes;
+    private int pressing;
     private long nextOrder;
 
     Outbox(long now) {
         burst = new RecentPeak(Nanos.SECOND, now);
+        burstAt = now - Nanos.AGES;
     }
 
-    void add(Chunk chunk) {
+    void add(Chunk chunk, long now) {
         chunk.order = nextOrder++;
         enqueue(chunk);
+        if (chunk.window() <= burstWindow || chunk.lane() != Lane.BULK) return;
+        burstWindow = chunk.window();
+        if (now - burstAt > BURST_GAP_NANOS) burstAt = now;
     }
 
     void resend(Chunk chunk) {
@@ -41,6 +51,16 @@ final class Outbox {
 
     boolean isEmpty() {
         return !has(Lane.URGENT) && !has(Lane.BULK) && !has(Lane.CATCH_UP);
+    }
+
+    /** Whether the urgent chunks would leave room in their packet, and can all wait a little. */
+    boolean mayBundle() {
+        return pressing == 0 && urgentBytes < Chunk.MAX_BYTES;
+    }
+
+    /** When the first bulk of the newest window was queued. */
+    long burstAt() {
+        return burstAt;
     }
 
     /** Takes one packet's worth. */
@@ -72,15 +92,21 @@ final class Outbox {
         Lane lane = chunk.lane();
         chunk.queued = true;
         queue(lane).add(chunk);
-        if (lane == Lane.BULK) bulkBytes += chunk.size();
+        count(queue(lane), chunk, 1);
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private Chunk remove(Queue<Chunk> queue) {
         Chunk chunk = queue.remove();
         chunk.queued = false;
-        if (queue == bulk) bulkBytes -= chunk.size();
+        count(queue, chunk, -1);
         return chunk;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void count(Queue<Chunk> queue, Chunk chunk, int sign) {
+        if (queue == bulk) bulkBytes += (long) sign * chunk.size();
+        if (queue == urgent) urgentBytes += (long) sign * chunk.size();
+        if (queue == urgent && chunk.pressing()) pressing += sign;
     }
 
     private Queue<Chunk> queue(Lane lane) {

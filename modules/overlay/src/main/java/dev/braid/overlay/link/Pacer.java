@@ -16,6 +16,12 @@ final class Pacer {
         return now == groupAt && freeAt - now < groupNanos ? now : freeAt;
     }
 
+    /** Makes up for a timer that rang late, so that a busy machine doesn't stretch every burst. */
+    void spendSince(long dueAt, int bytes, double bytesPerSecond, long now) {
+        groupAt = now;
+        freeAt = Nanos.later(freeAt, dueAt) + (long) (bytes * (Nanos.SECOND / bytesPerSecond));
+    }
+
     void holdUntil(long moment) {
         freeAt = Nanos.later(freeAt, moment);
     }
@@ -26,7 +32,6 @@ final class Pacer {
     }
 
     void spend(int bytes, double bytesPerSecond, long now) {
-        groupAt = now;
-        freeAt = Nanos.later(freeAt, now) + (long) (bytes * (Nanos.SECOND / bytesPerSecond));
+        spendSince(now, bytes, bytesPerSecond, now);
     }
 }

@@ -8,7 +8,9 @@ final class Packet {
     final long sentAt;
     final int bytes;
     final Chunk.Lane lane;
-    final boolean ackNow;
+
+    /** When the receiver answers at the latest, if the packet took no time. */
+    final long answerAt;
     /** Another path carries the original, and only that one's loss calls for resending. */
     boolean copy;
 
@@ -18,7 +20,7 @@ final class Packet {
 
     Packet(PathHeader header, long sentAt, int bytes, Chunk.Lane lane, List<Chunk> chunks, boolean copy) {
         this.sequence = header.sequence();
-        this.ackNow = header.ackNow();
+        this.answerAt = sentAt + header.answer().holdNanos;
         this.sentAt = sentAt;
         this.bytes = bytes;
         this.lane = lane;

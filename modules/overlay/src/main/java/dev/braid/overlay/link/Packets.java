@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes the packets for one peer, and adds the acknowledgements that are owed to any that go the right way. */
 final class Packets {
     private static final int MAX_INBOUND_PATHS = 16;
+    private static final int LAST_CHANCE_PROBES = 8;
     private static final int MAX_CHALLENGES_PER_TICK = 16;
 
     private final Links links;
@@ -29,8 +30,8 @@ final class Packets {
     }
 
     /** Returns the datagram's size. */
-    int data(Path path, Lane lane, List<Chunk> chunks, boolean ackNow, boolean copy, long now) {
-        PathHeader header = path.nextHeader(ackNow, now);
+    int data(Path path, Lane lane, List<Chunk> chunks, Answer answer, boolean copy, long now) {
+        PathHeader header = path.nextHeader(answer, now);
         header.write(body.clear(), path.forward);
         for (int i = 0; i < chunks.size(); i++) chunks.get(i).write(body);
         addAcks(path.forward, now);
@@ -38,17 +39,17 @@ final class Packets {
         return links.transmit(session.header(lane == Lane.URGENT ? Kind.URGENT : Kind.BULK, path.forward), body);
     }
 
-    /** A path's last chance is two probes, so that random loss seldom takes it down. */
+    /** A path's last chance is a train of probes, so that neither random loss nor a short run of it takes it down. */
     void probe(Path path, long now) {
-        sendProbe(path, now);
-        if (path.onLastChance()) sendProbe(path, now);
+        for (int left = path.onLastChance() ? LAST_CHANCE_PROBES : 1; left > 0; left--)
+            sendProbe(path, left <= 2 ? path.probeBytes() : 0, now);
     }
 
-    private void sendProbe(Path path, long now) {
-        PathHeader header = path.nextHeader(true, now);
+    private void sendProbe(Path path, int bytes, long now) {
+        PathHeader header = path.nextHeader(Answer.NOW, now);
         header.write(body.clear(), path.forward);
         addAcks(path.forward, now);
-        int padding = path.probeBytes() - body.size();
+        int padding = bytes - body.size();
         if (padding > 0) body.raw(new byte[padding]);
         path.sent(new Packet(header, now, body.size(), Lane.URGENT, List.of(), false));
         links.transmit(session.header(Kind.URGENT, path.forward), body);

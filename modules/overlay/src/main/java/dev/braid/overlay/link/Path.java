@@ -4,6 +4,7 @@ import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.link.Chunk.Lane;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One way to a peer and back, and the packets under way on it. Each silence is a strike: one makes the path suspect,
@@ -24,8 +25,8 @@ final class Path {
     final Route back;
     final Delays delays;
     final Congestion congestion;
-    /** Chosen from route reports, to fail apart from the direct path. */
-    boolean nominated;
+    /** Null unless it was chosen from route reports, to fail apart from the direct path. */
+    Detours.@Nullable Purpose nominatedFor;
 
     private final Sluggishness sluggishness;
     private final Outbox outbox;
@@ -66,8 +67,8 @@ final class Path {
         struckAt = answeredSendAt = firstMissAt = lastMissAt = answeredAt = sentAt = now - Nanos.AGES;
     }
 
-    PathHeader nextHeader(boolean ackNow, long now) {
-        return new PathHeader(id, nextSequence++, Nanos.stamp(now), ackNow, back);
+    PathHeader nextHeader(Answer answer, long now) {
+        return new PathHeader(id, nextSequence++, Nanos.stamp(now), answer, back);
     }
 
     void sent(Packet packet) {
@@ -84,10 +85,12 @@ final class Path {
         delays.add(ack, now);
         answeredAt = now;
         answeredSendAt = now - delays.newestRoundTripNanos();
+        boolean steady = wasMeasured && strikes < 2;
         if (doubtedBytes == 0) prove(now);
         while (!overdue.isEmpty() && overdue.element().sequence <= ack.newest()) {
             Packet packet = overdue.remove();
             congestion.overdue(packet, ack.covers(packet.sequence), delays, now);
+            if (steady && ack.lacksOnly(packet.sequence)) congestion.lostAlone(delays, now);
             if (!ack.covers(packet.sequence)) continue;
             if (wasMeasured && packet.sequence == ack.newest())
                 sluggishness.answeredLate(2 * (now - packet.sentAt - expected), now);
@@ -100,11 +103,12 @@ final class Path {
             flightBytes -= packet.bytes;
             if (ack.covers(packet.sequence)) {
                 congestion.arrived(packet, before, delays, now);
-                if (packet.sequence == ack.newest()) congestion.timed(packet, ack, delays, now);
+                if (packet.sequence == ack.newest()) congestion.timed(packet, delays, now);
                 arrived(packet, now);
                 if (unexplained != null && packet.bytes >= unexplained.bytes - SIZE_TOLERANCE_BYTES) unexplained = null;
             } else {
                 congestion.lost(packet, before, delays, now);
+                if (steady && ack.lacksOnly(packet.sequence)) congestion.lostAlone(delays, now);
                 if (!packet.copy) packet.chunks.forEach(Chunk::lost);
                 resend(packet);
                 if (packet.bytes > SAFE_BYTES) unexplained = packet;
@@ -136,15 +140,23 @@ final class Path {
         if (!packet.copy) for (Chunk chunk : packet.chunks) outbox.resend(chunk);
     }
 
+    int packetsInFlight() {
+        return flight.size();
+    }
+
     boolean idle() {
         return flight.isEmpty();
     }
 
     /** When the oldest packet under way is overdue. While acknowledgements keep coming, it is only in a queue. */
     long timeoutAt(long now) {
-        Packet oldest = flight.element();
-        long unanswered = oldest.sentAt + delays.timeoutNanos() + (oldest.ackNow ? 0 : Arrivals.HOLD_NANOS);
-        long silent = answeredAt + 2 * Arrivals.HOLD_NANOS + delays.roundTripNanos() / 4;
+        long answerAt = flight.element().answerAt;
+        for (Packet packet : flight) {
+            if (packet.sentAt - answerAt >= -Answer.SOON.holdNanos) break;
+            answerAt = Nanos.earlier(answerAt, packet.answerAt);
+        }
+        long unanswered = answerAt + delays.timeoutNanos();
+        long silent = answeredAt + 2 * Answer.SOON.holdNanos + delays.roundTripNanos() / 4;
         return Nanos.later(unanswered, silent)
                 + sluggishness.nanos(now)
                 + Math.min(strikes, STRIKES_TO_FALL) * BACKOFF_NANOS;
@@ -253,6 +265,11 @@ final class Path {
     /** Whether nothing has left on this path since the other fell silent. */
     boolean untestedSinceFailureOf(Path other) {
         return other.suspect() && sentAt - other.firstMissAt < 0;
+    }
+
+    /** How long ago the first packet of the present silence left. */
+    long missingNanos(long now) {
+        return suspect() ? now - firstMissAt : 0;
     }
 
     long upNanos(long now) {

@@ -3,7 +3,10 @@ package dev.braid.overlay.link;
 import dev.braid.cluster.Node;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.link.Chunk.Lane;
+import dev.braid.overlay.link.Detours.Purpose;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,8 @@ final class Paths {
     /** Bulk is split over the detours whose round trip is within this of the best. */
     private static final long STRIPE_SLACK_NANOS = 200 * Nanos.MILLI;
 
+    private static final Comparator<Path> BY_COST = Comparator.comparingLong(Path::cost);
+
     final Path direct;
     final Primary primary;
     private final Links links;
@@ -25,6 +30,7 @@ final class Paths {
     private final List<Path> all = new ArrayList<>();
     private final List<Path> justDirect;
     private final Sluggishness sluggishness = new Sluggishness();
+    private final RecentPeak failingStandbys;
     private int nextId;
     private long troubledAt;
     private long nominatedAt;
@@ -42,6 +48,7 @@ final class Paths {
         primary = new Primary(direct, now);
         troubledAt = nominatedAt = racedAt = bulkAt = now - Nanos.AGES;
         workedAt = now;
+        failingStandbys = new RecentPeak(3 * Nanos.SECOND, now);
     }
 
     List<Path> all() {
@@ -79,6 +86,8 @@ final class Paths {
         racedAt = now;
         boolean doubt = primary.path().suspect() && !sluggishness.noticeable(now);
         var copies = new ArrayList<Path>();
+        // The twin and the standby are farther, so a lost packet would cost the difference.
+        if (lead.congestion.wantsDoubles(now)) copies.add(lead);
         int spares = doubt ? MAX_PATHS : primary.isDirect() ? 1 : 2;
         for (Path path : all) {
             if (path == lead || !path.hasRoom(Lane.URGENT)) continue;
@@ -161,7 +170,13 @@ final class Paths {
     void tick(long now) {
         if (lead(now) != null) workedAt = now;
         primary.review(all, now);
-        for (Path path : List.copyOf(all)) if (path.down() && path != primary.path()) drop(path);
+        int failing = 0;
+        for (int i = all.size() - 1; i > 0; i--) {
+            Path path = all.get(i);
+            if (path.suspect()) failing++;
+            if (path.down() && path != primary.path()) drop(path);
+        }
+        failingStandbys.add(failing, now);
         boolean poor = direct.cost() > 2 * direct.delays.leastRoundTripNanos() + 100 * Nanos.MILLI;
         if (lead(now) == null) gamble(now);
         else if (!primary.isDirect() || direct.suspect() || poor) widen(now);
@@ -192,13 +207,19 @@ final class Paths {
 
     private void keepStandbys(long now) {
         int standbys = now - bulkAt < CALM_AFTER_NANOS ? 2 : now - racedAt < CALM_AFTER_NANOS ? 1 : 0;
+        // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
+        if (standbys > 0) standbys += (int) failingStandbys.value();
         if (reach != Reach.WORLD) standbys = 0;
         if (now - troubledAt > CALM_AFTER_NANOS) {
-            // What was found by trial may share the direct path's cable, and then is no standby.
-            for (int i = all.size() - 1; i > 0; i--) if (!all.get(i).nominated) drop(all.get(i));
-            while (all.size() > standbys + 1) drop(all.getLast());
+            for (int i = all.size() - 1; i > 0; i--) if (!suitsAsStandby(all.get(i), now)) drop(all.get(i));
+            while (all.size() > standbys + 1) drop(Collections.max(all.subList(1, all.size()), BY_COST));
         }
         if (all.size() <= standbys) nominate(standbys, now);
+    }
+
+    /** What was found by trial may share the direct path's cable, and what was drawn for bulk may be long. */
+    private boolean suitsAsStandby(Path path, long now) {
+        return path.nominatedFor == Purpose.SMALL_FRAMES || path.nominatedFor == purpose(now);
     }
 
     private void gamble(long now) {
@@ -216,8 +237,12 @@ final class Paths {
         var inUse = new ArrayList<Route>();
         for (Path path : all) if (!path.forward.isDirect() && !path.down()) inUse.add(path.forward);
         int known = all.size();
-        for (Route route : links.detours.nominate(peer, inUse, total)) add(route, route.reversed(), now);
-        for (Path path : all.subList(known, all.size())) path.nominated = true;
+        for (Route route : links.detours.nominate(peer, inUse, total, purpose(now))) add(route, route.reversed(), now);
+        for (Path path : all.subList(known, all.size())) path.nominatedFor = purpose(now);
+    }
+
+    private Purpose purpose(long now) {
+        return now - racedAt < CALM_AFTER_NANOS ? Purpose.SMALL_FRAMES : Purpose.BULK;
     }
 
     /** The peer got through this way, so it is worth a try when nothing else works. */
@@ -241,7 +266,8 @@ final class Paths {
     private Path create(Route forward, Route back, long now) {
         long guess =
                 (links.geography.guessNanos(forward, peer) + links.geography.guessNanos(back.reversed(), peer)) / 2;
-        var congestion = new Congestion(reach, !forward.isDirect(), links.liveTimes(peer), links.loop.random(), now);
+        var congestion = new Congestion(
+                reach, !forward.isDirect(), links.liveTimes(peer), links.lossiness, links.loop.random(), now);
         var path = new Path(
                 nextId++ & 0xfffff, forward, back, new Delays(guess, now), congestion, sluggishness, outbox, now);
         if (forward.isDirect() && !all.isEmpty()) path.shareDoubt(all.getFirst());

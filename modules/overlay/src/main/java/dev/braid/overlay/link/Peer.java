@@ -19,6 +19,8 @@ public final class Peer implements Link {
 
     private static final long FORGET_NANOS = SESSION_SILENCE_NANOS + 10 * Nanos.SECOND;
 
+    private static final long MAX_ARREARS_NANOS = 100 * Nanos.MILLI;
+
     /** What is known of the direct path. */
     public record Direct(boolean measured, boolean up, long roundTripNanos, double loss, long unansweredNanos) {}
 
@@ -29,12 +31,14 @@ public final class Peer implements Link {
     private final Outbox outbox;
     private final Paths paths;
     private final Packets packets;
+    private final Bundling bundling;
     private final Runnable flushTask = this::flush;
     private final Alarm alarm;
     private boolean flushDue;
     private boolean closed;
     private long usedAt;
     private long heardAt;
+    private long bulkDueAt;
     private long bytesSinceTick;
     private double bytesPerSecond;
 
@@ -50,10 +54,12 @@ public final class Peer implements Link {
         outbox = new Outbox(now);
         paths = new Paths(links, node, reach, outbox, now);
         packets = new Packets(links, session);
+        bundling = new Bundling(now);
         // Through the deferred flush, so that after a pause the waiting acknowledgements are read before any timeout.
         alarm = new Alarm(links.loop, this::flushSoon);
         usedAt = now - Nanos.AGES;
         heardAt = now;
+        bulkDueAt = now + Nanos.AGES;
     }
 
     @Override
@@ -78,7 +84,7 @@ public final class Peer implements Link {
             paths.resume(now);
         }
         usedAt = now;
-        outbox.add(chunk);
+        outbox.add(chunk, now);
         flushSoon();
     }
 
@@ -205,8 +211,10 @@ public final class Peer implements Link {
         if (inUse) paths.review(now);
         long wakeAt = now + Nanos.AGES;
         if (session.paired()) {
-            sendUrgent(now);
-            wakeAt = Nanos.earlier(sendPaced(Lane.BULK, now), sendPaced(Lane.CATCH_UP, now));
+            wakeAt = sendUrgent(now);
+            bulkDueAt = sendPaced(Lane.BULK, now);
+            wakeAt = Nanos.earlier(wakeAt, bulkDueAt);
+            wakeAt = Nanos.earlier(wakeAt, sendPaced(Lane.CATCH_UP, now));
         }
         for (int i = 0; i < all.size(); i++) {
             Path path = all.get(i);
@@ -215,41 +223,54 @@ public final class Peer implements Link {
             if (!path.idle()) wakeAt = Nanos.earlier(wakeAt, path.timeoutAt(now));
         }
         wakeAt = Nanos.earlier(wakeAt, packets.acknowledgeDue(now));
-        if (wakeAt - now < Nanos.AGES) alarm.noLaterThan(wakeAt);
+        if (wakeAt - now < Nanos.AGES) alarm.needed(wakeAt, now);
+        else alarm.cancel();
     }
 
-    private void sendUrgent(long now) {
-        Path lead = paths.lead(now);
+    /** Returns when what it has left to wait for company must go. */
+    private long sendUrgent(long now) {
+        Path lead = outbox.has(Lane.URGENT) ? paths.lead(now) : null;
         while (lead != null && outbox.has(Lane.URGENT) && lead.hasRoom(Lane.URGENT)) {
+            if (outbox.mayBundle()) {
+                if (bundling.readyAt() - now > 0) return bundling.readyAt();
+                bundling.sent(now);
+            }
             List<Chunk> chunks = outbox.take(Lane.URGENT);
             boolean raced = false;
             for (int i = 0; i < chunks.size(); i++) raced |= chunks.get(i).raced();
-            // Inside a site the answer to a message follows so soon that the acknowledgement can ride on it.
-            boolean ackNow = reach != Reach.SITE || lead.crowded(Lane.URGENT);
-            bytesSinceTick += packets.data(lead, Lane.URGENT, chunks, ackNow, false, now);
+            bytesSinceTick += packets.data(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
             List<Path> copies = raced ? paths.copies(lead, now) : List.of();
             for (int i = 0; i < copies.size(); i++)
-                bytesSinceTick += packets.data(copies.get(i), Lane.URGENT, chunks, true, true, now);
+                bytesSinceTick +=
+                        packets.data(copies.get(i), Lane.URGENT, chunks, urgentAnswer(copies.get(i), true), true, now);
         }
+        return now + Nanos.AGES;
+    }
+
+    /** A raced frame has other ways to arrive. So has what a trio says, and a site's network seldom loses anything. */
+    private Answer urgentAnswer(Path path, boolean raced) {
+        if (path.crowded(Lane.URGENT)) return Answer.NOW;
+        return (reach == Reach.SITE ? path.packetsInFlight() < 2 : raced) ? Answer.LEISURELY : Answer.SOON;
     }
 
     /** Deals packets out to the paths in turn while they have room, and returns when a pacer will allow more. */
     private long sendPaced(Lane lane, long now) {
         long wakeAt = now + Nanos.AGES;
         if (!outbox.has(lane) || (lane == Lane.CATCH_UP && outbox.has(Lane.BULK))) return wakeAt;
+        long dueAt = now - Math.clamp(now - bulkDueAt, 0, MAX_ARREARS_NANOS);
         List<Path> stripes = paths.stripes(now);
         long burstBytes = outbox.burstBytes(now) / Math.max(1, stripes.size());
         for (boolean sent = true; sent; ) {
             sent = false;
             for (int i = 0; i < stripes.size() && outbox.has(lane); i++) {
                 Path path = stripes.get(i);
-                if (!path.hasRoom(lane) || path.congestion.readyAt(lane, now) - now > 0) continue;
+                if (!path.hasRoom(lane) || readyAt(path, lane, now) - now > 0) continue;
                 List<Chunk> chunks = outbox.take(lane);
                 boolean ackNow = path.crowded(lane)
                         ? !path.sound() || !outbox.has(lane)
                         : reach != Reach.SITE && (lane == Lane.CATCH_UP || !outbox.has(lane));
-                int bytes = packets.data(path, lane, chunks, ackNow, false, now);
-                path.congestion.sent(lane, bytes, burstBytes, now);
+                int bytes = packets.data(path, lane, chunks, ackNow ? Answer.NOW : Answer.SOON, false, now);
+                path.congestion.sent(lane, bytes, burstBytes, dueAt, now);
                 bytesSinceTick += bytes;
                 sent = true;
             }
@@ -257,8 +278,14 @@ public final class Peer implements Link {
         for (Path path : stripes) {
             if (!outbox.has(lane) || !path.hasRoom(lane)) continue;
 
-            wakeAt = Nanos.earlier(wakeAt, path.congestion.readyAt(lane, now));
+            wakeAt = Nanos.earlier(wakeAt, readyAt(path, lane, now));
         }
         return wakeAt;
+    }
+
+    private long readyAt(Path path, Lane lane, long now) {
+        return lane == Lane.BULK
+                ? path.congestion.bulkReadyAt(outbox.burstAt(), now)
+                : path.congestion.catchUpReadyAt(now);
     }
 }

@@ -11,12 +11,17 @@ final class Primary {
     private static final long GAIN_LASTS_NANOS = 4 * Nanos.SECOND;
     private static final long MINUTE_NANOS = 60 * Nanos.SECOND;
 
+    private static final int MOST_CHANGES_A_MINUTE = 4;
+
+    /** For each change in the last minute, a silent path gets this much longer to come back. Others stand in for it. */
+    private static final long PATIENCE_NANOS = Nanos.SECOND;
+
     private final Path direct;
     private Path path;
     private String reason = "direct";
     private long changes;
     private long changedAt;
-    private final long[] lastChanges = new long[3];
+    private final long[] lastChanges = new long[MOST_CHANGES_A_MINUTE];
     private long noGainAt;
     private long holdDownNanos = FIRST_HOLD_DOWN_NANOS;
 
@@ -55,7 +60,10 @@ final class Primary {
         }
         // The last working path is never held down.
         Path refuge = best == null && !isDirect() && direct.sound() ? direct : best;
-        if (refuge != null && (path.staysDownBeside(refuge) || !paths.contains(path))) {
+        int recent = 0;
+        for (long at : lastChanges) if (now - at <= MINUTE_NANOS) recent++;
+        boolean mayLeave = recent < MOST_CHANGES_A_MINUTE && path.missingNanos(now) >= recent * PATIENCE_NANOS;
+        if (refuge != null && ((mayLeave && path.staysDownBeside(refuge)) || !paths.contains(path))) {
             leave(refuge, isDirect() ? "the direct path is silent" : "the last detour failed", now);
             return;
         }
@@ -63,7 +71,7 @@ final class Primary {
         if (!gains) noGainAt = now;
         Path home = home(paths, now);
         // A change of choice may force another, and the two must fit within four a minute.
-        boolean mayChoose = now - lastChanges[(int) (changes % lastChanges.length)] > MINUTE_NANOS;
+        boolean mayChoose = recent + 2 <= MOST_CHANGES_A_MINUTE;
         if (home != null && (mayChoose || path.forward.isDirect()))
             change(home, "direct, with answers on a detour", now);
         else if (mayChoose && best != null && now - noGainAt > GAIN_LASTS_NANOS)

@@ -10,6 +10,7 @@ package dev.braid.overlay.link;
 final class Spread {
     private static final long TARGET_QUEUE_NANOS = 20 * Nanos.MILLI;
     private static final long MAX_NANOS = 810 * Nanos.MILLI;
+    private static final long MAX_HEAD_START_NANOS = 200 * Nanos.MILLI;
     private static final long BURST_GAP_NANOS = 900 * Nanos.MILLI;
     private static final double MIN_BYTES_PER_SECOND = 20_000;
 
@@ -17,6 +18,7 @@ final class Spread {
     private long burstStart;
     private long peakQueue;
     private int calmBursts;
+    private boolean narrow;
 
     Spread(long initialNanos, long now) {
         atBurstStart = initialNanos;
@@ -33,6 +35,15 @@ final class Spread {
         return (double) atBurstStart / MAX_NANOS;
     }
 
+    /**
+     * How long a burst lets the window's small frames go first. They are ready at about the same moment, and on a narrow
+     * cable even one packet of each flow makes a queue. A cable with no time to spare gives none.
+     */
+    long headStartNanos() {
+        if (!narrow) return 0;
+        return Math.min(Math.min(4 * atBurstStart, MAX_HEAD_START_NANOS), MAX_NANOS - atBurstStart);
+    }
+
     /** The rate for a packet that leaves now. */
     double bytesPerSecond(long burstBytes, long now) {
         if (now - burstStart > BURST_GAP_NANOS) {
@@ -40,6 +51,7 @@ final class Spread {
             // The longer no queue shows, the likelier it is that the bottleneck has gone.
             long change = (peakQueue - TARGET_QUEUE_NANOS) * Math.max(1, calmBursts / 2);
             atBurstStart = Math.clamp(atBurstStart + change, 0, MAX_NANOS);
+            narrow = atBurstStart > 0 && (narrow || peakQueue > TARGET_QUEUE_NANOS);
             burstStart = now;
             peakQueue = 0;
         }

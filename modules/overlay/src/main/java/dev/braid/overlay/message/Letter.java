@@ -92,6 +92,11 @@ final class Letter {
         }
 
         @Override
+        protected boolean pressing() {
+            return true;
+        }
+
+        @Override
         protected boolean obsolete() {
             return finished();
         }

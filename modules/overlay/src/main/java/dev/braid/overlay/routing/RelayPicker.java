@@ -25,7 +25,10 @@ import java.util.TreeSet;
  */
 public final class RelayPicker implements Detours {
     private static final int REPORTS_PER_REGION = 8;
-    private static final int UNREPORTED_CANDIDATES = 3;
+
+    /** For small frames, a relay whose round trip is longer by this much is a third as likely to be drawn. */
+    private static final double CLOSE_MILLIS = 5;
+
     private static final long FRESH_NANOS = 10 * Nanos.SECOND;
     private static final long EXPIRED_NANOS = 120 * Nanos.SECOND;
 
@@ -63,11 +66,11 @@ public final class RelayPicker implements Detours {
 
     /** Paths between two regions tend to fail together, so each nominee is in a region of its own. */
     @Override
-    public List<Route> nominate(Node peer, List<Route> inUse, int total) {
+    public List<Route> nominate(Node peer, List<Route> inUse, int total, Purpose purpose) {
         Set<String> regions = promisingRegions(peer);
         for (Route route : inUse) for (Node relay : geography.relays(route)) regions.remove(geography.region(relay));
         var weights = new LinkedHashMap<Node, Double>();
-        if (inUse.size() < total) for (String region : regions) weigh(region, peer, weights);
+        if (inUse.size() < total) for (String region : regions) weigh(region, peer, purpose, weights);
         var routes = new ArrayList<Route>();
         while (inUse.size() + routes.size() < total && !weights.isEmpty()) {
             Node relay = draw(weights);
@@ -102,41 +105,65 @@ public final class RelayPicker implements Detours {
     }
 
     private Node anyNode(String region) {
-        List<Node> nodes = Objects.requireNonNull(nodesByRegion.get(region));
+        return anyOf(Objects.requireNonNull(nodesByRegion.get(region)));
+    }
+
+    private Node anyOf(List<Node> nodes) {
         return nodes.get(loop.random().nextInt(nodes.size()));
     }
 
-    private void weigh(String region, Node peer, Map<Node, Double> weights) {
+    /** Weighs the nodes that have reported, and one of each site besides. */
+    private void weigh(String region, Node peer, Purpose purpose, Map<Node, Double> weights) {
         Node self = geography.self();
+        double stretch = stretch();
         var unreported = new ArrayList<Node>();
         if (region.equals(geography.region(self)))
             unreported.addAll(geography.topology().site(self.site()).nodes());
-        for (int i = 0; i < UNREPORTED_CANDIDATES; i++) unreported.add(anyNode(region));
+        for (Site site : geography.topology().sites())
+            if (site.region().equals(region) && !site.nodes().isEmpty()) unreported.add(anyOf(site.nodes()));
         for (Node node : unreported) {
             // Whatever cuts two sites apart also cuts off a relay at one of them.
             if (node.site().equals(self.site()) != node.site().equals(peer.site()) && nodesByRegion.size() > 2)
                 continue;
-            long nanos = geography.guessNanos(self, node) + geography.guessNanos(node, peer);
-            if (!isEnd(node, peer)) weights.put(node, weight(Relay.BYTES_PER_SECOND / 2, nanos));
+            double nanos = stretch * (geography.guessNanos(self, node) + geography.guessNanos(node, peer));
+            if (!isEnd(node, peer)) weights.put(node, weight(Relay.BYTES_PER_SECOND / 2, nanos, purpose));
         }
         for (Heard heard : reports.getOrDefault(region, new ArrayDeque<>()))
             if (!heard.node.site().equals(peer.site()) && loop.nanos() - heard.at < EXPIRED_NANOS)
-                weights.put(heard.node, weight(heard, peer));
+                weights.put(heard.node, weight(heard, peer, stretch, purpose));
     }
 
-    private double weight(Heard heard, Node peer) {
+    /** The median ratio of measured round trips to guessed ones, which makes the two comparable. */
+    private double stretch() {
+        var ratios = new ArrayList<Double>();
+        for (var region : reports.values())
+            for (Heard heard : region)
+                ratios.add((double) heard.roundTripNanos / geography.guessNanos(geography.self(), heard.node));
+        Collections.sort(ratios);
+        return ratios.isEmpty() ? 1 : ratios.get(ratios.size() / 2);
+    }
+
+    private double weight(Heard heard, Node peer, double stretch, Purpose purpose) {
         long age = loop.nanos() - heard.at;
         long spare = heard.report.spareBytesPerSecond();
         if (age > FRESH_NANOS) spare = Math.max(spare, Relay.BYTES_PER_SECOND / 2);
         Report.Leg leg = heard.report.to(geography.region(peer));
-        if (leg == null) return weight(spare, heard.roundTripNanos + geography.guessNanos(heard.node, peer));
-        double weight = weight(spare, heard.roundTripNanos + leg.roundTripMillis() * Nanos.MILLI);
-        boolean cut = !leg.up() && age + leg.ageSeconds() * Nanos.SECOND < FRESH_NANOS;
-        return weight * (cut ? 0.001 : 1 - leg.lossPercent() / 101.0);
+        // A report gives the mean for a region, which says less than the two sites' places do.
+        double onward = leg == null || (geography.located(heard.node) && geography.located(peer))
+                ? stretch * geography.guessNanos(heard.node, peer)
+                : leg.roundTripMillis() * Nanos.MILLI;
+        boolean cut = leg != null && !leg.up() && age + leg.ageSeconds() * Nanos.SECOND < FRESH_NANOS;
+        double weight = weight(spare, (cut ? 10 : 1) * (heard.roundTripNanos + onward), purpose);
+        return leg == null ? weight : weight * (1 - leg.lossPercent() / 101.0);
     }
 
-    private static double weight(long spareBytesPerSecond, long roundTripNanos) {
-        return (spareBytesPerSecond + 1) / Math.pow((double) (roundTripNanos + Nanos.MILLI) / Nanos.MILLI, 3);
+    private static double weight(long spareBytesPerSecond, double roundTripNanos, Purpose purpose) {
+        double millis = 1 + roundTripNanos / Nanos.MILLI;
+        return (spareBytesPerSecond + 1)
+                * switch (purpose) {
+                    case SMALL_FRAMES -> StrictMath.exp(-millis / CLOSE_MILLIS);
+                    case BULK -> 1 / (millis * millis * millis);
+                };
     }
 
     private Node draw(Map<Node, Double> weights) {

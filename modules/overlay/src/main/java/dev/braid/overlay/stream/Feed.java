@@ -68,6 +68,16 @@ final class Feed {
         }
     }
 
+    /** Whether the last demand will do for now: the sender is on time, and may send two windows more. */
+    boolean canWait(long cursor, long limit) {
+        if (told == null || !hasShown(cursor - 2) || cursor - told.cursor() > 2) return false;
+        return limit == told.limit() || told.limit() - cursor >= Math.max(2, (limit - cursor) / 2);
+    }
+
+    boolean wasTold(long cursor, long neededFrom, Share share) {
+        return told != null && told.share() == share && Math.max(told.neededFrom(), cursor) == neededFrom;
+    }
+
     /** Sends the demand if it is news, or if the last was sent longer ago than {@code repeatNanos}. */
     void tell(StreamKey key, long cursor, long limit, long neededFrom, Share share, long repeatNanos, long now) {
         var demand = new Demand(id, version + 1, key, cursor, limit, neededFrom, share, strand);

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Which of a subscription's senders are asked, and for what share. */
 final class Lineup {
+    static final int ALL = Integer.MAX_VALUE;
+
     private static final int RACERS = 2;
     private static final long LEAST_STAY_NANOS = 5 * Nanos.SECOND;
 
@@ -33,16 +35,18 @@ final class Lineup {
 
     /**
      * Asks senders from the best down until two keep up. Those that don't stay asked, so that they can come back, and
-     * a stand-in leaves only when two better ones have delivered lately. If the stream is stuck, all are asked.
+     * a stand-in leaves only when two better ones have delivered lately.
+     *
+     * @param extra how many more to ask, because the stream is stuck
      */
-    void review(long cursor, boolean stuck, long now) {
+    void review(long cursor, int extra, long now) {
         int keepingUp = 0;
         int proven = 0;
         for (NodeId sender : senders) {
             Feed feed = find(sender);
-            if (feed == null && (keepingUp < RACERS || stuck)) feed = enlist(sender, cursor);
+            if (feed == null && keepingUp - RACERS < extra) feed = enlist(sender, cursor);
             if (feed == null) continue;
-            if (proven >= RACERS && !stuck && now - feed.enlistedAt > LEAST_STAY_NANOS) dismiss(feed);
+            if (proven >= RACERS && extra == 0 && now - feed.enlistedAt > LEAST_STAY_NANOS) dismiss(feed);
             else if (feed.keepsUp(cursor)) {
                 keepingUp++;
                 if (feed.hasShown(cursor - 2)) proven++;

@@ -7,6 +7,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.coding.Assembly;
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.link.Alarm;
+import dev.braid.overlay.link.Chunk;
 import dev.braid.overlay.link.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
@@ -19,12 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class Race implements FrameStreams.Subscription {
     private static final int DIGESTS_KEPT = 8;
     /** Frames come every second, so a wait this long means that the racers may be stuck where a standby is not. */
-    private static final long STUCK_NANOS = 2500 * Nanos.MILLI;
+    private static final long STUCK_NANOS = 1500 * Nanos.MILLI;
 
-    private static final long PATIENCE_NANOS = 250 * Nanos.MILLI;
-    private static final long CATCH_UP_PATIENCE_NANOS = 3 * Nanos.SECOND;
-    private static final long REPEAT_NANOS = 2 * Nanos.SECOND;
-    private static final int WHOLE_FOR_WINDOWS = 3;
+    /** Until then only one standby is asked, because the cause may be a lack of CPU that more work would make worse. */
+    private static final long ASK_ALL_NANOS = 2500 * Nanos.MILLI;
+
+    private static final long REPEAT_NANOS = 650 * Nanos.MILLI;
 
     /** A window that some sender has. */
     private static final class Entry {
@@ -50,17 +51,17 @@ final class Race implements FrameStreams.Subscription {
     private final Sink sink;
     private final Lineup lineup;
     private final TreeMap<Long, Entry> entries = new TreeMap<>();
-    private final Alarm patience;
+    private final Patience patience;
     private final Runnable settleTask = this::settle;
     private long cursor;
     private long limit;
     private long neededFrom = Long.MIN_VALUE;
-    /** Until the cursor gets here, no sender counts on another for a part of a frame. */
-    private long wholeBefore = Long.MIN_VALUE;
 
     private long reportedGone = Long.MIN_VALUE;
     private long waitingSince;
     private long symbolAt;
+    private boolean small;
+    private boolean roundDue;
     private boolean settleDue;
     private boolean closed;
 
@@ -70,7 +71,7 @@ final class Race implements FrameStreams.Subscription {
         this.key = key;
         this.sink = sink;
         lineup = new Lineup(subscriptions, this);
-        patience = new Alarm(loop, this::settleSoon);
+        patience = new Patience(lineup, new Alarm(loop, this::settleSoon));
         cursor = limit = from;
         waitingSince = symbolAt = loop.nanos();
     }
@@ -110,7 +111,7 @@ final class Race implements FrameStreams.Subscription {
         closed = true;
         lineup.senders(List.of());
         entries.clear();
-        patience.cancel();
+        patience.close();
         subscriptions.closed(this);
     }
 
@@ -151,6 +152,12 @@ final class Race implements FrameStreams.Subscription {
         settleSoon();
     }
 
+    /** In a round, every sender hears from the subscription, which renews its lease. */
+    void tick(boolean round) {
+        roundDue |= round;
+        settleSoon();
+    }
+
     void settleSoon() {
         if (!settleDue) loop.defer(settleTask);
         settleDue = true;
@@ -163,19 +170,34 @@ final class Race implements FrameStreams.Subscription {
         if (closed) return;
         long now = loop.nanos();
         long waited = cursor < limit ? now - Nanos.later(waitingSince, symbolAt) : 0;
-        lineup.review(cursor, waited > STUCK_NANOS, now);
-        watchShares(now);
-        long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
-        for (Feed feed : lineup.feeds()) {
-            Share share = cursor < wholeBefore ? Share.WHOLE : lineup.share(feed, cursor);
-            // Asking again is also what uncovers a sender's restart.
-            long repeatNanos = waited > STUCK_NANOS / 2 || !feed.keepsUp(cursor) ? REPEAT_NANOS / 3 : REPEAT_NANOS;
-            feed.tell(key, cursor, end, Math.clamp(neededFrom, cursor, end), share, repeatNanos, now);
-        }
+        lineup.review(cursor, waited > ASK_ALL_NANOS ? Lineup.ALL : waited > STUCK_NANOS ? 1 : 0, now);
+        Entry awaited = entries.get(cursor);
+        if (awaited != null) patience.watch(cursor, cursor >= needed(now), awaited.seenAt, symbolAt, now);
+        tellSenders(waited > STUCK_NANOS, now);
         if (reportedGone != cursor && lineup.allSayGone(cursor)) {
             reportedGone = cursor;
             sink.gone(cursor);
         }
+    }
+
+    /** While small frames come on time, the news waits for the node's next round, in which all streams share packets. */
+    private void tellSenders(boolean stuck, long now) {
+        long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
+        long needed = Math.clamp(needed(now), cursor, end);
+        for (Feed feed : lineup.feeds()) {
+            Share share = patience.share(feed, cursor);
+            boolean doubt = stuck || !feed.keepsUp(cursor);
+            boolean routine = small && !doubt && feed.canWait(cursor, end) && feed.wasTold(cursor, needed, share);
+            // Asking again is also what uncovers a sender's restart.
+            long repeatNanos = doubt ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
+            if (roundDue || !routine) feed.tell(key, cursor, end, needed, share, repeatNanos, now);
+        }
+        roundDue = false;
+    }
+
+    /** After a pause the twin is probably ahead, and the subscription's owner needs a moment to find that out. */
+    private long needed(long now) {
+        return subscriptions.justWoke(now) ? Long.MAX_VALUE : neededFrom;
     }
 
     private void deliver() {
@@ -190,6 +212,7 @@ final class Race implements FrameStreams.Subscription {
             }
             subscriptions.delivered(entry.assembly.repaired());
             entry.assembly = null;
+            small = frame.length <= Chunk.SMALL_BYTES;
             advanceTo(cursor + 1);
             sink.frame(cursor - 1, frame);
         }
@@ -199,22 +222,5 @@ final class Race implements FrameStreams.Subscription {
         cursor = window;
         waitingSince = loop.nanos();
         entries.headMap(cursor - DIGESTS_KEPT).clear();
-    }
-
-    /** Asks for whole frames once a sender that was counted on is slow to start, or the symbols stop coming. */
-    private void watchShares(long now) {
-        Entry entry = entries.get(cursor);
-        if (entry == null || cursor < wholeBefore) return;
-        boolean divided = false;
-        boolean allStarted = true;
-        for (Feed feed : lineup.feeds()) {
-            divided |= lineup.share(feed, cursor) != Share.WHOLE;
-            allStarted &= feed.hasShown(cursor) || !feed.keepsUp(cursor);
-        }
-        if (!divided) return;
-        long wait = cursor < neededFrom ? CATCH_UP_PATIENCE_NANOS : allStarted ? 2 * PATIENCE_NANOS : PATIENCE_NANOS;
-        long deadline = (allStarted ? Nanos.later(entry.seenAt, symbolAt) : entry.seenAt) + wait;
-        if (deadline - now <= 0) wholeBefore = cursor + WHOLE_FOR_WINDOWS;
-        else patience.noLaterThan(deadline);
     }
 }

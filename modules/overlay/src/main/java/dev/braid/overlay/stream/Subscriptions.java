@@ -8,6 +8,7 @@ import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.link.Chunk;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
+import dev.braid.overlay.link.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The receiving side of all streams. */
 public final class Subscriptions {
+    private static final int TICKS_PER_ROUND = 4;
+    private static final long PAUSE_NANOS = 3 * Nanos.SECOND;
+
     private final Loop loop;
     private final Links links;
     private final Set<Race> races = new LinkedHashSet<>();
@@ -29,10 +33,15 @@ public final class Subscriptions {
     private final Metrics.Counter wholeFrames;
     private final Metrics.Counter repairedFrames;
     private long nextFeed;
+    private long ticks;
+    private long tickedAt;
+    private long wokeAt;
 
     public Subscriptions(Platform platform, Links links) {
         loop = platform.loop();
         this.links = links;
+        tickedAt = loop.nanos();
+        wokeAt = tickedAt - Nanos.AGES;
         wholeFrames = frames(platform.metrics(), "false");
         repairedFrames = frames(platform.metrics(), "true");
         platform.metrics().gauge("braid_overlay_subscriptions", "Streams that this node receives", races::size);
@@ -56,7 +65,16 @@ public final class Subscriptions {
     }
 
     public void tick() {
-        for (Race race : races) race.settleSoon();
+        long now = loop.nanos();
+        if (now - tickedAt > PAUSE_NANOS) wokeAt = now;
+        tickedAt = now;
+        boolean round = ++ticks % TICKS_PER_ROUND == 0;
+        for (Race race : races) race.tick(round);
+    }
+
+    /** Whether this node stood still until less than a second ago. */
+    boolean justWoke(long now) {
+        return now - tickedAt > PAUSE_NANOS || now - wokeAt < Nanos.SECOND;
     }
 
     Feed open(Race race, NodeId sender, int strand, long cursor) {

@@ -129,6 +129,11 @@ final class Transfer {
         }
 
         @Override
+        protected long window() {
+            return frame.window();
+        }
+
+        @Override
         protected boolean raced() {
             return subscriber.demand().share() != Share.NONE;
         }

@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""Adds time stamps to a scratch copy of the sources, which is the current directory. Nodes print them to their logs."""
+import glob
+import sys
+
+TRACE = '''package dev.braid.wire;
+
+public final class Trace {
+    private record Event(java.time.Instant at, String kind, Object what, long window, Object more) {}
+
+    private static final java.util.Queue<Event> EVENTS = new java.util.concurrent.ConcurrentLinkedQueue<>();
+
+    static {
+        Thread.ofPlatform().daemon().start(Trace::print);
+    }
+
+    public static void at(String kind, Object what, long window, Object more) {
+        EVENTS.add(new Event(java.time.Instant.now(), kind, what, window, more));
+    }
+
+    /** Prints late in the second, when no window is under way. */
+    private static void print() {
+        while (true) {
+            java.util.concurrent.locks.LockSupport.parkNanos((1700 - System.currentTimeMillis() % 1000) * 1_000_000);
+            var out = new StringBuilder();
+            for (Event e; (e = EVENTS.poll()) != null; )
+                out.append("\\nTRACE|").append(e.at.getEpochSecond() * 1_000_000 + e.at.getNano() / 1000).append('|')
+                        .append(e.kind).append('|').append(e.what).append('|').append(e.window).append('|').append(e.more);
+            System.out.println(out);
+        }
+    }
+}
+'''
+
+
+def stamp(file, after, *words):
+    path, = glob.glob(f'modules/*/src/main/java/dev/braid/{file}.java')
+    text = open(path).read()
+    if after not in text:
+        return print(f'{file} no longer has: {after}', file=sys.stderr)
+    open(path, 'w').write(text.replace(after, f'{after} dev.braid.wire.Trace.at({", ".join(words)});', 1))
+
+
+open('modules/wire/src/main/java/dev/braid/wire/Trace.java', 'w').write(TRACE)
+SITE = 'StreamName.whole(partition).key().name()'
+RUN = 'dev.braid.replica.flow.StreamName.whole(assignment.partition).key().name()'
+stamp('replica/stage/SiteStage', 'last = window;', '"sealed"', SITE, 'window', '0')
+stamp('replica/stage/SiteStage', 'List<Integer> partCounts) {', '"work"', SITE, 'sealed.window()', '0')
+stamp('replica/stage/Run', 'advanceOwed = false;', 'finish ? "finish" : "feed"', RUN, 'next', '0')
+stamp('replica/stage/Run', 'Frame frame = result.frame();', '"finished"', RUN, 'next', '0')
+stamp('overlay/stream/Publication', 'entry.frame = frame;', '"offer"', 'key.name()', 'window', 'bytes.length')
+stamp('overlay/stream/Subscriptions', 'int offset = in.skip(layout.symbolBytes());',
+      '"symbol"', 'feed == null ? "" : feed.race.key.name()', 'window', 'from.id().name()')
+stamp('overlay/stream/Race', 'advanceTo(cursor + 1);', '"deliver"', 'key.name()', 'cursor - 1', '0')
+stamp('gateway/live/Subscription', 'subscriber.window(window, overdue());', '"event"', '""', 'next', '0')
+race, = glob.glob('modules/overlay/src/main/java/dev/braid/overlay/stream/Race.java')
+text = open(race).read()
+open(race, 'w').write(text.replace('private final StreamKey key;', 'final StreamKey key;'))

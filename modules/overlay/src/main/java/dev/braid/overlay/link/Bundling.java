@@ -1,0 +1,22 @@
+package dev.braid.overlay.link;
+
+/** Makes the frames of many streams to one peer share packets. The first few of a window's burst never wait. */
+final class Bundling {
+    private static final long GAP_NANOS = 8 * Nanos.MILLI;
+    private static final int FREE_PACKETS = 4;
+
+    private long paidUntil;
+
+    Bundling(long now) {
+        paidUntil = now;
+    }
+
+    /** When the next packet that is not full may leave. */
+    long readyAt() {
+        return paidUntil - (FREE_PACKETS - 1) * GAP_NANOS;
+    }
+
+    void sent(long now) {
+        paidUntil = Nanos.later(paidUntil, now) + GAP_NANOS;
+    }
+}
