@@ -164,6 +164,8 @@ class AgentTest {
             csv   | TIMESTAMP | ts,v~1799145600,05/01/27 11:40 +01 | --time-pattern=dd/MM/yy HH:mm X | 1799145600000
             csv   | TIMESTAMP | ts,v~1799145600,05/01/2027 10:40   | --time-pattern=dd/MM/uuuu HH:mm | 1799145600000
             csv   | TIMESTAMP | ts,v~1799145600,2027-01-05 11:40   | --zone=Europe/Paris | 1799145600000
+            csv   | VARCHAR   | ts, v~1799145600, "a, b"           | --zone=UTC | "a, b"
+            csv   | VARCHAR   | ts,v~1799145600, a                 | --zone=UTC | " a"
             jsonl | VARCHAR   | {"ts": 1799145600, "v": 1.10}      | --zone=UTC | "1.10"
             """)
     void valuesKeepTheirMeaning(String format, String type, String text, String option, String value) throws Exception {

@@ -33,6 +33,9 @@ final class Declarations {
 
     /** Declares something new, or the same again. */
     Planner.Declaration add(Statement statement) {
+        // Decoding leaves this for each letter of another encoding, and a text with one would match no row.
+        if (statement.sql().contains("\uFFFD"))
+            throw statement.at().refuse("this statement is not UTF-8 text; save the script as UTF-8");
         if (statement.body() instanceof Statement.Query) {
             if (!queries.add(statement.name()))
                 throw statement.at().refuse("this script already has a query " + statement.name());

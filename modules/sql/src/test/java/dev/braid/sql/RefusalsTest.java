@@ -28,6 +28,8 @@ class RefusalsTest {
             CREATE VIEW v AS SELECT n FROM m ^CREATE VIEW w AS SELECT n FROM m | semicolon
             CREATE VIEW v AS SELECT n FROM m; CREATE VIEW ^v AS SELECT d FROM m | OR REPLACE
             CREATE VIEW v AS SELECT ^'open FROM m | never closed
+            CREATE VIEW v AS SELECT^\u00A0n FROM m | U+00A0
+            CREATE VIEW ^v AS SELECT n FROM m WHERE tag = 'Z\uFFFDrich' | as UTF-8
             CREATE VIEW v AS ^DELETE FROM m | expected a SELECT
             CREATE TABLE t (n BIGINT NOT NULL) AS VALUES (1), ^(NULL) | NOT NULL
             CREATE TABLE t (n BIGINT) AS VALUES (^1.5) | expected BIGINT

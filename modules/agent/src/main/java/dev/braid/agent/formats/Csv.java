@@ -17,7 +17,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table with a header that names the columns, in any order. The header shows the separator, and may follow a title. */
@@ -26,7 +25,8 @@ public final class Csv implements Format {
     private static final CsvMapper CSV =
             CsvMapper.builder().enable(CsvParser.Feature.WRAP_AS_ARRAY).build();
 
-    private record Header(char separator, List<String> names, int line) {}
+    /** @param spaced whether a space follows each separator, as when a person typed the file */
+    private record Header(char separator, boolean spaced, List<String> names, int line) {}
 
     private final Schema schema;
     private final TextValues values;
@@ -43,7 +43,9 @@ public final class Csv implements Format {
         int[] positions = schema.fields().stream()
                 .mapToInt(field -> header.names().indexOf(plain(field.name())))
                 .toArray();
-        try (MappingIterator<String[]> rows = reader(header.separator()).readValues(text)) {
+        ObjectReader reader = reader(header.separator());
+        if (header.spaced()) reader = reader.with(CsvParser.Feature.TRIM_SPACES);
+        try (MappingIterator<String[]> rows = reader.readValues(text)) {
             while (rows.hasNextValue()) {
                 long line = header.line() + (long) rows.getCurrentLocation().getLineNr();
                 Records.handle(line, List.of(rows.nextValue()), cells -> readRow(cells, header, positions, sink));
@@ -76,7 +78,8 @@ public final class Csv implements Format {
         List<String> missing = needed;
         for (int number = 1; number <= MOST_TITLE_LINES && text.readLine() instanceof String line; number++)
             for (char separator : ",;\t|".toCharArray()) {
-                List<String> names = names(line, separator);
+                List<String> cells = cells(line, separator);
+                List<String> names = cells.stream().map(Csv::plain).toList();
                 List<String> absent = needed.stream()
                         .filter(name -> !names.contains(plain(name)))
                         .toList();
@@ -85,18 +88,17 @@ public final class Csv implements Format {
                 for (String name : needed)
                     if (Collections.frequency(names, plain(name)) > 1)
                         throw new MalformedException("line " + number + ": two columns are named " + name);
-                return new Header(separator, names, number);
+                boolean spaced = cells.size() > 1 && cells.stream().skip(1).allMatch(cell -> cell.startsWith(" "));
+                return new Header(separator, spaced, names, number);
             }
         throw new MalformedException("no header line names the columns " + String.join(", ", needed) + "; "
                 + String.join(", ", missing) + " not found");
     }
 
     /** None if the line is no row with this separator, as a title may not be. */
-    private static List<String> names(String line, char separator) throws IOException {
+    private static List<String> cells(String line, char separator) throws IOException {
         try (MappingIterator<String[]> rows = reader(separator).readValues(line)) {
-            return rows.hasNextValue()
-                    ? Stream.of(rows.nextValue()).map(Csv::plain).toList()
-                    : List.of();
+            return rows.hasNextValue() ? List.of(rows.nextValue()) : List.of();
         } catch (JsonProcessingException _) {
             return List.of();
         }

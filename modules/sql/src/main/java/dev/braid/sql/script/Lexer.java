@@ -22,6 +22,8 @@ final class Lexer {
             String text = quoted(first, at);
             return new Token(first == '"' ? Token.Kind.QUOTED_NAME : Token.Kind.STRING, text, start, offset, at);
         }
+        if (Character.isSpaceChar(first) || Character.isISOControl(first) || first == '\uFFFD')
+            throw at.refuse("U+%04X can't stand here; retype it, or save the script as UTF-8".formatted((int) first));
         step();
         while (isWordPart(first) && offset < script.length() && isWordPart(script.charAt(offset))) step();
         Token.Kind kind = isWordPart(first) ? Token.Kind.WORD : Token.Kind.SIGN;
