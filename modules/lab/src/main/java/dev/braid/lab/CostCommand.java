@@ -32,9 +32,9 @@ final class CostCommand implements Callable<Integer> {
     private static final int OVERLOAD_MILLIS = 4000;
 
     enum Format {
-        JSON25(25, 1_200_000),
-        JSON1000(1000, 4_000_000),
-        BINARY(1000, 10_000_000);
+        JSON25(25, 2_400_000),
+        JSON1000(1000, 16_000_000),
+        BINARY(1000, 24_000_000);
 
         private final int rowsPerBatch;
         private final double topRate;
@@ -107,15 +107,16 @@ final class CostCommand implements Callable<Integer> {
                     + (top == null ? "no step held" : "its answers were not shown to be right"));
             return 1;
         }
+        int next = levels.indexOf(top) + 1;
+        String shortfall = next == scenario.probes().ramp().steps()
+                ? "raise --top-rate"
+                : next < levels.size() && !levels.get(next).labKeptUp() ? "the lab fell behind first" : null;
         System.out.printf(
-                "%s: %,d rows per CPU-second at %,d rows/s, %s; %d windows equal DuckDB's%n",
+                "%s: %,d rows per CPU-second at %,d rows/s, %s; %d answers equal DuckDB's%n",
                 name,
                 top.rowsPerCpuSecond(),
                 top.rowsPerSecond(),
-                top.equals(levels.getLast())
-                                && levels.size() == scenario.probes().ramp().steps()
-                        ? "not saturated"
-                        : "the highest step that held",
+                shortfall == null ? "the last step before saturation" : "not saturated (" + shortfall + ")",
                 report.comparedAnswers());
         return report.verdict().exitStatus();
     }

@@ -1,6 +1,6 @@
-about: One trio that saves every batch and runs anomalies twice, under a load that rises by 40% every 15 s.
-warm_up: 30
-duration: 105
+about: One trio that saves every batch and runs anomalies twice, under a load that rises by 30% every 12 s.
+warm_up: 24
+duration: 108
 drain: 120
 cluster: {sites: 1, java_options: -Xmx1500m -XX:ActiveProcessorCount=2}
 network: {emulated: false}
@@ -10,7 +10,7 @@ probes:
   naive_pct: 0
   resend_pct: 0
   export_rows: 1
-  ramp: {steps: 7, every: 15, factor: 1.4}
+  ramp: {steps: 9, every: 12, factor: 1.3}
 data: {prefixes: 120000}
 routes: {feeds: 1, rows_per_second: 500, burst_every: 0}
 consoles: {count: 1, sites: 1}

@@ -57,7 +57,11 @@ public final class WireReader {
     public void packed(long[] values, int first, int count, long base, int width) {
         int start = skip((int) Math.min(Integer.MAX_VALUE, (long) count * width));
         long mask = -1L >>> (64 - 8 * width);
-        for (int i = 0; i < count; i++) values[first + i] = base + (Words.at(buffer, start + i * width) & mask);
+        byte[] bytes = buffer;
+        if (width == 1) for (int i = 0; i < count; i++) values[first + i] = base + (bytes[start + i] & 0xff);
+        else
+            for (int i = first, at = start; i < first + count; i++, at += width)
+                values[i] = base + (Words.at(bytes, at) & mask);
     }
 
     /** A varint from 0 to {@code most}. */

@@ -13,7 +13,11 @@ public final class Ramp {
     /** A level held if every window met the deadline, and the lab kept up. */
     public record Level(Span seconds, long rowsPerSecond, double cores, int worstDelayMs, int labLagMs) {
         public boolean held() {
-            return worstDelayMs <= Clock.DEADLINE_MILLIS && labLagMs <= Check.MOST_LAG_MILLIS;
+            return worstDelayMs <= Clock.DEADLINE_MILLIS && labKeptUp();
+        }
+
+        public boolean labKeptUp() {
+            return labLagMs <= Check.MOST_LAG_MILLIS;
         }
 
         public long rowsPerCpuSecond() {

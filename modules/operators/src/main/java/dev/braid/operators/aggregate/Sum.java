@@ -79,12 +79,14 @@ final class Sum extends Accumulator {
     /** Counts of rare things, such as nulls, are mostly zero, and skipping those spares a cache miss each. */
     private void count(int[] groups, long[] values, int count, long sign) {
         long[] sums = lows;
-        if (nonZero(values, count) * SPARSE > count)
+        if (values == Vector.ONES) for (int i = 0; i < count; i++) sums[groups[i]] += sign;
+        else if (nonZero(values, count) * SPARSE > count)
             for (int i = 0; i < count; i++) sums[groups[i]] += sign * values[i];
         else for (int i = 0; i < count; i++) if (values[i] != 0) sums[groups[i]] += sign * values[i];
     }
 
     private static long nonZero(long[] values, int count) {
+        if (values == Vector.ZEROS) return 0;
         long found = 0;
         for (int i = 0; i < count; i++) found += (values[i] | -values[i]) >>> 63;
         return found;

@@ -26,6 +26,9 @@ final class LengthCode {
     private final int[] counts = new int[LENGTHS];
     private final int[] codeBits = new int[LENGTHS];
     private final int[] codes = new int[LENGTHS];
+    private final int[] symbols = new int[LENGTHS];
+    private final int[] weights = new int[LENGTHS];
+    private final int[] trees = new int[LENGTHS];
     private final long[] addends = new long[LENGTHS];
     /** By the next bits, a byte each for: the number's whole size, its code's, and its length. */
     private final int[] table = new int[1 << MOST_CODE_BITS];
@@ -130,9 +133,6 @@ final class LengthCode {
 
     /** Huffman's method: join the two lightest trees until one is left. Ties go to the lowest symbol. */
     private void chooseCodeBits(int count) {
-        var symbols = new int[LENGTHS];
-        var weights = new int[LENGTHS];
-        var trees = new int[LENGTHS];
         int used = 0;
         for (int length = 0; length < LENGTHS; length++)
             if (counts[length] > 0) {

@@ -28,8 +28,7 @@ sealed interface RowStep {
 
         @Override
         public Chunk apply(Chunk chunk) {
-            int count = Selector.rowsWhere(test(chunk), chunk.size(), rows);
-            return count == chunk.size() ? chunk : selector.select(chunk, rows, count);
+            return selector.where(chunk, test(chunk), rows);
         }
     }
 

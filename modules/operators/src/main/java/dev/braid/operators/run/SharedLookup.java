@@ -1,7 +1,6 @@
 package dev.braid.operators.run;
 
 import dev.braid.operators.vector.Chunk;
-import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Vector;
 import java.util.Arrays;
@@ -10,10 +9,9 @@ import java.util.Arrays;
  * A join's view of state that others use too. A row that many left rows match is worked out once for the chunk, and
  * the result is copied out of buffers that another join may overwrite.
  */
-final class SharedLookup implements Lookup {
+final class SharedLookup extends LookupView {
     private static final int SLOT_BITS = 12;
 
-    private final Lookup source;
     private final Selector selector = new Selector();
     private final int[] distinct = new int[Chunk.ROWS];
     private final int[] places = new int[Chunk.ROWS];
@@ -23,27 +21,7 @@ final class SharedLookup implements Lookup {
     private final short[] slots = new short[1 << SLOT_BITS];
 
     SharedLookup(Lookup source) {
-        this.source = source;
-    }
-
-    @Override
-    public boolean ready() {
-        return source.ready();
-    }
-
-    @Override
-    public KeyTable keys() {
-        return source.keys();
-    }
-
-    @Override
-    public int first(int key) {
-        return source.first(key);
-    }
-
-    @Override
-    public int next(int row) {
-        return source.next(row);
+        super(source);
     }
 
     @Override

@@ -1,37 +1,15 @@
 package dev.braid.operators.run;
 
 import dev.braid.operators.vector.Chunk;
-import dev.braid.operators.vector.KeyTable;
 
 /** Applies a step to only the rows that a join asks for. */
-final class SteppedLookup implements Lookup {
-    private final Lookup source;
+final class SteppedLookup extends LookupView {
     private final RowStep step;
     private final long[] passed = new long[Chunk.ROWS];
 
     SteppedLookup(Lookup source, RowStep step) {
-        this.source = source;
+        super(source);
         this.step = step;
-    }
-
-    @Override
-    public boolean ready() {
-        return source.ready();
-    }
-
-    @Override
-    public KeyTable keys() {
-        return source.keys();
-    }
-
-    @Override
-    public int first(int key) {
-        return source.first(key);
-    }
-
-    @Override
-    public int next(int row) {
-        return source.next(row);
     }
 
     @Override

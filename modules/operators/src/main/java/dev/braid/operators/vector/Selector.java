@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies chosen rows into columns of its own, which each call overwrites. */
 public final class Selector {
+    /** Runs of this many rows are quicker to copy whole than a row at a time. */
+    private static final int LONG_RUN = 32;
+
     private final @Nullable BitSet needed;
     private Vector[] scratch = {};
 
@@ -36,13 +39,36 @@ public final class Selector {
         }
     }
 
+    /** The rows of a chunk whose flag is 1. It overwrites {@code rows}. */
+    public Chunk where(Chunk source, long[] flags, int[] rows) {
+        int size = source.size();
+        int dropped = size - (int) sum(flags, size);
+        if (dropped == 0) return source;
+        if (dropped * LONG_RUN > size) return select(source, rows, rowsWhere(flags, size, rows));
+        for (int i = 0, from = 0; i < dropped; from = rows[i++] + 1)
+            rows[i] = from + Arrays.mismatch(flags, from, size, Vector.ONES, from, size);
+        return copy(source, rows, size - dropped, true);
+    }
+
     public Chunk select(Chunk source, int[] rows, int count) {
+        return copy(source, rows, count, false);
+    }
+
+    private static long sum(long[] flags, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) sum += flags[i];
+        return sum;
+    }
+
+    /** @param omitting whether {@code rows} lists those to leave out */
+    private Chunk copy(Chunk source, int[] rows, int count, boolean omitting) {
         if (scratch.length != source.width()) prepare(source);
         var columns = new Vector[scratch.length];
         for (int c = 0; c < columns.length; c++) {
             Vector column = source.column(c);
             if (scratch[c].isConstant()) columns[c] = scratch[c];
             else if (column.isConstant() && count <= Chunk.ROWS) columns[c] = column;
+            else if (omitting) columns[c] = scratch[c].omit(column, source.size(), rows, source.size() - count);
             else columns[c] = scratch[c].gather(column, rows, count);
         }
         return new Chunk(columns, count);

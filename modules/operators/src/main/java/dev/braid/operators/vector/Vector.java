@@ -188,6 +188,24 @@ public final class Vector {
         return this;
     }
 
+    /** Becomes all of another's first rows but some, which are listed in order. */
+    Vector omit(Vector source, int size, int[] rows, int count) {
+        reset(size - count);
+        for (int i = 0; i < lanes.length; i++) omit(source.lanes[i], size, rows, count, lanes[i]);
+        if (source.hasNulls) omit(source.nulls, size, rows, count, writableNulls());
+        if (isText()) omit(source.texts, size, rows, count, texts);
+        entries = source.entries;
+        return this;
+    }
+
+    private static void omit(Object source, int size, int[] rows, int count, Object target) {
+        for (int i = 0, from = 0; i <= count; i++) {
+            int to = i < count ? rows[i] : size;
+            System.arraycopy(source, from, target, from - i, to - from);
+            from = to + 1;
+        }
+    }
+
     public static void gather(long[] source, int[] rows, int count, long[] target) {
         for (int i = 0; i < count; i++) target[i] = source[rows[i]];
     }

@@ -99,16 +99,12 @@ final class WordTable {
         int[] list = missed;
         for (int i = 0; i < count; i++) first[i] = (int) (mix(words[i]) >>> shift);
         for (int i = 0; i < count; i++) ids[i] = table[first[i]] - 1;
+        int misses = 0;
         for (int i = 0; i < count; i++) {
             int empty = ids[i] >> 31;
             long difference = (known[ids[i] & ~empty] ^ words[i]) | empty;
-            list[i] = (int) ((difference | -difference) >>> 63);
-        }
-        int misses = 0;
-        for (int i = 0; i < count; i++) {
-            int miss = list[i];
             list[misses] = i;
-            misses += miss;
+            misses += (int) ((difference | -difference) >>> 63);
         }
         return misses;
     }
