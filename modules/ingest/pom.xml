@@ -27,11 +27,6 @@
     </dependency>
     <dependency>
       <groupId>dev.braid</groupId>
-      <artifactId>braid-storage</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.braid</groupId>
       <artifactId>braid-world</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -138,10 +138,27 @@ class RecoveryTest {
     }
 
     @Test
+    void aStarvedTrioSendsLessThanTwiceAsMuch() {
+        site.addProbes(30, true).forEach(probe -> probe.rows = 200);
+        long healthyBytes = site.run(60_000).wires.bytes;
+        assertThat(starveForAMinute().wires.bytes - healthyBytes).isLessThan(2 * healthyBytes);
+        Promises.check(site);
+    }
+
+    @Test
     void aStarvedTrioAddsNothingToItsSourcesRepeats() {
         site.addProbes(30, false).forEach(probe -> probe.rows = 200);
         long healthyBytes = site.run(60_000).wires.bytes;
-        long healthyRequests = site.requests;
+        long healthyHandovers = site.handovers.size();
+        // Each member that is handed a batch copies it to both peers. A tenth more is for new sessions and second
+        // receipts.
+        long bytes = starveForAMinute().wires.bytes - healthyBytes;
+        assertThat(bytes / (site.handovers.size() - healthyHandovers))
+                .isLessThan(healthyBytes / healthyHandovers * 11 / 10);
+        Promises.check(site);
+    }
+
+    private TestSite starveForAMinute() {
         var random = new SplittableRandom(1);
         for (Machine machine : site.world.machines())
             for (long at = 0; at < 55_000; at += 50) {
@@ -149,10 +166,6 @@ class RecoveryTest {
                 at += random.nextLong(2000);
                 site.world.after(Duration.ofMillis(at), machine::resume);
             }
-        // Hedging sources hand a slow trio each batch up to three times, and the first copies of all three cross.
-        long bytes = site.run(60_000).wires.bytes - healthyBytes;
-        assertThat(bytes).isLessThan(3 * healthyBytes);
-        assertThat(bytes / (site.requests - healthyRequests)).isLessThan(healthyBytes / healthyRequests);
-        Promises.check(site);
+        return site.run(60_000);
     }
 }

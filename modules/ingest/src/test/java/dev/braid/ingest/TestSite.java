@@ -55,7 +55,8 @@ final class TestSite {
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
     long safeBeforeWindow = Long.MAX_VALUE;
     long version = 1;
-    long requests;
+    /** Which node has been sent which batch. */
+    final Set<Map.Entry<Integer, Digest>> handovers = new HashSet<>();
     /** Whether a request that meets a cut is lost for good, as when a firewall has forgotten its connection. */
     boolean requestsVanish;
 
@@ -186,7 +187,7 @@ final class TestSite {
 
     /** Sends a batch once. A dead node refuses the connection, and a frozen or unreachable one says nothing. */
     void send(int node, String stream, Batch batch, Consumer<SaveOutcome> reply) {
-        requests++;
+        handovers.add(Map.entry(node, batch.digest()));
         cross(node, () -> {
             if (!machine(node).isUp()) reply.accept(new SaveOutcome.Unavailable("connection refused"));
             else

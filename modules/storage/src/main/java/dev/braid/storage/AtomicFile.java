@@ -3,13 +3,25 @@ package dev.braid.storage;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.DiskFullException;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A checksummed value on disk that is replaced whole. After a crash it holds the old value or the new. */
 public final class AtomicFile {
+    public static final int MAX_BYTES = 64 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(AtomicFile.class);
+    private static final int VERSION = 1;
+    /** The version, the value's length, a spare word, the value's checksum, and a checksum of those. */
+    private static final int HEADER_BYTES = 17, CHECKED_BYTES = 13;
+
     private final Disk disk;
     private final String name;
     private List<Consumer<Boolean>> waiting = new ArrayList<>();
@@ -21,20 +33,39 @@ public final class AtomicFile {
         this.name = name;
     }
 
-    /** Null if there is no value, or it is damaged. */
+    /** Null if there is no value. A damaged one is logged and counts as lost, like one on a disk that was swapped. */
     public byte @Nullable [] read() {
         if (!disk.exists(name)) return null;
         DiskFile file = disk.open(name);
-        byte[] value = RecordReader.read(file, 0);
+        byte[] value = read(file);
         file.close();
+        if (value == null) LOG.error("{} is damaged, and will be rebuilt from other nodes. Check this disk.", name);
         return value;
     }
 
     /** Calls back with true once this value or a later one is durable, or with false if the disk is full. */
     public void write(byte[] value, Consumer<Boolean> done) {
+        if (value.length > MAX_BYTES) throw new IllegalArgumentException("a value of " + value.length + " bytes");
         next = value;
         waiting.add(done);
         if (!writing) writeNext();
+    }
+
+    private byte @Nullable [] read(DiskFile file) {
+        var header = new byte[HEADER_BYTES];
+        if (file.read(0, header, 0, HEADER_BYTES) < HEADER_BYTES) return null;
+        var in = new WireReader(header);
+        int version = in.u8();
+        int length = in.i32();
+        in.i32();
+        int expected = in.i32();
+        if (in.i32() != checksum(header, CHECKED_BYTES) || length < 0 || length > MAX_BYTES) return null;
+        if (version != VERSION)
+            throw new IllegalStateException(name + " has format " + version + ", which needs a newer release of Braid");
+        var value = new byte[length];
+        return file.read(HEADER_BYTES, value, 0, length) == length && checksum(value, length) == expected
+                ? value
+                : null;
     }
 
     private void writeNext() {
@@ -45,36 +76,52 @@ public final class AtomicFile {
         writing = true;
         String draft = name + ".new";
         disk.delete(draft);
-        RecordLog log;
-        try {
-            log = writeDraft(draft, value);
-        } catch (DiskFullException full) {
-            finish(callbacks, false);
-            return;
-        }
-        log.sync(() -> {
-            disk.rename(draft, name);
-            DiskFile renamed = disk.open(name);
-            renamed.sync(() -> finish(callbacks, true));
-            renamed.close();
-        });
-        log.close();
+        if (!writeDraft(draft, value, () -> publish(draft, callbacks))) giveUp(draft, callbacks);
     }
 
-    private RecordLog writeDraft(String draft, byte[] value) {
-        RecordLog log = RecordLog.open(disk, draft, (_, _) -> {});
+    private boolean writeDraft(String draft, byte[] value, Runnable synced) {
+        var header = new WireWriter(HEADER_BYTES).u8(VERSION).i32(value.length).i32(0);
+        header.i32(checksum(value, value.length)).i32(checksum(header.array(), CHECKED_BYTES));
+        DiskFile file = null;
         try {
-            log.append(value);
-            return log;
+            file = disk.open(draft);
+            file.write(0, header.array(), 0, HEADER_BYTES);
+            file.write(HEADER_BYTES, value, 0, value.length);
+            file.sync(synced);
+            return true;
         } catch (DiskFullException full) {
-            log.close();
-            throw full;
+            return false;
+        } finally {
+            if (file != null) file.close();
         }
+    }
+
+    private void publish(String draft, List<Consumer<Boolean>> callbacks) {
+        try {
+            disk.rename(draft, name);
+        } catch (DiskFullException full) {
+            giveUp(draft, callbacks);
+            return;
+        }
+        DiskFile renamed = disk.open(name);
+        renamed.sync(() -> finish(callbacks, true));
+        renamed.close();
+    }
+
+    private void giveUp(String draft, List<Consumer<Boolean>> callbacks) {
+        disk.delete(draft);
+        finish(callbacks, false);
     }
 
     private void finish(List<Consumer<Boolean>> callbacks, boolean durable) {
         for (Consumer<Boolean> callback : callbacks) callback.accept(durable);
         writing = false;
         if (!waiting.isEmpty()) writeNext();
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        var crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
     }
 }

@@ -3,7 +3,6 @@ package dev.braid.replica.stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.storage.AtomicFile;
-import dev.braid.storage.RecordLog;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Objects;
@@ -81,8 +80,8 @@ final class Origins {
                 .varint(snapshot.window())
                 .raw(Objects.requireNonNull(snapshot.bytes()))
                 .toBytes();
-        if (record.length > RecordLog.MAX_RECORD_BYTES) {
-            failed.accept("its state takes over " + (RecordLog.MAX_RECORD_BYTES >> 20)
+        if (record.length > AtomicFile.MAX_BYTES) {
+            failed.accept("its state takes over " + (AtomicFile.MAX_BYTES >> 20)
                     + " MiB on disk. Keep fewer keys in LATEST.");
             return;
         }
