@@ -11,8 +11,10 @@ import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.Traffic;
 import dev.braid.simulator.cluster.CatalogCensus;
 import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.Geography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
@@ -41,6 +43,7 @@ public final class Simulation {
     private static final Duration FORMING = Duration.ofSeconds(60);
     private static final Duration RECOVERY = Duration.ofSeconds(90);
     private static final int PROBES_PER_SITE = 4;
+    private static final int SMALL_SITES = 10;
     private static final int ON_TIME_WINDOWS = 3;
 
     /** A short run never outlives the history of Lanternet's queries, so their replays all start at the first window. */
@@ -49,6 +52,15 @@ public final class Simulation {
 CREATE QUERY recent AS
 SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY region;
 """;
+
+    /** Half of the runs have a query whose final stage reads the sites directly, or one with unbounded history. */
+    private static final List<String> OTHER_SHAPES = List.of("", "", """
+CREATE QUERY slowest AS SELECT site, rtt_us FROM pings WHERE rtt_us > 93000;
+""", """
+CREATE QUERY newest AS
+WITH times AS (SELECT ts, prefix, rtt_us FROM pings)
+SELECT COUNT(*) AS prefixes, SUM(rtt_us) AS total FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(prefix));
+""");
 
     /**
      * What to run.
@@ -69,6 +81,7 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
     private final List<Source> sources = new ArrayList<>();
     private final Set<Long> followed = new HashSet<>();
     private final Prelude prelude;
+    private final Traffic traffic;
     private final List<Console> consoles = new ArrayList<>();
 
     public Simulation(long seed, Settings settings, Planner planner) {
@@ -77,14 +90,16 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
         world.traced = settings.traced();
         random = world.forkRandom();
         Topology topology = Geography.draw(settings.sites() > 0 ? settings.sites() : random.nextInt(2, 6), random);
+        if (settings.storms() > 0 && random.nextInt(10) == 0) topology = Geography.withSecondTrio(topology);
+        traffic = settings.storms() == 0 || settings.sites() > SMALL_SITES ? Traffic.USUAL : Traffic.draw(random);
         var secret = new byte[32];
         random.nextBytes(secret);
         cluster = new SimulatedCluster(
                 world,
-                ClusterFile.of(topology, secret, settings.sql() + SHORT_HISTORY),
+                ClusterFile.of(topology, secret, settings.sql() + SHORT_HISTORY + new Dice(random).one(OTHER_SHAPES)),
                 planner,
                 random.nextInt(4) == 0 ? 300 : 150);
-        prelude = settings.storms() == 0 || settings.sites() > Prelude.MOST_SITES ? Prelude.NONE : Prelude.draw(random);
+        prelude = settings.storms() == 0 || settings.sites() > SMALL_SITES ? Prelude.NONE : Prelude.draw(random);
     }
 
     public Outcome run() {
@@ -135,7 +150,7 @@ SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '
         for (String name : site.streams()) {
             StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(name));
             for (int number = 0; number < (name.equals(Geography.MEASUREMENTS) ? PROBES_PER_SITE : 1); number++)
-                sources.add(new Source(cluster, site, stream, number, manner(number)));
+                sources.add(new Source(cluster, site, stream, number, manner(number), traffic));
         }
         sources.subList(first, sources.size()).forEach(Source::start);
     }

@@ -43,7 +43,7 @@ public final class ExportCheck {
                             .computeIfAbsent(sent.site.name() + " " + sent.stream, _ -> new ArrayList<>())
                             .add(sent);
         for (List<SentBatch> sent : bySiteAndStream.values())
-            for (NodeId node : cluster.trioOf(sent.getFirst().site)) new Export(node, sent).begin();
+            for (NodeId node : cluster.ingestNodes(sent.getFirst().site)) new Export(node, sent).begin();
         if (!cluster.world.runUntil(pending::isEmpty, PATIENCE))
             throw new Violation("no-export", pending + ": " + lastExcuse + cluster.complaints());
     }

@@ -12,9 +12,12 @@ import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Follows one query at a site's nodes, one at a time, and resumes at the next when one fails or falls silent. */
 public final class Console {
+    private static final Logger LOG = LoggerFactory.getLogger(Console.class);
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final long SILENCE_NANOS = 3_000_000_000L;
 
@@ -101,6 +104,7 @@ public final class Console {
                         "late-untrue",
                         Console.this + ", got it with late " + late + " at "
                                 + node.loop().wallMillis());
+            LOG.debug("A console gets {} window {}, without {}", query, next, window.leftOutSites());
             deliveries.add(query, site.name(), window, cluster.world.millis());
             next++;
         }

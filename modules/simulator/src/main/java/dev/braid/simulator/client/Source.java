@@ -2,7 +2,6 @@ package dev.braid.simulator.client;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.cluster.Trios;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
@@ -20,9 +19,9 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
-/** A probe or a route feed. It makes a batch every 250 ms, and sends each until it has a receipt. */
+/** A probe or a route feed. It makes batches at a steady pace, and sends each until it has a receipt. */
 public final class Source {
-    private static final long BATCH_MILLIS = 250;
+    private static final long PROMPT_MILLIS = 200;
     private static final int MOST_IN_FLIGHT = 8;
     private static final long NOT_AWAITED = Long.MAX_VALUE;
 
@@ -46,6 +45,8 @@ public final class Source {
     private final StreamDefinition stream;
     private final SplittableRandom random;
     private final Deque<SentBatch> backlog = new ArrayDeque<>();
+    private final int nodes;
+    private final Traffic traffic;
     private int preferred;
     private int inFlight;
     private int silences;
@@ -57,6 +58,11 @@ public final class Source {
     private boolean stopped;
 
     public Source(SimulatedCluster cluster, Site site, StreamDefinition stream, int number, Manner manner) {
+        this(cluster, site, stream, number, manner, Traffic.USUAL);
+    }
+
+    public Source(
+            SimulatedCluster cluster, Site site, StreamDefinition stream, int number, Manner manner, Traffic traffic) {
         this.cluster = cluster;
         this.site = site;
         this.stream = stream;
@@ -64,12 +70,14 @@ public final class Source {
         world = cluster.world;
         name = site.name() + "-" + stream.name() + "-" + number;
         random = world.forkRandom();
+        this.traffic = traffic;
+        nodes = cluster.ingestNodes(site).size();
         preferred = number;
     }
 
     public void start() {
-        long now = world.millis() / BATCH_MILLIS * BATCH_MILLIS;
-        enqueue(Batch.of(name, now - BATCH_MILLIS, now, false, new Rows(stream.schema())));
+        long now = world.millis() / traffic.batchMillis() * traffic.batchMillis();
+        enqueue(Batch.of(name, now - traffic.batchMillis(), now, false, new Rows(stream.schema())));
         coverFrom(now);
     }
 
@@ -103,12 +111,12 @@ public final class Source {
     }
 
     private void coverFrom(long from) {
-        long until = from + BATCH_MILLIS;
+        long until = from + traffic.batchMillis();
         world.afterNanos((until - world.millis()) * 1_000_000 + random.nextLong(3_000_000), () -> {
             stopped = stopping;
             if (manner == Manner.FLAKY && random.nextInt(30) == 0)
                 fallSilent(Duration.ofMillis(random.nextLong(300, 4000)));
-            enqueue(Batch.of(name, from, until, stopped, Traffic.rows(stream, from, until, random)));
+            enqueue(Batch.of(name, from, until, stopped, traffic.rows(stream, from, until, random)));
             if (!stopped) coverFrom(until);
         });
     }
@@ -139,17 +147,17 @@ public final class Source {
                         cluster.wasBrieflyCut(site, window) ? "late-after-brief-cut" : "late-through-no-fault",
                         sent + ", " + manner + ", got " + receipt);
         if (random.nextInt(20) == 0)
-            world.afterNanos(random.nextLong(8_000_000_000L), () -> send(sent, random.nextInt(Trios.SIZE), _ -> {}));
+            world.afterNanos(random.nextLong(8_000_000_000L), () -> send(sent, random.nextInt(nodes), _ -> {}));
         inFlight--;
         pump();
     }
 
     private boolean hasCaughtUp(Batch saved) {
-        return saved.from() >= pardonEndedMillis && world.millis() - saved.until() < BATCH_MILLIS;
+        return saved.from() >= pardonEndedMillis && world.millis() - saved.until() < PROMPT_MILLIS;
     }
 
     private void send(SentBatch sent, int member, Consumer<Boolean> settled) {
-        NodeId node = cluster.trioOf(site).get(member % Trios.SIZE);
+        NodeId node = cluster.ingestNodes(site).get(member % nodes);
         cluster.<SaveOutcome>call(
                 node,
                 (running, reply) -> running.ingest().save(site.name(), sent.stream, sent.batch, reply),
@@ -159,7 +167,7 @@ public final class Source {
 
     private final class Delivery {
         private final SentBatch sent;
-        private final boolean[] busy = new boolean[Trios.SIZE];
+        private final boolean[] busy = new boolean[nodes];
         private long waitMillis = 50;
         private boolean done;
 
@@ -168,7 +176,7 @@ public final class Source {
         }
 
         void attempt(int turn) {
-            int member = turn % Trios.SIZE;
+            int member = turn % nodes;
             if (done) return;
             if (manner != Manner.NAIVE) {
                 world.after(Duration.ofMillis(waitMillis), () -> attempt(member + 1));

@@ -7,19 +7,32 @@ import dev.braid.simulator.cluster.Geography;
 import dev.braid.wire.Windows;
 import java.util.random.RandomGenerator;
 
-/** Makes the sources' rows. There are few prefixes, so that a little data gives baselines, anomalies and ties. */
-final class Traffic {
-    private static final int PREFIXES = 10;
+/** What the sources send. With few prefixes, a little data gives baselines, anomalies and ties. */
+public record Traffic(long batchMillis, int mostRows, int prefixes) {
+    public static final Traffic USUAL = new Traffic(250, 8, 10);
+
+    /** Some batches hold rows of two windows, and may be late for one of them only. */
+    private static final Traffic STRADDLING = new Traffic(300, 8, 10);
+
+    /** Batches and frames take several datagrams, so they need repair and reassembly. */
+    private static final Traffic HEAVY = new Traffic(250, 250, 250);
+
     private static final long[] ODD_RTTS = {0, -1, 1, 10_000_000, 10_000_001, Long.MAX_VALUE, Long.MIN_VALUE};
 
-    private Traffic() {}
+    public static Traffic draw(RandomGenerator random) {
+        return switch (random.nextInt(12)) {
+            case 0 -> HEAVY;
+            case 1, 2 -> STRADDLING;
+            default -> USUAL;
+        };
+    }
 
-    static Rows rows(StreamDefinition stream, long from, long until, RandomGenerator random) {
+    Rows rows(StreamDefinition stream, long from, long until, RandomGenerator random) {
         var rows = new Rows(stream.schema());
         boolean measurements = stream.name().equals(Geography.MEASUREMENTS);
-        for (int left = measurements ? random.nextInt(9) : random.nextInt(30) / 29; left > 0; left--) {
+        for (int left = measurements ? random.nextInt(mostRows + 1) : random.nextInt(30) / 29; left > 0; left--) {
             rows.longs(0).add(random.nextLong(from, until));
-            int prefix = Math.min(random.nextInt(PREFIXES), random.nextInt(PREFIXES));
+            int prefix = Math.min(random.nextInt(prefixes), random.nextInt(prefixes));
             if (measurements) addMeasurement(rows, prefix, Windows.of(from), random);
             else addRouteChange(rows, prefix, random);
         }

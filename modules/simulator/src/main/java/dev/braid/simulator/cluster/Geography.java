@@ -53,6 +53,16 @@ public final class Geography {
                 .toList());
     }
 
+    /** Gives the first site six nodes, as two trios. */
+    public static Topology withSecondTrio(Topology topology) {
+        Site site = topology.sites().getFirst();
+        List<Node> nodes = IntStream.rangeClosed(1, 2 * Trios.SIZE)
+                .mapToObj(n -> node(site.name(), n))
+                .toList();
+        List<NodeId> second = nodes.stream().skip(Trios.SIZE).map(Node::id).toList();
+        return topology.with(Trios.form(site.withNodes(nodes), List.of(List.of(), second), topology));
+    }
+
     /** From 10 ms one way between neighbours to {@code farthestMillis} across the world. */
     static void connect(World world, Function<Machine, Site> siteOf, long farthestMillis) {
         world.network().change(path -> {

@@ -111,8 +111,15 @@ public final class SimulatedCluster {
         return Objects.requireNonNull(sitesByMachine.get(machine.name()));
     }
 
-    public List<NodeId> trioOf(Site site) {
-        return topology.trio(site.name()).members();
+    public List<NodeId> ingestNodes(Site site) {
+        return topology.site(site.name()).trios().stream()
+                .flatMap(trio -> trio.members().stream())
+                .toList();
+    }
+
+    /** Such a cluster is too costly to run often, so each of its storms has every fault and operation. */
+    public boolean isLarge() {
+        return topology.nodes().size() > 100;
     }
 
     /** Null while the node is down, and once it has been removed. */
@@ -157,7 +164,7 @@ public final class SimulatedCluster {
     /** Whether the site's clients were cut off, too briefly for any node to notice, as they sent this window's rows. */
     public boolean wasBrieflyCut(Site site, long window) {
         return briefCuts.stream()
-                .anyMatch(cut -> !Collections.disjoint(cut.nodes(), trioOf(site))
+                .anyMatch(cut -> !Collections.disjoint(cut.nodes(), ingestNodes(site))
                         && cut.sinceMillis() >= Windows.startMillis(window)
                         && cut.sinceMillis() < Windows.endMillis(window) + UNNOTICED_CUT_MILLIS);
     }

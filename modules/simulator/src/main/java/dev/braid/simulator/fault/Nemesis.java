@@ -54,8 +54,9 @@ public final class Nemesis {
     /** Each storm draws its own few kinds and its own pace, which reaches states that an even mix never does. */
     public void storm(Duration length) {
         nodeFaults.chooseUnluckyNodes();
-        List<Supplier<@Nullable Fault>> chosen = dice.some(kinds, random.nextInt(2, kinds.size() + 1));
-        long meanGapMillis = dice.one(List.of(300L, 800L, 2000L));
+        boolean large = cluster.isLarge();
+        List<Supplier<@Nullable Fault>> chosen = large ? kinds : dice.some(kinds, random.nextInt(2, kinds.size() + 1));
+        long meanGapMillis = large ? 100 : dice.one(List.of(300L, 800L, 2000L));
         for (long at = random.nextLong(meanGapMillis);
                 at < length.toMillis();
                 at += 1 + random.nextLong(2 * meanGapMillis))

@@ -46,7 +46,7 @@ final class NodeFaults {
                 () -> stop("power loss", victims(), Machine::losePower),
                 () -> stop(
                         "power loss of whole trios",
-                        random.nextInt(4) == 0 ? everyNode() : cluster.trioOf(dice.one(cluster.topology.sites())),
+                        random.nextInt(4) == 0 ? everyNode() : cluster.ingestNodes(dice.one(cluster.topology.sites())),
                         Machine::losePower),
                 () -> pause(victims()),
                 () -> harmDisk("empty disk", (_, disk) -> disk.wipe()),

@@ -29,8 +29,10 @@ public final class OnCall {
 
     public void actDuring(Duration length) {
         stormEndNanos = client.cluster.world.nanos() + length.toNanos();
-        for (int left = client.random.nextInt(MOST_OPERATIONS_A_STORM + 1); left > 0; left--)
-            client.within(length, client.dice.one(operations));
+        if (client.cluster.isLarge()) operations.forEach(operation -> client.within(length, operation));
+        else
+            for (int left = client.random.nextInt(MOST_OPERATIONS_A_STORM + 1); left > 0; left--)
+                client.within(length, client.dice.one(operations));
         client.within(length, this::look);
         client.within(length, this::look);
     }

@@ -26,7 +26,6 @@ public enum Prelude {
     LIMPING_MACHINE,
     ROLLING_RESTART;
 
-    public static final int MOST_SITES = 10;
     private static final long TOIL_NANOS = 350_000_000;
     private static final Duration NOTICING = Duration.ofSeconds(90);
     private static final Duration RESTART = Duration.ofSeconds(20);
