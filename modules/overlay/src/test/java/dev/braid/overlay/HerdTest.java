@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** The Atlantic is cut under 576 streams, which together need more than any three relays can carry. */
 class HerdTest {
-    private static final int FRAME_BYTES = 30_000;
+    private static final int FRAME_BYTES = Integer.getInteger("frameBytes", 30_000);
 
     private final Globe globe = new Globe(BadNetworkTest.SEED, 20, 3);
     private final Traffic traffic = new Traffic(globe);
@@ -28,11 +28,25 @@ class HerdTest {
 
     @Test
     void streamsSpreadAndNoRelaysOwnFramesTurnLate() {
+        cutUnderAHerd(false);
+    }
+
+    /** Small frames draw their flows to the few quickest relays, which must turn most away before the cut. */
+    @Test
+    void relaysGrantNoMoreThanTheyCanCarry() {
+        cutUnderAHerd(true);
+        assertThat(globe.count("refused_claims")).isPositive();
+        assertThat(globe.count("refused_bytes")).isZero();
+    }
+
+    private void cutUnderAHerd(boolean withSmallFrames) {
         var herd = new ArrayList<Traffic.Reader>();
         List<String> senders = nodes(AMERICA);
         for (String receiver : nodes(EUROPE))
             for (int i = 0; i < 48; i++)
                 herd.add(traffic.stream(FRAME_BYTES, receiver, senders.get(i % 12), senders.get((i + 5) % 12)));
+        if (withSmallFrames)
+            for (String receiver : nodes(EUROPE)) for (String sender : senders) traffic.stream(400, receiver, sender);
         var own = new ArrayList<Traffic.Reader>();
         List<String> others = Stream.of(Globe.ASIA, Globe.SOUTH, Globe.OCEANIA)
                 .flatMap(region -> nodes(region).stream())

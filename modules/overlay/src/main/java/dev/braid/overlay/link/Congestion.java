@@ -73,7 +73,7 @@ final class Congestion {
     void sent(Lane lane, int bytes, long burstBytes, long dueAt, long now) {
         if (lane == Lane.BULK && spreads(now)) {
             bulkPacer.spendSince(dueAt, bytes, spread.bytesPerSecond(burstBytes, now), now);
-            live.take(now, now + 5 * Nanos.SECOND / 2);
+            live.recur(now);
             // While detours take two thirds of the load, a cable that needs a third of the time is still too narrow.
             if (overloaded(now) && spread.usedShare() > 0.33) overloadAt = now;
         }

@@ -35,7 +35,8 @@ public final class Links {
 
     /** Decides whether to pass on an authentic datagram between two other nodes. */
     public interface Gate {
-        boolean admits(Header header, int bytes);
+        /** @param claimedBytesPerSecond what the flow would send this way if its direct path failed, or zero */
+        boolean admits(Header header, int bytes, long claimedBytesPerSecond);
     }
 
     final Loop loop;
@@ -165,14 +166,16 @@ public final class Links {
         Keyring.Bytes opened = keyring.open(header, buffer, offset, in.position() - offset, length);
         if (opened == null) forged.add(1);
         else if (header.to() != self) {
-            if (relay.admits(header, length)) sendTo(header.hopAfter(self), buffer, offset, length);
+            boolean hasFlags = header.kind() == Header.Kind.URGENT && opened.length() > 0;
+            long claimed = hasFlags ? Claim.bytesPerSecond(PathHeader.claim(opened.array()[0])) : 0;
+            if (relay.admits(header, length, claimed)) sendTo(header.hopAfter(self), buffer, offset, length);
         } else {
             Peer peer = Objects.requireNonNull(peer(header.from()));
             if (!peer.receive(header, new WireReader(opened.array(), 0, opened.length()))) replayed.add(1);
         }
     }
 
-    /** When this node sends live bulk to the peer's region. */
+    /** When this node sends live traffic to the peer's region. */
     Timetable liveTimes(Node peer) {
         return liveTimes.computeIfAbsent(geography.region(peer), _ -> new Timetable(loop.nanos()));
     }

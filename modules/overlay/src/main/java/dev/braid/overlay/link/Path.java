@@ -28,6 +28,9 @@ final class Path {
     /** Null unless it was chosen from route reports, to fail apart from the direct path. */
     Detours.@Nullable Purpose nominatedFor;
 
+    /** The grade of the {@link Claim} that its packets make. */
+    int claim;
+
     private final Sluggishness sluggishness;
     private final Outbox outbox;
     private final ArrayDeque<Packet> flight = new ArrayDeque<>();
@@ -68,7 +71,7 @@ final class Path {
     }
 
     PathHeader nextHeader(Answer answer, long now) {
-        return new PathHeader(id, nextSequence++, Nanos.stamp(now), answer, back);
+        return new PathHeader(id, nextSequence++, Nanos.stamp(now), answer, claim, back);
     }
 
     void sent(Packet packet) {

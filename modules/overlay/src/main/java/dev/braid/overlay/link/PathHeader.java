@@ -12,13 +12,18 @@ import org.jspecify.annotations.Nullable;
  * <p>The upper five bits of the first byte count the relays of a way back of its own. Without one, they hold hints that
  * a receiver may ignore.
  */
-record PathHeader(int path, long sequence, int sentStamp, Answer answer, Route back) {
+record PathHeader(int path, long sequence, int sentStamp, Answer answer, int claim, Route back) {
     static final int MAX_BYTES = 22;
 
     /** Stands in place of the header in a packet that holds only acknowledgements. */
     static final int ABSENT = 0;
 
     private static final int PRESENT = 1, ACK_NOW = 2, OWN_WAY_BACK = 4, LEISURELY = 8;
+
+    /** The grade of the {@link Claim} in a body's first byte. */
+    static int claim(int flags) {
+        return (flags & OWN_WAY_BACK) != 0 ? 0 : flags >> 4 & 15;
+    }
 
     static @Nullable PathHeader read(WireReader in, Route forward) {
         int flags = in.u8();
@@ -30,12 +35,14 @@ record PathHeader(int path, long sequence, int sentStamp, Answer answer, Route b
                 in.varint(),
                 in.i32(),
                 (flags & ACK_NOW) != 0 ? Answer.NOW : later,
+                claim(flags),
                 ownWayBack ? Route.read(in, flags >> 3) : forward.reversed());
     }
 
     void write(WireWriter out, Route forward) {
         boolean ownWayBack = !back.equals(forward.reversed());
-        int upper = ownWayBack ? OWN_WAY_BACK | back.relays() << 3 : answer == Answer.LEISURELY ? LEISURELY : 0;
+        int hints = claim << 4 | (answer == Answer.LEISURELY ? LEISURELY : 0);
+        int upper = ownWayBack ? OWN_WAY_BACK | back.relays() << 3 : hints;
         out.u8(PRESENT | (answer == Answer.NOW ? ACK_NOW : 0) | upper);
         out.varint(path).varint(sequence).i32(sentStamp);
         if (ownWayBack) back.write(out);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Paths {
     private static final int MAX_PATHS = 10;
     private static final int MAX_OCEAN_DETOURS = 4;
+    private static final int BULK_STANDBYS = 2;
     private static final long CALM_AFTER_NANOS = 10 * Nanos.SECOND;
     private static final long RENOMINATE_NANOS = 3 * Nanos.SECOND;
     /** Bulk is split over the detours whose round trip is within this of the best. */
@@ -30,6 +31,8 @@ final class Paths {
     private final List<Path> all = new ArrayList<>();
     private final List<Path> justDirect;
     private final Sluggishness sluggishness = new Sluggishness();
+    private final Claim claim = new Claim();
+    private final Timetable liveTimes;
     private final RecentPeak failingStandbys;
     private int nextId;
     private long troubledAt;
@@ -43,6 +46,7 @@ final class Paths {
         this.peer = peer;
         this.reach = reach;
         this.outbox = outbox;
+        liveTimes = links.liveTimes(peer);
         direct = create(Route.DIRECT, Route.DIRECT, now);
         justDirect = List.of(direct);
         primary = new Primary(direct, now);
@@ -57,6 +61,15 @@ final class Paths {
 
     private boolean well() {
         return primary.isDirect() && direct.sound();
+    }
+
+    private boolean spills(long now) {
+        return reach == Reach.WORLD && direct.congestion.overloaded(now) && sluggishness.nanos(now) < Nanos.SECOND;
+    }
+
+    /** Whether the detours carry nothing but copies. */
+    private boolean standingBy(long now) {
+        return well() && !spills(now);
     }
 
     /** The path for an urgent packet: the best that works, or else one that has not yet fallen. */
@@ -84,6 +97,7 @@ final class Paths {
     /** The paths that take a copy of a raced packet. */
     List<Path> copies(Path lead, long now) {
         racedAt = now;
+        if (reach == Reach.WORLD) liveTimes.recur(now);
         boolean doubt = primary.path().suspect() && !sluggishness.noticeable(now);
         var copies = new ArrayList<Path>();
         // The twin and the standby are farther, so a lost packet would cost the difference.
@@ -119,8 +133,7 @@ final class Paths {
 
     /** The primary, then the other detours that share its load. */
     List<Path> carriers(long now) {
-        boolean spills =
-                reach == Reach.WORLD && direct.congestion.overloaded(now) && sluggishness.nanos(now) < Nanos.SECOND;
+        boolean spills = spills(now);
         if (well() && !spills) return justDirect;
         Path lead = lead(now);
         if (lead == null) return List.of();
@@ -183,6 +196,14 @@ final class Paths {
         else keepStandbys(now);
     }
 
+    /** Has the standbys ask their relays to keep room for equal parts of the flow. */
+    void claim(double bytesPerSecond, long now) {
+        int grade = standingBy(now) && now - bulkAt < CALM_AFTER_NANOS
+                ? claim.grade(bytesPerSecond / BULK_STANDBYS, now)
+                : 0;
+        for (int i = 1; i < all.size(); i++) all.get(i).claim = grade;
+    }
+
     boolean needsProof(Path path) {
         return path.needsProof() || (path.sound() && path.untestedSinceFailureOf(primary.path()));
     }
@@ -206,7 +227,7 @@ final class Paths {
     }
 
     private void keepStandbys(long now) {
-        int standbys = now - bulkAt < CALM_AFTER_NANOS ? 2 : now - racedAt < CALM_AFTER_NANOS ? 1 : 0;
+        int standbys = now - bulkAt < CALM_AFTER_NANOS ? BULK_STANDBYS : now - racedAt < CALM_AFTER_NANOS ? 1 : 0;
         // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
         if (standbys > 0) standbys += (int) failingStandbys.value();
         if (reach != Reach.WORLD) standbys = 0;
@@ -253,6 +274,11 @@ final class Paths {
     /** Replaces the paths through a relay that has no room for this flow. */
     void refusedBy(int relay, long now) {
         for (Path path : List.copyOf(all)) if (path.forward.passes(relay)) drop(path);
+        if (standingBy(now)) {
+            claim.refused(now);
+            keepStandbys(now);
+            return;
+        }
         nominatedAt = now - Nanos.AGES;
         widen(now);
         primary.review(all, now);
@@ -266,8 +292,8 @@ final class Paths {
     private Path create(Route forward, Route back, long now) {
         long guess =
                 (links.geography.guessNanos(forward, peer) + links.geography.guessNanos(back.reversed(), peer)) / 2;
-        var congestion = new Congestion(
-                reach, !forward.isDirect(), links.liveTimes(peer), links.lossiness, links.loop.random(), now);
+        var congestion =
+                new Congestion(reach, !forward.isDirect(), liveTimes, links.lossiness, links.loop.random(), now);
         var path = new Path(
                 nextId++ & 0xfffff, forward, back, new Delays(guess, now), congestion, sluggishness, outbox, now);
         if (forward.isDirect() && !all.isEmpty()) path.shareDoubt(all.getFirst());

@@ -178,6 +178,7 @@ public final class Peer implements Link {
         bytesSinceTick = 0;
         if (inUse(now)) {
             paths.tick(now);
+            paths.claim(bytesPerSecond, now);
             if (paths.lead(now) == null) outbox.sortAgain();
             for (Path path : paths.all()) if (paths.dueForProbe(path, now)) packets.probe(path, now);
             flushSoon();

@@ -17,6 +17,11 @@ final class Timetable {
         takenUntil[slot(moment)] = Nanos.later(takenUntil[slot(moment)], until);
     }
 
+    /** Takes this moment of the next two seconds. */
+    void recur(long now) {
+        take(now, now + 5 * Nanos.SECOND / 2);
+    }
+
     /** The slots beside a taken one count too: traffic wavers, and a queue needs time to drain. */
     boolean taken(long moment) {
         for (long near = -SLOT_NANOS; near <= 2 * SLOT_NANOS; near += SLOT_NANOS)

@@ -2,6 +2,7 @@ package dev.braid.overlay.routing;
 
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.ReplayWindow;
+import dev.braid.overlay.link.Geography;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Nanos;
 import dev.braid.platform.Loop;
@@ -12,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * Decides which of other nodes' datagrams to pass on. The budget protects this node's own work. As it runs low, new
- * bulk flows are refused first, then those already admitted, and urgent packets last.
+ * bulk flows are refused first, then those that were admitted or granted room ahead, and urgent packets last.
  */
 public final class Relay implements Links.Gate {
     /** About 3,000 full datagrams, or a twentieth of a core. */
@@ -35,6 +36,8 @@ public final class Relay implements Links.Gate {
     private final Loop loop;
     private final Consumer<Header> refuse;
     private final Long2ObjectLinkedOpenHashMap<Flow> flows = new Long2ObjectLinkedOpenHashMap<>();
+    private final Grants grants;
+    private final Metrics.Counter refusedClaims;
     private final Metrics.Counter relayed;
     private final Metrics.Counter refused;
     private double budgetBytes = BYTES_PER_SECOND;
@@ -43,9 +46,12 @@ public final class Relay implements Links.Gate {
     private long bytesSinceTick;
     private double usedPerSecond;
 
-    Relay(Platform platform, Consumer<Header> refuse) {
+    Relay(Platform platform, Geography geography, Consumer<Header> refuse) {
         loop = platform.loop();
         this.refuse = refuse;
+        grants = new Grants(geography);
+        refusedClaims = platform.metrics()
+                .counter("braid_overlay_refused_claims_total", "Flows for which this node had no room to stand by");
         refilledAt = loop.nanos();
         relayed = platform.metrics().counter("braid_overlay_relayed_bytes_total", "Bytes passed on for other nodes");
         refused =
@@ -53,7 +59,7 @@ public final class Relay implements Links.Gate {
     }
 
     @Override
-    public boolean admits(Header header, int bytes) {
+    public boolean admits(Header header, int bytes, long claimedBytesPerSecond) {
         long now = loop.nanos();
         Flow flow = flows.getAndMoveToLast(header.session());
         if (flow == null) {
@@ -65,14 +71,15 @@ public final class Relay implements Links.Gate {
         budgetBytes = Math.min(BYTES_PER_SECOND, budgetBytes + refillPerSecond * (now - refilledAt) / Nanos.SECOND);
         refilledAt = now;
         boolean bulk = header.kind() == Header.Kind.BULK;
-        double reserve = !bulk ? 0 : now - flow.admittedAt < ADMITTED_NANOS ? 0.1 : 0.5;
+        if (claimedBytesPerSecond > 0 && !grants.grant(header, claimedBytesPerSecond, grantable(), now)) {
+            refusedClaims.add(1);
+            refuse(flow, header, now);
+        }
+        double reserve = !bulk ? 0 : now - flow.admittedAt < ADMITTED_NANOS || grants.covers(header) ? 0.1 : 0.5;
         if (budgetBytes - bytes < reserve * BYTES_PER_SECOND) {
             refused.add(bytes);
             flow.admittedAt = now - Nanos.AGES;
-            if (now - flow.refusedAt > REFUSAL_GAP_NANOS) {
-                flow.refusedAt = now;
-                refuse.accept(header);
-            }
+            refuse(flow, header, now);
             return false;
         }
         if (bulk) flow.admittedAt = now;
@@ -82,13 +89,25 @@ public final class Relay implements Links.Gate {
         return true;
     }
 
+    private void refuse(Flow flow, Header header, long now) {
+        if (now - flow.refusedAt <= REFUSAL_GAP_NANOS) return;
+        flow.refusedAt = now;
+        refuse.accept(header);
+    }
+
+    /** The rest is for flows that come with no grant, and for what the first window sends twice. */
+    private long grantable() {
+        return (long) (refillPerSecond / 2);
+    }
+
     void tick() {
+        grants.expire(loop.nanos());
         usedPerSecond += (bytesSinceTick * ((double) Nanos.SECOND / Links.TICK_NANOS) - usedPerSecond) / 4;
         bytesSinceTick = 0;
         refillPerSecond = BYTES_PER_SECOND * Math.clamp(2 * (1 - loop.load()), 0.1, 1);
     }
 
     long spareBytesPerSecond() {
-        return (long) Math.max(0, Math.min(budgetBytes, refillPerSecond - usedPerSecond));
+        return (long) Math.max(0, Math.min(budgetBytes, refillPerSecond - usedPerSecond - grants.mostBytesPerSecond()));
     }
 }

@@ -58,7 +58,7 @@ public final class Survey {
         this.links = links;
         this.geography = geography;
         this.picker = picker;
-        relay = new Relay(platform, this::refuse);
+        relay = new Relay(platform, geography, this::refuse);
         startedAt = loop.nanos();
         links.read(Chunk.Type.REPORT, this::readReport);
         links.read(Chunk.Type.REFUSAL, this::readRefusal);
