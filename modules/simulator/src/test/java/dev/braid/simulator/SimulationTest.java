@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.cluster.Census;
 import dev.braid.simulator.cluster.RememberingPlanner;
-import dev.braid.simulator.cluster.Violation;
 import dev.braid.world.Effect;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,16 +32,9 @@ class SimulationTest {
     @Test
     void thePromisesHoldThroughStormsOfFaults() {
         var census = new Census();
-        LongStream.rangeClosed(1, SEEDS).parallel().forEach(seed -> {
-            try {
-                census.addAll(run(seed, 2).census());
-            } catch (AssertionError failure) {
-                if (!(failure.getCause() instanceof Violation violation)
-                        || !violation.kind().equals("late-after-brief-cut")) throw failure;
-                census.add("known", "limit");
-            }
-        });
-        assertThat(census.total("known")).isLessThanOrEqualTo(1 + SEEDS / 20);
+        LongStream.rangeClosed(1, SEEDS)
+                .parallel()
+                .forEach(seed -> census.addAll(run(seed, 2).census()));
         assertThat(census.happened())
                 .containsAll(List.of(Effect.values()).stream()
                         .map(effect -> "effect: " + effect)

@@ -143,9 +143,7 @@ public final class Source {
         introduced = true;
         for (long window : receipt.lateWindows())
             if (Windows.startMillis(window) >= awaitedFromMillis)
-                throw new Violation(
-                        cluster.wasBrieflyCut(site, window) ? "late-after-brief-cut" : "late-through-no-fault",
-                        sent + ", " + manner + ", got " + receipt);
+                throw new Violation("late-through-no-fault", sent + ", " + manner + ", got " + receipt);
         if (random.nextInt(20) == 0)
             world.afterNanos(random.nextLong(8_000_000_000L), () -> send(sent, random.nextInt(nodes), _ -> {}));
         inFlight--;

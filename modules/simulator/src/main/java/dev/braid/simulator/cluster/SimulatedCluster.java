@@ -12,12 +12,10 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
-import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +29,6 @@ public final class SimulatedCluster {
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CLIENT_DELAY = Duration.ofNanos(200_000);
     private static final List<Duration> RESENDS = List.of(Duration.ofMillis(200), Duration.ofMillis(400));
-
-    private static final long UNNOTICED_CUT_MILLIS = 500;
-
-    private record BriefCut(List<NodeId> nodes, long sinceMillis) {}
 
     /** One start of a node. */
     public record Running(NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics) {}
@@ -53,7 +47,6 @@ public final class SimulatedCluster {
     private final Map<String, Site> sitesByMachine = new HashMap<>();
     private final Map<NodeId, Running> latest = new HashMap<>();
     private final List<NodeId> shutOut = new ArrayList<>();
-    private final List<BriefCut> briefCuts = new ArrayList<>();
     private @Nullable Catalog newest;
     private final List<BiConsumer<Catalog, Catalog>> listeners = new ArrayList<>();
 
@@ -154,19 +147,7 @@ public final class SimulatedCluster {
     /** Keeps clients from some nodes, and returns what lets them back. */
     public Runnable shutClientsOut(List<NodeId> nodes) {
         shutOut.addAll(nodes);
-        long since = world.millis();
-        return () -> {
-            nodes.forEach(shutOut::remove);
-            if (world.millis() - since < UNNOTICED_CUT_MILLIS) briefCuts.add(new BriefCut(nodes, since));
-        };
-    }
-
-    /** Whether the site's clients were cut off, too briefly for any node to notice, as they sent this window's rows. */
-    public boolean wasBrieflyCut(Site site, long window) {
-        return briefCuts.stream()
-                .anyMatch(cut -> !Collections.disjoint(cut.nodes(), ingestNodes(site))
-                        && cut.sinceMillis() >= Windows.startMillis(window)
-                        && cut.sinceMillis() < Windows.endMillis(window) + UNNOTICED_CUT_MILLIS);
+        return () -> nodes.forEach(shutOut::remove);
     }
 
     /** A request as HTTP would carry it: refused at once by a dead node, and timing out at a silent one. */

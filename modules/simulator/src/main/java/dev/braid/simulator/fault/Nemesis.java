@@ -76,7 +76,9 @@ public final class Nemesis {
     /** Half of all faults strike while a window is being closed and sealed. */
     private long nearBoundary(long offsetMillis) {
         long toBoundary = Windows.LENGTH_MILLIS - (world.millis() + offsetMillis) % Windows.LENGTH_MILLIS;
-        return random.nextBoolean() ? offsetMillis : offsetMillis + toBoundary + random.nextLong(8);
+        return random.nextBoolean()
+                ? offsetMillis
+                : offsetMillis + toBoundary + random.nextLong(random.nextBoolean() ? 8 : 25);
     }
 
     private void inject(Supplier<@Nullable Fault> kind) {
