@@ -1,7 +1,5 @@
-import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
-import dev.braid.catalog.Zones;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
@@ -11,11 +9,13 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
 import dev.braid.control.agreement.Blueprint;
 import dev.braid.control.agreement.Members;
+import dev.braid.control.placement.Rebalancer;
+import dev.braid.control.placement.Survey;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Edition;
+import dev.braid.control.state.Move;
 import dev.braid.member.Member;
-import dev.braid.operators.plan.Stage;
 import dev.braid.results.ResultFeed;
 import dev.braid.sql.SqlPlanner;
 import dev.braid.storage.AtomicFile;
@@ -28,7 +28,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,22 +81,43 @@ public final class PlacementTrials {
             var trials = new PlacementTrials(Long.parseLong(arguments[i]));
             switch (arguments[0]) {
                 case "bad" -> trials.fromABadPlacement();
+                case "paths" -> trials.pathsFromABadPlacement();
                 case "faults" -> trials.underFaults();
                 case "shift" -> trials.afterALastingChange();
                 case "noise" -> trials.onANoisyNetwork();
-                default -> throw new IllegalArgumentException("choose bad, faults, shift or noise");
+                default -> throw new IllegalArgumentException("choose bad, paths, faults, shift or noise");
             }
         }
     }
 
     private void fromABadPlacement() {
-        var best = new Run(search(-1), false).lasting(40);
-        var moved = new Run(search(1), true).lasting(150);
+        var best = new Run(search(1), false).lasting(40);
+        var moved = new Run(search(-1), true).lasting(150);
         for (Query query : founded.catalog().queries())
             System.out.printf("seed %d %-15s p99: bad %d ms, after 2 min %d ms, offline best %d ms (%+.1f%%); last version at %d s; paths with the worst twin lost: %.0f ms against %.0f%n",
                     seed, query.name(), moved.p99(query, 5, 25), moved.p99(query, 120, 145), best.p99(query, 10, 35),
                     100.0 * moved.p99(query, 120, 145) / best.p99(query, 10, 35) - 100, moved.lastVersionSecond,
-                    withOneLost(query, moved.replicas), withOneLost(query, best.replicas));
+                    searchOf(query).withOneLost(moved.replicas), searchOf(query).withOneLost(best.replicas));
+    }
+
+    /** The same by arithmetic alone, which is quick enough for many seeds. */
+    private void pathsFromABadPlacement() {
+        List<Replica> best = search(1);
+        var draft = new Draft(founded);
+        draft.replicas.clear();
+        draft.replicas.addAll(search(-1));
+        for (int round = 0; round < 10; round++) {
+            var survey = new Survey(draft.toState(), (from, to) -> delays.get(from + " " + to), Map.of(), Map.of(), Map.of());
+            for (Move move : new Rebalancer(survey, 0).improvements()) {
+                draft.begin(move);
+                draft.finish(move);
+            }
+        }
+        for (Query query : founded.catalog().queries()) {
+            Search search = searchOf(query);
+            System.out.printf("seed %d %-15s healthy %.0f ms against %.0f; with the worst node lost %.0f against %.0f%n", seed, query.name(),
+                    search.healthy(draft.replicas), search.healthy(best), search.withOneLost(draft.replicas), search.withOneLost(best));
+        }
     }
 
     /** One node at each site is flaky: it runs for 30 to 150 s, then is down for 20 to 60 s. */
@@ -155,54 +175,18 @@ public final class PlacementTrials {
                 seed, query.name(), run.p99(query, 150, 175), run.p99(query, 190, 210), run.p99(query, 350, 375), run.lastVersionSecond - 180);
     }
 
-    /** Anneals each query's replicas over all sites, by the true delays: to the least worst delay, or with sign 1 the greatest. */
+    /** By the true delays: to the least healthy delay, or with sign -1 the greatest. */
     private List<Replica> search(int sign) {
         var found = new ArrayList<Replica>();
-        List<Node> nodes = topology.nodes();
         for (Query query : founded.catalog().queries()) {
-            var now = new ArrayList<>(founded.catalog().replicas().stream().filter(replica -> replica.partition().query() == query.id()).toList());
-            double score = sign * worstDelay(query, now);
-            for (int step = 0; step < 6000; step++) {
-                int index = random.nextInt(now.size());
-                Replica old = now.get(index);
-                Node node = nodes.get(random.nextInt(nodes.size()));
-                boolean last = old.partition().stage() == query.plan().stages().size() - 1;
-                if (last || now.stream().anyMatch(twin -> twin.partition().equals(old.partition()) && topology.node(twin.node()).site().equals(node.site()))) continue;
-                now.set(index, new Replica(old.partition(), node.id(), true));
-                double changed = sign * worstDelay(query, now);
-                if (changed >= score + 10 * (1 - step / 5000.0) * Math.log(random.nextDouble()) || changed >= score) score = changed;
-                else now.set(index, old);
-            }
-            found.addAll(now);
+            Search search = searchOf(query);
+            found.addAll(search.anneal(founded.catalog().replicas(), all -> sign * search.healthy(all), 20_000, random));
         }
         return found;
     }
 
-    private double withOneLost(Query query, List<Replica> all) {
-        List<Replica> own = all.stream().filter(replica -> replica.partition().query() == query.id()).toList();
-        return own.stream().mapToDouble(lost -> worstDelay(query, own.stream().filter(replica -> replica != lost).toList())).max().orElseThrow();
-    }
-
-    private double worstDelay(Query query, List<Replica> replicas) {
-        var ready = new HashMap<Replica, Double>();
-        List<Replica> ordered = replicas.stream().sorted(Comparator.comparingInt(replica -> replica.partition().stage())).toList();
-        double worst = 0;
-        for (Replica replica : ordered) {
-            String here = topology.node(replica.node()).site();
-            double latest = 0;
-            for (Stage.Edge edge : query.plan().stages().get(replica.partition().stage()).inputs())
-                for (String zone : edge.lagWindows() > 0 ? List.<String>of() : Zones.feeding(topology, query, edge, replica.partition().zone())) {
-                    var producer = new Partition(query.id(), edge.from(), zone, 0, 1);
-                    latest = Math.max(latest, ordered.stream()
-                            .filter(twin -> twin.partition().equals(producer))
-                            .mapToDouble(twin -> ready.get(twin) + delays.get(topology.node(twin.node()).site() + " " + here))
-                            .min()
-                            .orElseGet(() -> delays.get(zone + " " + here)));
-                }
-            ready.put(replica, latest);
-            if (replica.partition().stage() == query.plan().stages().size() - 1) worst = Math.max(worst, latest);
-        }
-        return worst;
+    private Search searchOf(Query query) {
+        return new Search(topology, query, (from, to) -> delays.get(from + " " + to));
     }
 
     private static String site(Machine machine) {

@@ -50,14 +50,14 @@ public final class CheckConfigCommand implements Tool {
         for (String name : alerts == null ? List.<String>of() : alerts.queries())
             if (catalog.queries().stream().noneMatch(query -> query.name().equals(name)))
                 doubts.add("alertmanager names the query " + name + ", which no script declares");
-        Screen.print("%s is usable: %s nodes at %s sites in %s regions, %s streams and %s queries."
+        Screen.print("%s is usable: %s at %s in %s, %s and %s."
                 .formatted(
                         clusterFile,
-                        topology.nodes().size(),
-                        topology.sites().size(),
-                        topology.regions().size(),
-                        catalog.streams().size(),
-                        catalog.queries().size()));
+                        Screen.count(topology.nodes().size(), "node"),
+                        Screen.count(topology.sites().size(), "site"),
+                        Screen.count(topology.regions().size(), "region"),
+                        Screen.count(catalog.streams().size(), "stream"),
+                        Screen.count(catalog.queries().size(), "query")));
         Screen.print("The catalog's first members would be "
                 + members.stream().map(NodeId::name).collect(Collectors.joining(", ")) + ".");
         for (String doubt : doubts) Screen.print("Note: " + doubt + ".");

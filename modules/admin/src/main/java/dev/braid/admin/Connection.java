@@ -36,6 +36,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -117,6 +118,9 @@ final class Connection {
             } catch (ConnectException | HttpConnectTimeoutException _) {
                 if (trouble.isEmpty())
                     trouble = "nothing answers at " + String.join(", ", addresses) + "; is the cluster running?";
+            } catch (SSLHandshakeException e) {
+                trouble = "the TLS handshake with " + address + " failed (" + e.getMessage()
+                        + "); its certificate must name that host, and be signed by one in --ca";
             } catch (IOException e) {
                 trouble =
                         address + " gave no answer (" + Objects.requireNonNullElse(e.getMessage(), e.toString()) + ")";

@@ -97,7 +97,8 @@ public final class QueryCommand extends Group {
             String scope = stage.path("scope").asText();
             Screen.print("\nStage " + stage.path("stage") + ", " + scope + ": "
                     + (scope.equals("site")
-                            ? "reads " + stage.path("stream").asText() + " at " + stage.path("zones") + " trios"
+                            ? "reads " + stage.path("stream").asText() + " at "
+                                    + Screen.count(stage.path("zones").asLong(), "trio")
                             : "takes " + stage.path("frames_per_s") + " frames a second, "
                                     + stage.path("frames_between_regions_per_s") + " of them from other regions"));
             for (JsonNode operator : stage.path("operators")) Screen.print("  " + operator.asText());

@@ -24,6 +24,11 @@ final class Screen {
         return text.replaceAll("[\\p{Cc}&&[^\n]]", " ");
     }
 
+    /** Such as {@code 1 site} or {@code 2 queries}. */
+    static String count(long number, String noun) {
+        return number + " " + (number == 1 ? noun : noun.replaceFirst("y$", "ie") + "s");
+    }
+
     static String join(JsonNode texts) {
         return texts.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
     }
@@ -64,7 +69,8 @@ final class Screen {
         table(page.path("queries"), "QUERY,STATE,NOTE", query -> {
             var notes = new ArrayList<String>();
             if (!query.path("stale_at").isEmpty())
-                notes.add(query.path("windows_behind").asText() + " windows behind at " + join(query.path("stale_at")));
+                notes.add(count(query.path("windows_behind").asLong(), "window") + " behind at "
+                        + join(query.path("stale_at")));
             if (!query.path("left_out_sites").isEmpty()) notes.add("leaves out " + join(query.path("left_out_sites")));
             return List.of(query.path("name").asText(), query.path("state").asText(), String.join("; ", notes));
         });

@@ -27,7 +27,8 @@ public final class StatusCommand implements Tool {
                 .filter(count -> count.getValue().asInt() > 0)
                 .map(count -> count.getValue() + " " + count.getKey())
                 .collect(Collectors.joining(", "));
-        Screen.print("Nodes:   " + nodes + ", at " + status.path("sites") + " sites");
+        Screen.print("Nodes:   " + nodes + ", at "
+                + Screen.count(status.path("sites").asLong(), "site"));
         Screen.print("Catalog: version " + status.path("version") + ", agreed by " + Screen.join(status.path("members"))
                 + "; the placer is " + status.path("placer").asText());
         Screen.print("");

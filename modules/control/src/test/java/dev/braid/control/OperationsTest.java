@@ -31,6 +31,21 @@ class OperationsTest {
     }
 
     @Test
+    void aDropIsFixedOnlyOnceACutOffConsoleSiteHasSaidHowFarItGot() {
+        Runnable heal = rig.isolate("oceania1");
+        rig.run(10);
+        assertThat(rig.requestAt(new NodeId("europe2-1"), "DELETE", "queries/health", "")
+                        .json()
+                        .path("result")
+                        .asText())
+                .contains("once every gateway has confirmed");
+        assertThat(rig.query("health").isOpen()).isTrue();
+        assertThat(rig.query("health").holdWindow()).isNotEqualTo(Query.OPEN);
+        heal.run();
+        rig.await("the end", 10, () -> !rig.query("health").isOpen());
+    }
+
+    @Test
     void createsReplacesAndDropsAQuery() {
         rig.ok("POST", "queries?from=-4", "view:v light:extra");
         Query first = rig.query("extra");

@@ -40,7 +40,8 @@ final class QueryChanges {
         List<ClusterState.Definition> basis = office.state().definitions();
         scripts.plan(call, declarations -> {
             if (!mayDeclareStreams && declarations.stream().anyMatch(this::isNewStream))
-                throw new Refusal(403, "only an admin may declare a stream, at /v1/sql");
+                throw new Refusal(
+                        403, "only an admin may declare a stream: use POST /v1/sql, or `braid query create --streams`");
             List<String> names = queryNames(declarations);
             office.change(
                     call,

@@ -7,6 +7,7 @@ import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -22,6 +23,9 @@ final class Chooser {
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
 
+    /** A final replica that dies with one of its producers can't stand in for the final beside the other. */
+    private static final double FINAL_WITH_PRODUCER = 8;
+
     /** Among near equals, a replica stays where it is. */
     private static final double STAYING = 3;
 
@@ -33,8 +37,8 @@ final class Chooser {
     private final Layout layout;
     private final Slot slot;
     private final Paths paths;
-
     private final List<NodeId> present;
+    private final Set<NodeId> neighbours;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     Chooser(Layout layout, Slot slot, List<NodeId> present) {
@@ -42,6 +46,7 @@ final class Chooser {
         this.slot = slot;
         this.present = present;
         paths = layout.pathsOf(slot.query());
+        neighbours = layout.acrossTheLastHop(slot);
     }
 
     double costOfPresent() {
@@ -95,8 +100,7 @@ final class Chooser {
         int perSite = usableBySite.size() > 1 ? 1 : 2;
         var candidates = new ArrayList<Candidate>();
         for (List<NodeId> usable : usableBySite) {
-            usable.sort(
-                    Comparator.<NodeId>comparingDouble(node -> loadMillis(node)).thenComparing(node -> node));
+            usable.sort(Comparator.<NodeId>comparingDouble(this::loadMillis).thenComparing(node -> node));
             for (int i = 0; i < usable.size(); i++)
                 if (i < perSite || present.contains(usable.get(i))) candidates.add(candidate(usable.get(i)));
         }
@@ -115,7 +119,8 @@ final class Chooser {
     }
 
     private double loadMillis(NodeId node) {
-        return layout.loads().costMillis(node, slot.query(), slot.partition());
+        return layout.loads().costMillis(node, slot.query(), slot.partition())
+                + (neighbours.contains(node) ? FINAL_WITH_PRODUCER : 0);
     }
 
     private Candidate candidate(NodeId node) {
@@ -150,7 +155,6 @@ final class Chooser {
     }
 
     private double closeness(Site one, Site other) {
-
         return slot.stage().scope() == Stage.Scope.GLOBAL && one.region().equals(other.region())
                 ? TWINS_IN_ONE_REGION
                 : 0;

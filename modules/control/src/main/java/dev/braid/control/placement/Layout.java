@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** A working copy of the placement, as it will be once the moves under way have finished. */
 public final class Layout {
@@ -137,6 +138,21 @@ public final class Layout {
                 sites.add(twins.stream().mapToInt(this::siteOf).toArray());
         }
         return sites;
+    }
+
+    /** For a final stage the nodes of its producers, for those producers the final stage's, and otherwise none. */
+    Set<NodeId> acrossTheLastHop(Slot slot) {
+        Query query = slot.query();
+        int last = query.plan().stages().size() - 1;
+        var found = new HashSet<NodeId>();
+        for (Stage.Edge edge : query.plan().stages().get(last).inputs())
+            if (slot.partition().stage() == edge.from())
+                found.addAll(nodesOf(new Partition(query.id(), last, "", 0, 1)));
+            else if (slot.partition().stage() == last)
+                nodes.forEach((partition, twins) -> {
+                    if (partition.query() == query.id() && partition.stage() == edge.from()) found.addAll(twins);
+                });
+        return found;
     }
 
     List<NodeId> takeOut(Slot slot) {

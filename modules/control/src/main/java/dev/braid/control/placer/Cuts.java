@@ -50,10 +50,8 @@ final class Cuts {
         for (Node node : state.topology().nodes()) {
             Site site = state.topology().siteOf(node.id());
             Health health = view.health(node.id());
-            // With no successor, there is no second answer for a gateway that ran on to disagree with.
-            boolean dispensable =
-                    handover.successor() == null || state.suspendedSites().contains(site.name());
-            boolean excused = health == Health.DOWN || (health == Health.UNREACHABLE && dispensable);
+            boolean excused = health == Health.DOWN
+                    || (health == Health.UNREACHABLE && state.suspendedSites().contains(site.name()));
             boolean counts = site.consoles()
                     ? !excused
                     : health == Health.UP && (inThePast || runsFinalStage(state, chain, node.id()));

@@ -127,6 +127,13 @@ public final class Vitals {
         warnings.addAll(replicas.warnings());
         warnings.addAll(results.warnings());
         warnings.addAll(routes.warnings());
+        // They are read elsewhere, among those of other nodes.
+        warnings.replaceAll(warning -> new Warning(
+                warning.code(),
+                warning.problem().replace("This node", self.name()),
+                warning.sinceMillis(),
+                warning.affects(),
+                warning.advice()));
         var detours = new ArrayList<Routes.Flow>();
         for (Routes.Flow flow : routes.flows())
             if (detours.size() < MOST_DETOURS && flow.paths().stream().anyMatch(path -> !path.isEmpty()))

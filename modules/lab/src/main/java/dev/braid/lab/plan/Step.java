@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Step.Kill.class, name = "kill"),
     @JsonSubTypes.Type(value = Step.Pause.class, name = "pause"),
+    @JsonSubTypes.Type(value = Step.Stutter.class, name = "stutter"),
     @JsonSubTypes.Type(value = Step.Impair.class, name = "impair"),
     @JsonSubTypes.Type(value = Step.CopyDisk.class, name = "copy_disk"),
     @JsonSubTypes.Type(value = Step.Restart.class, name = "restart"),
@@ -33,6 +34,9 @@ public sealed interface Step {
     }
 
     record Pause(double at, double lasting, String nodes) implements Step {}
+
+    /** Pauses the nodes over and over, as a machine that limps. */
+    record Stutter(double at, double lasting, String nodes, long stoppedMs, long runningMs) implements Step {}
 
     record Impair(double at, double lasting, Condition paths) implements Step {}
 

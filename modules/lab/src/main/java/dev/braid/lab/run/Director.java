@@ -57,6 +57,7 @@ final class Director {
         switch (step) {
             case Step.Kill kill -> faults.kill(fill(kill.nodes()), kill.lasting(), kill.disk());
             case Step.Pause pause -> faults.pause(fill(pause.nodes()), pause.lasting());
+            case Step.Stutter stutter -> faults.stutter(fill(stutter.nodes()), stutter);
             case Step.Impair impair -> {
                 String paths = fill(Json.MAPPER.writeValueAsString(impair.paths()));
                 faults.impair(Json.MAPPER.readValue(paths, Condition.class), impair.lasting());

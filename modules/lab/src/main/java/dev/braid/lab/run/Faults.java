@@ -53,6 +53,28 @@ public final class Faults {
         inject("pause " + places, places, seconds, () -> pause(victims, true), () -> pause(victims, false));
     }
 
+    void stutter(String places, Step.Stutter step) throws IOException, InterruptedException {
+        if (step.lasting() <= 0 || step.stoppedMs() <= 0 || step.runningMs() <= 0)
+            throw new IOException("a stutter needs lasting, stopped_ms and running_ms");
+        List<NodeProcess> victims = running(places);
+        var over = new CountDownLatch(1);
+        Thread stutterer = Thread.ofPlatform().daemon().unstarted(() -> {
+            try {
+                do {
+                    pause(victims, true);
+                    Thread.sleep(step.stoppedMs());
+                    pause(victims, false);
+                } while (!over.await(step.runningMs(), TimeUnit.MILLISECONDS));
+            } catch (IOException | InterruptedException e) {
+                nodes.findings.add(Promise.STEPS, "the stutter of " + places + " broke off: " + e);
+            }
+        });
+        inject("stutter " + places, places, step.lasting(), stutterer::start, () -> {
+            over.countDown();
+            stutterer.join();
+        });
+    }
+
     public void impair(Condition paths, double seconds) throws IOException, InterruptedException {
         EmulatorProcess network = emulator;
         if (network == null) throw new IOException("there is no emulated network to impair");
