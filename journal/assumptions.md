@@ -1,13 +1,15 @@
 # Checking the assumptions
 
-A model that wrote none of the code read it against what it relies on, looking for lost data, wrong answers, leaked
-secrets and ways for one client to stop a node. It was one short reading. Findings come from reading unless a run is
-mentioned. The node's code was frozen for the audit, and open only to fixes for loss, wrong answers and leaks.
+Two models that wrote none of the code read it against what it relies on, looking for lost data, wrong answers, leaked
+secrets and ways for one client to stop a node. Findings come from reading unless a run is mentioned.
 
-Read: `wire`, `storage`, `client`, the parsers in `frame`, the agent's command, replay and text values, the node's disk
-and UDP shell, most of `gateway`, and the overlay's datagrams, sessions and races. **Not read:** `sql`, `runner`, the
-agent's other formats, exports, console files, and the overlay's paths and coding. Calcite's null rules were not checked
-again: the evidence remains the comparison with DuckDB in [planning SQL](sql-planning.md).
+| Reading | Covered |
+| --- | --- |
+| First | `wire`, `storage`, `client`, the parsers in `frame`, the node's disk and UDP shell, most of `gateway`, and the overlay's datagrams, sessions and races |
+| Second | Nearly all of `sql`, the operators' expressions and the finishing of aggregates, `runner`, the agent, exports, alerts, the overlay's coding, the plain JSON reader, and most of the console's `data/` |
+
+**Not read by either:** the operators' joins, sliding state and frame codec, the overlay's choice of paths, and the console's
+views. The first of these are compared with DuckDB; the others have only their authors' tests.
 
 ## What was compared
 
@@ -18,15 +20,64 @@ again: the evidence remains the comparison with DuckDB in [planning SQL](sql-pla
 | A GCM nonce never repeats under one key | The JDK's check as quoted in public code: it compares only with the same cipher's last nonce | The JDK is no guard, and none is needed. The key comes from the sender and 63 bits of `SecureRandom`. The nonce is a counter that lives in the same object as those bits, so evicting a cached key doesn't reset it. |
 | Turning off auto-read stops a pipelining client | Public copies of Netty's `ByteToMessageDecoder`, not our exact version | The decoder reads on only while it has produced nothing, so the queue is bounded. Each queued message is released, also after a close. |
 | A stream that ends inside an event drops that event | The HTML standard's section on server-sent events, as quoted by other parsers | The server's events are whole. **`WindowReader` took a bare `data:` at the end for window 0.** |
-| Alerts are identified by their labels, carry RFC 3339 times and must be resent | Prometheus's "Alerts API" and "Sending alerts" | They match: a lease of 60 s is renewed every 15 s. |
+| Alerts are identified by their labels, carry RFC 3339 times and must be resent | Prometheus's "Alerts API" and "Sending alerts" | A lease of 60 s is renewed every 15 s. **Rows that differed only in numbers became one alert.** |
 | `HttpURLConnection` refuses a header with a line break | Public copies of its source | It does, with an unchecked exception that **quotes the token**. |
+| Calcite's validator has checked whatever it lets through | `SqlValidatorImpl` of our version, 1.42 | **Not always.** It checks no negative sort position, and none that has `NULLS FIRST`. It takes a `USING` column from the first two tables that have it, and guards that only with an `assert`, which is on in tests and off in a node. |
+| Calcite simplifies nothing, so its null and overflow rules never apply | The same, and runs | True: only its parser and validator run. Its types matter only in what they refuse. |
+| A pattern of `DateTimeFormatter` refuses an impossible date | What we knew of its resolver styles; a test now holds it | **By default it doesn't:** it moves 30 February to the month's last day. |
+| Any square part of a Cauchy matrix can be inverted | Our code alone | Repair and source indexes never meet, so no pivot is zero. A rebuilt frame is also checked against its digest. |
 | Tokens | Our code alone | HMAC under a key derived for that purpose, compared in constant time before anything is parsed. Expiry and revocation are checked on cached tokens and running streams too. A session can't prolong itself. |
-| A torn tail can be told from damage | Our code alone | `RecordReader` passes over a bad record only if a later one proves that it had been synced. No fault was found. |
+| An export that fails can't pass for a whole one | Our code alone | It ends with an error line and a reset. On a real trio, `braid run` over an export gave the 14 windows that the node had served. |
 
-## Fixed
+## SQL against DuckDB
 
-All of it was in the client, which the outside checker never runs. Each has a test in `ClientTest`,
-except the first, which would need a real power cut. The tests were not run against the old code.
+The generated queries of [planning SQL](sql-planning.md) qualify every name and use only well-behaved forms, so we wrote
+about 240 by hand for what they avoid: nulls, `NOT IN`, aggregates of no rows, casts, overflow, aliases that hide columns, `USING`,
+and syntax that Calcite parses and Braid never meant to support. Queries ran whole, in slices and started late, beside DuckDB.
+Lone expressions were judged by eye.
+
+Three-valued logic, `NOT IN`, empty aggregates, division, decimals, text order and the order of nulls were all right. The faults were at
+the edge of the grammar, where the binder took Calcite's word or ignored an operand:
+
+| Query | Gave | Now |
+| --- | --- | --- |
+| `a LEFT JOIN b USING (k) RIGHT JOIN c USING (k)` | A null `k` for `c`'s unmatched rows | Refused |
+| `COALESCE(n, 0.00000001)` or `GREATEST`, with an `n` too large for eight decimals | The constant, since the overflow was skipped as a null | Null |
+| `CAST(ts AS VARCHAR FORMAT 'YYYY')` | The whole time | Refused |
+| `(SELECT SUM(outer.n) FROM …)` | A sum for each row, where SQL sums the outer rows | Refused |
+| A one-second window with an offset of half a second | The window with no offset | Refused |
+| `ORDER BY -1` | A plan that threw at its first window | Refused |
+| A script saved as Latin-1, through a node | `'Zürich'` with a damaged letter, which matches nothing (by reading) | Refused |
+| `SELECT NULL AS x`, and `%` of doubles | Calcite's refusal | They work. `NULL` beside `AND` or `+` may still need a cast. |
+
+A wrong guess: three queries that sort by an aggregate or a rank seemed wrong too. The comparison had re-sorted DuckDB's rows.
+
+Then a throwaway program swapped tokens and tables in those queries at random. Of 10,174 mutants, 4,106 were planned and 4,063 agreed with
+DuckDB. It reported 38, and none was a wrong answer: `ROW_NUMBER` with no order, medians that DuckDB cuts to a decimal's scale, and an
+ugly refusal of a column inside `VALUES`. It left out `LIMIT`, whose ties DuckDB breaks otherwise.
+
+## Files and tools as people use them
+
+Sample CSV, JSON lines, SQL, Atlas, bgpdump, cluster and key files were saved again in 288 other ways. Only spaces after a separator
+were misread. The rest of this table came from reading, and each row has a test.
+
+| Input | Was read as | Now |
+| --- | --- | --- |
+| **fping in a shell loop** | The first run only: later summaries were taken for the totals of earlier ones | Every run. With fping 5.1, three runs of six pings saved 18 rows. |
+| `0,250` | 250 | 0.25 |
+| A CSV header with a quoted comma | Columns shifted by one | Read by the CSV library |
+| `a, b` under the header `x, y` | `" b"` | `"b"` |
+| `20270105104000`, even with `--time-pattern` | Milliseconds, in the year 2612 | By the pattern, or refused |
+| A local time in the hour that autumn repeats | The earlier one | Refused, unless it only sets a replay's pace |
+| `1.10` in JSON, for a text column | `1.1` | `1.10` |
+| Rows with a `region` and no `site`, in `braid run` | One site in every region, so `GROUP BY site` repeated it | The site is the region. A site in two regions is refused. |
+
+Text is not normalised, so a decomposed `ü` differs from a composed one, as in DuckDB.
+
+## The client and the node
+
+The outside checker never runs the client. Each of its faults has a test in `ClientTest`, except the first, which would need a real
+power cut. The tests were not run against the old code.
 
 | Fault | Now |
 | --- | --- |
@@ -35,73 +86,60 @@ except the first, which would need a real power cut. The tests were not run agai
 | After the clock stepped back, rows stayed in memory until it had caught up. | They are spooled and sent every 250 ms. |
 | A restart with a slightly earlier clock overlapped the last run's batches, and got 409. A test had slept 5 ms between two runs. | The spool remembers where the last batch ended. The sleep is gone. |
 | A clock set from 1970 to the present would have written 15 million empty batches. | At most an hour of a gap is covered. |
-| Each refused batch ended one of the four sending threads, so a spool of expired batches shrank by four in each run. | The rest are still sent, and the refusal is still reported. |
+| Each refused batch ended one of the four sending threads. | The rest are still sent, and the refusal is still reported. |
 | A token file of two lines printed the token, and hung. | It is refused at once, unquoted. |
-| An event cut off after `data:` became an empty window 0, for a reader that had not yet had one. | The reader connects again. |
+| An event cut off after `data:` became an empty window 0. | The reader connects again. |
+| Spooled batches went out under the next run's columns. | The spool records its columns, and won't open under others while it holds batches. |
+| Half a surrogate pair was saved as `?`. | Refused |
+| A 3 MB body of a million `{}` rows ran a 384 MB node out of memory, if the stream had 33 columns (run). | A batch has at most five million values. |
+| A one-off row with an extra field and no `ts` was rejected, lest a misspelt `ts` be stamped in silence. | It is rejected only if an extra field looks like a time. |
+| Rows that differed only in a number became one alert. | Further rows get the label `braid_row`. Labelling by the query's keys would be steadier, but would rename every alert that is firing. |
+| A damaged `catalog/vote` passed in silence for a lost one, and a rename on a full disk threw. | Damage is logged and recovered from peers, and the write reports failure. |
+| An Alertmanager password with a `/` or `^` was quoted in an exception. | The message leaves it out. |
 
-## Left unfixed
+## Left as it is
 
-1. *Since fixed, by a limit of five million values a batch.* **One batch could stop a node, if its stream was wide.** Rows are limited to a million, but not rows times columns, and
-   `{}` is a whole row of nulls. With a 384 MB heap and only the parser running, a 3 MB body of a million such rows passed with
-   3 and 17 columns, and ran out of memory with 33 and 64. A node exits on that, and a sender that tries again would stop
-   the other two. It takes an ingest token. Lanternet's streams have 3 and 5 columns. The fix is a limit on values in
-   `BatchParser`, for both formats.
-2. A one-off row with an extra field and no `ts` is rejected, although each is allowed alone. Exempting `ts` from the
-   guard against misspelt columns would let a misspelt `ts` be stamped in silence.
-3. Alerts take their labels from text columns. Rows that differ only in a numeric key, such as an AS number, become one
-   alert, unless the key is cast to text.
-4. A node that starts on an old disk accepts a token that was revoked since, until it gets the present catalog.
-5. A forged datagram that names a real node costs a key derivation on the loop, with no limit on the rate. Keep the peer
-   port behind a firewall. A session is never given a new key, and the cluster's secret opens all recorded traffic.
-6. `AtomicFile.read` gives null for a damaged file as for an absent one, so damage to `catalog/vote` looks like a lost vote
-   file. If its rename finds the disk full, the exception escapes instead of the write reporting failure.
-7. A spooled batch doesn't record its columns. If a stream is redefined between two runs, the old batches go out under
-   the new `Braid-Columns`.
-8. `RowValues` lets half a surrogate pair through, which is saved as `?`. The JSON parser refuses it.
-9. *Since fixed.* An Alertmanager password with an unescaped `/` or `^` is quoted in the JDK's exception as the node starts (seen in a run
-   of the same calls). Commit 89f018d has a fix and its test, in `gateway`. They came after the audited commit, and were
-   taken out again so that the node's code stays what was audited.
+- A node that starts on an old disk accepts a token that was revoked since, until it gets the present catalog. It can't tell
+  that from being cut off, and a node that is cut off must go on taking batches.
+- A forged datagram costs a key derivation, with no limit on the rate. Opening one under the wrong secret took 3.4 to 8 µs once
+  compiled, against 0.4 to 1.2 µs for a good one (three rounds of 100,000, in one process). Receiving it costs more than that here, and a
+  limit would let forgeries crowd out real new sessions. Keep the peer port behind a firewall.
+- A session is never given a new key, and the cluster's secret opens all recorded traffic.
+- The agent would count pings again from fping's cumulative intervals, which look like the usual ones.
 
-## A test limit that was loosened
+## Fault tests that changed
 
-`FrameStreamsTest.aStandbyIsAskedWhenBothRacersAreAliveButStuck` allowed 1,200 ms, and now allows 2,200 ms. The commit that
-calmed [the storm](detours.md#the-storm-that-we-caused) also raised the wait before standbys are asked. Both were run, in the virtual world:
-
-| Standbys are asked after | Worst delay of a window |
-| --- | --- |
-| 1.5 s | 944 ms |
-| 2.5 s (today) | 1,944 ms |
-
-**The test was not wrong: the system got a second slower in this case.** The new limit is even past the 2,000 ms deadline.
-The figure is for one hop, so with a site's closing and the later stages, the first window after such a stall will be late,
-where it had a second to spare.
-
-No stated promise is broken. The deadline is promised for one cut link or one crash per operator, and this case needs both
-racers stuck while still answering, and a third sender that isn't. An unreachable racer is replaced by another rule.
-Answers stay right, and the test still holds later windows to 50 ms.
-
-The trade may be a good one, as asking everyone adds traffic just when nodes are starved. But the storm's account doesn't
-list this change or measure it alone, so its benefit is unproven. To settle it, run the stalling test with each wait.
-
-## Other tests that changed after they failed
-
-These were read, not run. For the second and third, history holds only the final form, so the earlier one is as reported.
+These were read, not run.
 
 | Change | Judgement |
 | --- | --- |
-| Ingest's test network resends a request after 200 and 600 ms, where any cut had dropped it. | **Easier, and fair.** TCP does resend, and requests in longer cuts are still dropped. But no test now covers a request that vanishes in a brief cut that no member notices, such as a reset by a firewall. Its source can be given up on after the plain grace, although it tries another node within 5 s. |
-| `aStarvedTrioAddsNothingToItsSourcesRepeats` allows 3 times the healthy bytes instead of 2, and gained a bound for each request. | **A loosening of the total, against no promise.** Sources that hedge can hand over each batch three times, so 2 was not ingest's to keep. The new bound matches the name, but is an average: cheap repeats can hide some extra traffic. The check for loss and late windows is still there. |
-| `aSaturatedMemberDoesNotBlameItsSources` keeps the load on for a second after its queue is gone. | **Easier, and it stepped round a real case:** requests that still wait just after the load has dropped. The outside checker then found that kind of failure. The system was fixed, with 10 s of failover grace after any strain. The new test for that covers the wake of an outage, not of saturation, so this one should lose its extra second. |
-| `expiredResultsAreRefusedAndLeaveTheDisk` leaves the high-water mark out of its count of files. | **As strict.** The mark is a new file with a fixed name, and the limit on result files is still 2. |
+| `aStandbyIsAskedWhenBothRacersAreAliveButStuck` had gone from 1,200 to 2,200 ms, when the system got a second slower (944 against 1,944 ms, both run). | **Restored** to 1,200 ms. |
+| `aSaturatedMemberDoesNotBlameItsSources` had kept its load on for an extra second, which stepped round a real failure. | **Restored.** |
+| Ingest's test network resends a request after a brief cut, so nothing covered one that vanishes. | **Covered** by `aRequestThatVanishesInACutIsWaitedFor`, for cuts of 410 ms and more. Shorter ones still aren't. |
+| `aStarvedTrioAddsNothingToItsSourcesRepeats` had gone from twice the healthy bytes to three times, with an average that cheap repeats could lower. | **As strict, on the whole.** Twice is back, for sources that don't hedge. For those that do, bytes are counted for each distinct handing of a batch to a node, so repeats hide nothing. Its margin of 10% was set after 0% failed at 1.6%, and allows a total of 3.3 times. |
+| Three tests in `ChangeTest` held that a node remembers its last window through a kill, a power loss and a full disk. They went with [that mechanism](suspension.md). | **As strict about answers, and weaker about progress.** `SuspensionTest` runs the real placer, cuts the power just after a window, and fails if two consoles differ. Where the old tests wanted the right cut, it wants a refusal. The kill and the full disk have no test of their own now; the new rule goes by a node's age alone. |
+| `RandomFaultsTest` in `results` puts twins at different sites. | **Narrower, and fair:** the placer does so too, given two sites. |
+| `wantsFollowTheSubscribersAndEndWithThem` has frames of 5,000 bytes instead of 500. | Same assertions. It no longer covers small frames. |
+| `SimulationTest` excuses one known limit instead of two, and lists what must have happened. `detoursDieOneAfterAnother` has lower limits. | **Stricter.** |
+
+## The docs
+
+On the first release, in a fresh clone with an empty Maven cache, no `../shared` and two cores of a busy machine, both of the README's
+commands passed. The demo took 2.5 minutes with its build, with no wrong answer but only 72% of windows on time. The tests took 17 minutes.
+
+The examples for sending, HTTP, `braid run` and SQL (but for the Java function), and most of the operator's commands, ran against three nodes from a
+release's archive. One was wrong: the Java example wrote and read with one token. `systemd-analyze verify` and `promtool` accept the unit, the rules
+and a scrape. **The unit has not run under systemd, nor the dashboard in Grafana**, which our package sources lack; its metric names were compared
+with a scrape.
 
 ## Style
 
-A search for repeated runs of six lines found 223 pairs, 210 of them alike only in shape. Most of the first 40 look like field
-lists, constructors and command options. No main file has over 400 lines. None of the following was changed.
+A search for repeated runs of eight lines found 96 pairs, 92 of them alike only in shape, as constructors are. A search for names that
+are used once found one dead method, which is gone.
 
-| Kind | Where |
+| Was | Now |
 | --- | --- |
-| Dead | `RecordLog.reservedBytes` has no caller. |
-| Written twice | HMAC set-up in `Tokens` and `SessionKey`. Locking and syncing a directory in `DataDirectory` and the client's `Spool`. Reading server-sent events in `WindowReader` and the lab's `EventStream`. |
-| Flagged by the search, not read | `SharedLookup` and `SteppedLookup`; `IndexNode` and `LatestNode`; the options of `LoadCommand` and `WatchCommand`. |
-| Two jobs | `StreamWriter` cuts batches and delivers them. `RefusedException` also reads replies. `Race` orders frames and decides when to ask for whole ones. |
+| HMAC set-up in two places, and the check for misspelt columns in two | `Hmac`, `UnknownFields` |
+| `StreamWriter` cut batches and delivered them. `RefusedException` also read replies. | `Courier`, `Replies` |
+| Locking and syncing a directory, in the node and in the client | Kept: each is a call or two of the JDK's, and the client can't depend on the node. |
+| Reading events, in the client and in the lab | Kept: the lab checks a node from outside, with none of the client's code. |
