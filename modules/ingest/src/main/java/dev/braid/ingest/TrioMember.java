@@ -355,7 +355,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     private String merging() {
-        return "this node has restarted, and is merging with " + recovery.waitingFor();
+        return "this node has just started, and is merging with " + recovery.waitingFor();
     }
 
     private Peer newPeer(NodeId member, int slot) {

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -117,5 +118,16 @@ class BlameTest {
         assertThat(site.run(5000).probes.getFirst().lateWindows())
                 .as("a cut of %d ms at %d", lengthMillis, phaseMillis)
                 .isEmpty();
+    }
+
+    @Test
+    void aSourceThatLeftAMemberBeforeItsFailureShowedMayStillCatchUp() {
+        site.addProbes(6, false);
+        long start = site.run(15_000).runToPhase(0).world.millis();
+        site.run(250).save(0, TestSite.batch("a", start, start + 250, false, 1));
+        site.runToPhase(700).isolate(0);
+        site.runToPhase(900).save(1, TestSite.batch("a", start + 250, start + 500, false, 1));
+        Batch backlog = TestSite.batch("a", start + 500, start + 3000, true, 9);
+        assertThat(SavingTest.late(site.run(2100).save(1, backlog))).isEmpty();
     }
 }

@@ -116,7 +116,7 @@ public final class Roster {
     public Label repeat(Label held, Label sent, int taker, long nowMillis) {
         Source source = sources.get(held.source());
         if (source == null || held.until() != source.newestUntil) return held;
-        source.members |= 1 << taker;
+        source.use(1 << taker);
         boolean announces = taker == SELF
                 ? mayAnnounce(source, held)
                 : sent.marks().awaitedFrom() >= ledger.sealedBefore() - LOOKBACK_WINDOWS;
@@ -206,7 +206,7 @@ public final class Roster {
     void excuse(int members) {
         noteTrouble();
         for (Source source : awaited) {
-            if (source.reliesOn(members)) source.excuse.grant(members, lastTroubleAt);
+            if ((source.membersSincePunctual & members) != 0) source.excuse.grant(members, lastTroubleAt);
             source.excuse.extend(members, source.stream, lastTroubleAt);
         }
     }
@@ -289,7 +289,9 @@ public final class Roster {
             source.newestUntil = batch.until();
             source.newestSpan = batch.until() - batch.from();
             source.taker = taker;
-            source.members = taker == UNKNOWN ? EVERYBODY : 1 << taker;
+            source.members = NOBODY;
+            if (nowMillis - batch.until() <= source.stream.graceMillis() / 2) source.membersSincePunctual = NOBODY;
+            source.use(taker == UNKNOWN ? EVERYBODY : 1 << taker);
             source.forwarder = null;
             if (batch.last()) source.stopsUntil = batch.until();
         }

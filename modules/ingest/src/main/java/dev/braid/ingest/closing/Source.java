@@ -25,6 +25,8 @@ final class Source {
 
     /** The members that it has sent that batch to, one bit each. It may go on with any of them. */
     int members;
+    /** Those that it has used since a batch last came on time. Their trouble may be heard of only after it has left. */
+    int membersSincePunctual;
     /** The node outside the trio that passed its newest batch to this member, until that node is known to be well. */
     @Nullable
     NodeId forwarder;
@@ -55,6 +57,11 @@ final class Source {
     /** How far it has covered time, from the start of a window. */
     long reach(long window) {
         return coverage.reach(Math.max(since, Windows.startMillis(window)));
+    }
+
+    void use(int moreMembers) {
+        members |= moreMembers;
+        membersSincePunctual |= moreMembers;
     }
 
     boolean reliesOn(int anyOfMembers) {
