@@ -71,6 +71,18 @@ class UnrulyClientsTest {
         assertThat(wire.send(batch(1)).reply().status()).isEqualTo(200);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aProbeThatHangsUpGetsItsPortBackAtOnce(Sockets sockets) throws IOException {
+        node = new TestNode(
+                directory, "", sockets == Sockets.EPOLL ? Sockets.best() : sockets, HttpLimits.forThisProcess());
+        Wire probe = connect().request("POST", BATCHES, INGEST, batch(1));
+        assertThat(probe.reply().status()).isEqualTo(200);
+        assertThat(probe.hangsUpIntoReset()).isTrue();
+        assertThat(connect().send(Wire.head("GET", "/ready", null)).hangsUpIntoReset())
+                .isFalse();
+    }
+
     @Test
     void nonsenseGetsAnErrorInJson() throws IOException {
         node = new TestNode(directory);

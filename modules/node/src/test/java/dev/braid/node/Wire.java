@@ -93,6 +93,17 @@ final class Wire implements AutoCloseable {
         return null;
     }
 
+    /** Says that nothing more will come, and returns whether the answer to that was a reset. */
+    boolean hangsUpIntoReset() throws IOException {
+        socket.shutdownOutput();
+        try {
+            in.readAllBytes();
+            return false;
+        } catch (SocketException reset) {
+            return true;
+        }
+    }
+
     boolean closedByPeer() {
         try {
             return in.read() < 0;

@@ -7,9 +7,11 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
@@ -38,6 +40,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean closing;
     private boolean trusted;
     private boolean paused;
+    private boolean posting;
 
     /** How long the present exchange, or the wait for one, has lasted. Counted, so that a paused node blames nobody. */
     private int stateSeconds;
@@ -62,6 +65,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         stalledSeconds = 0;
         if (exchange != null) exchange.writable();
         proceed();
+    }
+
+    /**
+     * The client has hung up. An orderly close would tie up its port for a minute, and probes that abandon their hedged
+     * requests would soon have no port left. A reset frees it at once.
+     */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!(event instanceof ChannelInputShutdownEvent)) return;
+        if (posting) reset(channel);
+        else channel.close();
     }
 
     @Override
@@ -168,6 +182,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void handle(HttpObject message) {
         if (message instanceof HttpRequest head) {
             exchange = new Exchange(this, channel, head);
+            posting = head.method().equals(HttpMethod.POST);
             stateSeconds = 0;
         }
         Exchange current = Objects.requireNonNull(exchange);

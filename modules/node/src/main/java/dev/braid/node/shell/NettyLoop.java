@@ -42,7 +42,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
         int processors = Math.min(Runtime.getRuntime().availableProcessors(), MOST_WORKERS);
         // With one live worker, a 16 MiB body would hold up a window.
         live = new WorkerPool("live", Math.max(2, processors));
-        background = new WorkerPool("background", Math.max(1, processors / 4));
+        // With one background worker, a costly query would hold up a replica's catching up.
+        background = new WorkerPool("background", Math.max(2, processors / 4));
         loadMeter = new LoadMeter(live);
         io = new ManualIoEventLoop(thread, sockets.ioHandler()) {
             @Override

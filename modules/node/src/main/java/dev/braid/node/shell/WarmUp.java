@@ -22,7 +22,7 @@ public final class WarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
     /** A compiler reads its whole queue to pick each method, so the queue must be kept short. */
-    static final int CLASSES_AT_ONCE = 150;
+    private static final int CLASSES_AT_ONCE = 150;
 
     static final long LOOK_NANOS = 100_000_000;
     static final long LONGEST_NANOS = 90_000_000_000L;
