@@ -1,12 +1,16 @@
-about: What `braid build` records for the ahead-of-time cache. Stopping ams-1 makes its JVM write the recording.
+about: >
+  What `braid build` records for the ahead-of-time cache. It has faults, since compiled code that meets a branch for the
+  first time is thrown away. Stopping ams-1 makes its JVM write the recording.
 warm_up: 0
-duration: 24
+duration: 26
 drain: 5
-cluster: {cities: [ams, nyc], java_options: -Xmx256m -XX:ActiveProcessorCount=2}
+cluster: {cities: [ams, nyc, sin], java_options: -Xmx256m -XX:ActiveProcessorCount=2}
 network: {conditions: [{between: [ams, nyc], loss_pct: 2}]}
-probes: {count: 200, rows_per_second: 20000, hedge_ms: 20, export_rows: 1}
-consoles: {count: 12, sites: 2}
+probes: {count: 240, rows_per_second: 24000, hedge_ms: 20, export_rows: 1}
+consoles: {count: 12, sites: 3}
 steps:
-  - {at: 10, do: pause, nodes: ams-2, lasting: 2}
-  - {at: 21, do: restart, nodes: ams-1}
+  - {at: 6, do: kill, nodes: ams-3, lasting: 1}
+  - {at: 13, do: pause, nodes: ams-2, lasting: 2}
+  - {at: 16, do: impair, paths: {between: [ams, nyc], cut: true}, lasting: 3}
+  - {at: 23, do: restart, nodes: ams-1}
 expect: {timed: false, checked_windows: 1}

@@ -81,11 +81,13 @@ public final class HttpServer {
                 .channelFactory(channels)
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                // At Netty's 16 a pass, a busy node left probes in its backlog for seconds, and gave up on them as
-                // silent.
+                // Netty's epoll takes the accepted descriptor for a short read, and so would accept one connection a
+                // pass.
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_PASS))
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPTS_PER_PASS))
                 .handler(new AcceptCounter())
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
