@@ -129,7 +129,7 @@ public final class Console {
             if (connection != this) return;
             if (next < oldestKept) throw new Violation("window-gone", Console.this + ": " + reason);
             // The node may know only an earlier query of this name, which was dropped.
-            if (next == firstWindow && oldestKept < firstWindow) connection = null;
+            if (oldestKept < firstWindow) connection = null;
             else endedBecause = reason;
         }
     }
