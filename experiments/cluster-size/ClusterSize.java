@@ -1,5 +1,8 @@
 package dev.braid.simulator;
 
+import dev.braid.simulator.client.Traffic;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Bottleneck;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualPath;
@@ -21,7 +24,7 @@ public final class ClusterSize {
 
     private final SimulatedCluster cluster;
     private final World world;
-    private final Map<String, Long> delays;
+    private final Map<?, Long> delays;
     private final Map<Machine, Use> uses = new HashMap<>();
     private final Map<String, Long> bytesByRegions = new TreeMap<>();
     private long counted;
@@ -36,7 +39,7 @@ public final class ClusterSize {
         cluster = (SimulatedCluster) read(simulation, "cluster");
         world = cluster.world;
         @SuppressWarnings("unchecked")
-        var firstDelays = (Map<String, Long>) read(read(simulation, "deliveries"), "firstDelays");
+        var firstDelays = (Map<?, Long>) read(read(simulation, "deliveries"), "delays");
         delays = firstDelays;
     }
 

@@ -1,21 +1,28 @@
-package dev.braid.simulator;
+package dev.braid.simulator.client;
 
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.simulator.cluster.Geography;
 import dev.braid.wire.Windows;
 import java.util.random.RandomGenerator;
 
 /** Takes the place of the simulator's own, with rows like the lab's: many prefixes, under a power law. */
-final class Traffic {
-    static double rowsPerBatch;
-    static double changesPerBatch;
+public final class Traffic {
+    public static final Traffic USUAL = new Traffic();
+
+    public static double rowsPerBatch;
+    public static double changesPerBatch;
 
     private static final double LOG_PREFIXES = Math.log(Integer.getInteger("prefixes", 120_000) + 1);
 
     private Traffic() {}
 
-    static Rows rows(StreamDefinition stream, long from, long until, RandomGenerator random) {
+    long batchMillis() {
+        return 250;
+    }
+
+    Rows rows(StreamDefinition stream, long from, long until, RandomGenerator random) {
         var rows = new Rows(stream.schema());
         boolean measurements = stream.name().equals(Geography.MEASUREMENTS);
         for (int left = (int) ((measurements ? rowsPerBatch : changesPerBatch) + random.nextDouble()); left > 0; left--) {
