@@ -130,4 +130,17 @@ class BlameTest {
         Batch backlog = TestSite.batch("a", start + 500, start + 3000, true, 9);
         assertThat(SavingTest.late(site.run(2100).save(1, backlog))).isEmpty();
     }
+
+    @Test
+    void aClockThatStepsBackHoldsWindowsOnlyForTheFailoverGrace() {
+        Probe probe = site.addProbes(9, false).getFirst();
+        probe.atFault = true;
+        long window = site.run(3000).window();
+        probe.clockMillis = -2700;
+        for (int refusal = 0; refusal < 60; refusal++)
+            site.run(500).machine(0).run(() -> site.ingest(0).turnedAway());
+        assertThat(site.worstDelayMillis(window)).isGreaterThan(2700);
+        assertThat(site.worstDelayMillis(window + 14)).isLessThan(8);
+        Promises.check(site);
+    }
 }

@@ -29,7 +29,7 @@ final class Excuse {
         return graceFromAt + stream.failoverGraceMillis() - at;
     }
 
-    /** Whether it has always been behind, and by the same: a slow clock, which waiting doesn't mend. */
+    /** Whether it stays behind by the same amount: a slow clock, which waiting doesn't mend. */
     boolean keepsPace() {
         return keepsPace;
     }
@@ -56,7 +56,7 @@ final class Excuse {
         heardSince = true;
         long grace = stream.graceMillis();
         wasEverCurrent |= lagMillis <= grace;
-        keepsPace = !wasEverCurrent && isSteady(lagMillis, grace, health);
+        keepsPace = isSteady(lagMillis, stream, health);
         if (!isGranted()) return;
         long now = health.nowMillis();
         if (now - lagMillis > troubleAt && lagMillis <= grace / 2) troubleAt = graceFromAt = NONE;
@@ -66,13 +66,18 @@ final class Excuse {
         }
     }
 
-    /** Slow receipts can keep a source with a backlog to its own pace too, so most of the time must have been healthy. */
-    private boolean isSteady(long lagMillis, long graceMillis, HealthClock health) {
+    /**
+     * A source whose clock was once right gets more benefit of the doubt. Slow receipts can hold a source with a backlog to
+     * a steady pace too, so most of the time must have been healthy.
+     */
+    private boolean isSteady(long lagMillis, StreamDefinition stream, HealthClock health) {
+        long graceMillis = stream.graceMillis();
         long now = health.nowMillis();
-        if (Math.abs(lagMillis - paceLagMillis) > graceMillis / 4) {
+        if (lagMillis <= graceMillis || Math.abs(lagMillis - paceLagMillis) > graceMillis / 4) {
             paceLagMillis = lagMillis;
             paceAt = now;
         }
-        return now - paceAt >= 2 * graceMillis && 2 * health.healthyMillisSince(paceAt) > now - paceAt;
+        long needed = Math.max(2 * graceMillis, wasEverCurrent ? stream.failoverGraceMillis() : 0);
+        return now - paceAt > needed && 2 * health.healthyMillisSince(paceAt) > now - paceAt;
     }
 }
