@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the right rows that match a chunk of left rows. Containment takes one look-up for each prefix length in use. */
+/** Finds the right rows that match a chunk of left rows. Containment takes a look for each prefix length in use. */
 final class Matcher {
     /** Takes matches, a chunk's worth at a time. */
     interface Pairs {
@@ -29,13 +29,14 @@ final class Matcher {
     private final int prefixKey;
     private final boolean longestOnly;
     private final @Nullable Evaluator condition;
-    private final PrefixLengths lengths;
+    private final PrefixSieve sieve;
     private final Selector leftSelector;
     private final Selector keySelector = new Selector();
     private final Selector pairSelector = new Selector();
     private final Vector truncated = Vector.of(Type.CIDR);
     private final long[] matched = new long[Chunk.ROWS];
     private final long[] eligible = new long[Chunk.ROWS];
+    private final int[] family = new int[Chunk.ROWS];
     private final int[] probes = new int[Chunk.ROWS];
     private final int[] ids = new int[Chunk.ROWS];
     private final int[] leftRows = new int[Chunk.ROWS];
@@ -61,7 +62,7 @@ final class Matcher {
         }
         neverNullColumns = Builder.array(neverNull);
         prefixKey = prefix;
-        lengths = new PrefixLengths(prefix);
+        sieve = new PrefixSieve(prefix);
         longestOnly = match.containment() != null && match.containment().longestOnly();
         condition = match.condition() == null ? null : new Evaluator(List.of(match.condition()), window);
         leftSelector = new Selector(needed);
@@ -106,10 +107,16 @@ final class Matcher {
     }
 
     private void probePrefixes(Chunk left, Chunk keys, Pairs pairs) {
-        BitSet shapes = lengths.in(right.keys());
+        BitSet shapes = sieve.update(right.keys());
         Vector prefixes = keys.column(prefixKey);
+        int listed = -1;
+        int members = 0;
         for (int shape = shapes.length() - 1; shape >= 0; shape = shapes.previousSetBit(shape - 1)) {
-            int count = rowsInside(prefixes.lane(Vector.SHAPE), shape, left.size());
+            if (listed != (shape & Net.V6)) {
+                listed = shape & Net.V6;
+                members = listFamily(prefixes.lane(Vector.SHAPE), listed, left.size());
+            }
+            int count = sieve.sift(prefixes, shape, family, members, eligible, probes);
             if (count == 0) continue;
             Chunk chosen = keySelector.select(keys, probes, count);
             chosen.columns()[prefixKey] = truncate(chosen.column(prefixKey), shape, count);
@@ -120,13 +127,11 @@ final class Matcher {
         }
     }
 
-    /** Lists the eligible rows of the shape's family that are at least as long. */
-    private int rowsInside(long[] shapes, int shape, int size) {
-        long longest = shape | (Net.V6 - 1);
+    private int listFamily(long[] shapes, int wanted, int size) {
         int count = 0;
         for (int i = 0; i < size; i++) {
-            probes[count] = i;
-            count += (int) (eligible[i] & (~((shapes[i] - shape) | (longest - shapes[i])) >>> 63));
+            family[count] = i;
+            count += (int) ((((shapes[i] ^ wanted) & Net.V6) - 1) >>> 63);
         }
         return count;
     }

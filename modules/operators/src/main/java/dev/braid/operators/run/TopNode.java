@@ -88,10 +88,30 @@ final class TopNode extends Node {
     /** The rows that beat the last of a full ranking. Soon that is hardly any. */
     private Chunk contenders(Chunk chunk) {
         Chunk kept = rows.rows();
+        int possible = listPossible(chunk, kept);
+        int count = 0;
+        for (int i = 0; i < possible; i++)
+            if (Order.compareRows(totalOrder, chunk, chosen[i], kept, keptByPruning - 1) < 0)
+                chosen[count++] = chosen[i];
+        return selector.select(chunk, chosen, count);
+    }
+
+    /** Lists the rows in {@link #chosen}, less those that lose on the first key if that is a plain number. */
+    private int listPossible(Chunk chunk, Chunk kept) {
+        if (totalOrder.isEmpty()) return 0;
+        SortKey key = totalOrder.getFirst();
+        Vector column = chunk.column(key.column());
+        Vector last = kept.column(key.column());
+        if (column.laneCount() != 1 || column.type().kind() == Type.Kind.DOUBLE || last.isNull(keptByPruning - 1))
+            return Selector.rowsWhere(Vector.ONES, chunk.size(), chosen);
+        long flip = key.descending() ? -1 : 0;
+        long bound = last.values()[keptByPruning - 1] ^ flip;
+        long[] values = column.values();
+        long[] nulls = column.nulls();
         int count = 0;
         for (int row = 0; row < chunk.size(); row++)
-            if (Order.compareRows(totalOrder, chunk, row, kept, keptByPruning - 1) < 0) chosen[count++] = row;
-        return selector.select(chunk, chosen, count);
+            if ((values[row] ^ flip) <= bound || nulls[row] != 0) chosen[count++] = row;
+        return count;
     }
 
     private void prune() {

@@ -10,6 +10,9 @@ import java.util.List;
 /** Orders rows a word at a time: a radix sort on the bits that vary, then each run of ties by the next word. */
 public final class Sorter {
     private static final int INSERTION_ROWS = 40;
+    /** So many are quicker to compare in pairs than to put in a dictionary. */
+    private static final int FEW_TEXTS = 6;
+
     private static final int MOST_DIGIT_BITS = 12;
 
     /** The words of a key, most significant first. */
@@ -96,13 +99,24 @@ public final class Sorter {
             case DOUBLE -> {
                 for (int i = from; i < to; i++) words[i] = Order.sortable(column.values()[order[i]]) ^ flip;
             }
-            case TEXT -> {
-                var dictionary = new Dictionary();
-                for (int i = from; i < to; i++) words[i] = dictionary.add(column.texts()[order[i]]);
-                int[] ranks = dictionary.ranks();
-                for (int i = from; i < to; i++) words[i] = ranks[(int) words[i]] ^ flip;
-            }
+            case TEXT -> loadRanks(column.texts(), flip, from, to);
         }
+    }
+
+    private void loadRanks(String[] texts, long flip, int from, int to) {
+        if (to - from <= FEW_TEXTS) {
+            for (int i = from; i < to; i++) {
+                long rank = 0;
+                for (int other = from; other < to; other++)
+                    if (other != i) rank += Order.compareText(texts[order[other]], texts[order[i]]) >>> 31;
+                words[i] = rank ^ flip;
+            }
+            return;
+        }
+        var dictionary = new Dictionary();
+        for (int i = from; i < to; i++) words[i] = dictionary.add(texts[order[i]]);
+        int[] ranks = dictionary.ranks();
+        for (int i = from; i < to; i++) words[i] = ranks[(int) words[i]] ^ flip;
     }
 
     private void load(long[] lane, long flip, int from, int to) {
