@@ -41,7 +41,7 @@ class InitCommandTest {
     @Test
     void writesAClusterThatChecksClean() throws Exception {
         run(new InitCommand(), directory.toString());
-        assertThat(check()).contains("3 nodes at 1 sites").doesNotContain("Note");
+        assertThat(check()).contains("3 nodes at 1 site in").doesNotContain("Note");
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve("cluster.key"))))
                 .isEqualTo("rw-------");
         assertThatThrownBy(() -> run(new InitCommand(), directory.toString())).hasMessageContaining("exists");
