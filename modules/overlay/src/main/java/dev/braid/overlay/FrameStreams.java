@@ -43,6 +43,9 @@ public interface FrameStreams {
     interface Outlet {
         void offer(long window, byte[] frame);
 
+        /** Whether some subscriber waits for this window as live traffic, not as catch-up. */
+        boolean needed(long window);
+
         /** This sender can never produce the window. */
         void gone(long window);
 

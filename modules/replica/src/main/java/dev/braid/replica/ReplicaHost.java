@@ -5,7 +5,6 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.Ingest;
@@ -20,18 +19,21 @@ import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.MemoryBudget;
 import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.flow.SpareLane;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.stage.InputBudget;
-import dev.braid.replica.stage.SiteStage;
+import dev.braid.replica.stage.SiteStages;
 import dev.braid.replica.stage.StageReplica;
 import dev.braid.replica.stage.Surroundings;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.replica.talk.Inquiry;
 import dev.braid.replica.talk.Message;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +48,12 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaHost implements Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
 
+    /** Upkeep is done at this time in each second: after the last window has passed, and between probes' batches. */
+    private static final long BEAT_AT_MILLIS = 400;
+
+    private static final int MOST_STAND_INS = 8;
+    private static final double MOST_LOAD_TO_STAND_IN = 0.6;
+
     private record Failure(Partition partition, String query, String reason, long sinceMillis) {}
 
     private final Platform platform;
@@ -58,11 +66,12 @@ public final class ReplicaHost implements Replicas {
     /** How far the replicas that have left this node had come. A version must not end below what they gave. */
     private final Map<Partition, Long> retired = new LinkedHashMap<>();
 
-    private final Map<Partition, SiteStage> siteStages = new LinkedHashMap<>();
-    private final Map<String, SealedLog> watchedLogs = new HashMap<>();
+    private final Set<Partition> standIns = new LinkedHashSet<>();
+    private final Map<String, SiteStages> trios = new TreeMap<>();
     private final Map<Long, Failure> failures = new TreeMap<>();
-    private Set<String> directories = Set.of("");
+    private Set<String> directories = new HashSet<>(List.of(""));
     private @Nullable Dataflow dataflow;
+    private boolean beating;
 
     public ReplicaHost(
             Platform platform,
@@ -78,7 +87,8 @@ public final class ReplicaHost implements Replicas {
         this.compiler = compiler;
         var inquiry = new Inquiry(platform.loop(), messenger, Messenger.Channel.REPLICA);
         var memory = new MemoryBudget(heapBytes, this::fail);
-        around = new Surroundings(platform, self, messenger, streams, inquiry, new InputBudget(), memory);
+        around = new Surroundings(
+                platform, self, messenger, streams, inquiry, new SpareLane(platform.loop()), new InputBudget(), memory);
         messenger.listen(Messenger.Channel.REPLICA, this::receive);
         streams.serve(this::open);
         platform.metrics().gauge("braid_replicas", "Stage replicas on this node", replicas::size);
@@ -123,6 +133,13 @@ public final class ReplicaHost implements Replicas {
                 Query query = replica.node().equals(self) ? usable(replica.partition()) : null;
                 if (query != null) assigned.put(replica.partition(), query);
             }
+        for (Partition partition : List.copyOf(standIns)) {
+            Query query = usable(partition);
+            StageReplica replica = Objects.requireNonNull(replicas.get(partition));
+            if (assigned.containsKey(partition)) replica.standsIn(false);
+            if (query != null && replica.isCalled()) assigned.put(partition, query);
+            else standIns.remove(partition);
+        }
         for (Partition partition : List.copyOf(replicas.keySet()))
             if (!assigned.containsKey(partition)) retire(partition);
         var kept = new HashSet<String>();
@@ -130,45 +147,72 @@ public final class ReplicaHost implements Replicas {
             kept.add(StageReplica.directory(query, partition));
             StageReplica replica = replicas.get(partition);
             if (replica != null) replica.update(flow);
-            else
-                replicas.put(
-                        partition,
-                        new StageReplica(around, flow, partition, codeOf(query), reason -> fail(partition, reason)));
+            else start(flow, query, partition);
         });
         if (!kept.containsAll(directories)) WindowStore.deleteAllBut(platform.disk(), StageReplica.DIRECTORY, kept);
         directories = kept;
-        for (Map.Entry<Partition, SiteStage> entry : new LinkedHashMap<>(siteStages).entrySet()) {
-            Query query = usable(entry.getKey());
-            if (query != null
-                    && entry.getValue()
-                            .log()
-                            .equals(ingest.sealedLog(entry.getKey().zone()))) {
-                entry.getValue().update(query);
-            } else {
-                siteStages.remove(entry.getKey());
-                entry.getValue().close();
-            }
-        }
-        prepareSiteStages(flow.catalog());
+        followTrios(flow);
+    }
+
+    private StageReplica start(Dataflow flow, Query query, Partition partition) {
+        var replica = new StageReplica(around, flow, partition, codeOf(query), reason -> fail(partition, reason));
+        replicas.put(partition, replica);
+        if (!beating) scheduleBeat();
+        return replica;
+    }
+
+    private void scheduleBeat() {
+        beating = !replicas.isEmpty();
+        long millis = 1 + Math.floorMod(BEAT_AT_MILLIS - platform.loop().wallMillis() - 1, Windows.LENGTH_MILLIS);
+        if (beating) platform.loop().schedule(millis * 1_000_000, this::beat);
+    }
+
+    /** One wake-up a second serves all the replicas that are on time. */
+    private void beat() {
+        boolean dismissed = false;
+        for (Partition partition : standIns)
+            dismissed |= !Objects.requireNonNull(replicas.get(partition)).isCalled();
+        if (dismissed) follow(Objects.requireNonNull(dataflow));
+        for (StageReplica replica : List.copyOf(replicas.values())) replica.beat();
+        scheduleBeat();
+    }
+
+    private void standIn(Partition partition) {
+        Query query = usable(partition);
+        if (query == null || dataflow == null || !dataflow.isServed(partition)) return;
+        if (standIns.size() >= MOST_STAND_INS || platform.loop().load() > MOST_LOAD_TO_STAND_IN) return;
+        standIns.add(partition);
+        directories.add(StageReplica.directory(query, partition));
+        start(dataflow, query, partition).standsIn(true);
     }
 
     private void retire(Partition partition) {
         StageReplica replica = Objects.requireNonNull(replicas.remove(partition));
-        retired.merge(partition, replica.report().nextWindow(), Math::max);
         replica.close();
+        retired.merge(partition, replica.report().nextWindow(), Math::max);
     }
 
     private static Report idle(Partition partition, long nextWindow, @Nullable String failure) {
         return new Report(partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, 0, 0, failure);
     }
 
-    private void prepareSiteStages(Catalog catalog) {
-        for (Trio trio : catalog.topology().trios()) {
-            if (!trio.members().contains(self)) continue;
-            for (Query query : catalog.queries())
+    private void followTrios(Dataflow flow) {
+        Topology topology = flow.catalog().topology();
+        for (Map.Entry<String, SiteStages> trio : new TreeMap<>(trios).entrySet()) {
+            boolean member = trio.getValue().log().equals(ingest.sealedLog(trio.getKey()));
+            trio.getValue().keepOnly(partition -> member && usable(partition) != null);
+            if (!member) trios.remove(trio.getKey());
+        }
+        for (Trio trio : topology.trios()) {
+            SealedLog log = trio.members().contains(self) ? ingest.sealedLog(trio.name()) : null;
+            if (log == null) continue;
+            SiteStages stages =
+                    trios.computeIfAbsent(trio.name(), _ -> new SiteStages(around, topology.site(trio.site()), log));
+            for (Query query : flow.catalog().queries())
                 for (int stage = 0; stage < query.plan().stages().size(); stage++) {
                     var partition = new Partition(query.id(), stage, trio.name(), 0, 1);
-                    if (!siteStages.containsKey(partition)) startSiteStage(partition);
+                    if (usable(partition) != null && flow.isSitePartition(query, partition))
+                        stages.add(query, partition, codeOf(query), reason -> fail(partition, reason));
                 }
         }
     }
@@ -178,27 +222,8 @@ public final class ReplicaHost implements Replicas {
         if (name == null) return null;
         StageReplica replica = replicas.get(name.partition());
         if (replica != null) return replica.open(name, outlet);
-        SiteStage stage = siteStages.get(name.partition());
-        if (stage == null) stage = startSiteStage(name.partition());
-        return stage == null ? null : stage.open(name, outlet);
-    }
-
-    private @Nullable SiteStage startSiteStage(Partition partition) {
-        Query query = usable(partition);
-        if (query == null || dataflow == null || !dataflow.isSitePartition(query, partition)) return null;
-        SealedLog log = ingest.sealedLog(partition.zone());
-        if (log == null) return null;
-        if (!log.equals(watchedLogs.put(partition.zone(), log))) log.watch(this::sealed);
-        Topology topology = dataflow.catalog().topology();
-        Site site = topology.site(topology.trio(partition.zone()).site());
-        var stage =
-                new SiteStage(around, query, partition, site, log, codeOf(query), reason -> fail(partition, reason));
-        siteStages.put(partition, stage);
-        return stage;
-    }
-
-    private void sealed() {
-        for (SiteStage stage : List.copyOf(siteStages.values())) stage.pump();
+        SiteStages stages = trios.get(name.partition().zone());
+        return stages == null ? null : stages.open(name, outlet);
     }
 
     private void receive(NodeId from, byte[] bytes) {
@@ -206,6 +231,7 @@ public final class ReplicaHost implements Replicas {
         if (message instanceof Message.Status status && !around.inquiry().receive(from, status)) return;
         StageReplica replica = replicas.get(message.partition());
         if (replica != null) replica.receive(from, message);
+        else if (message instanceof Message.StandIn) standIn(message.partition());
     }
 
     /** Stops all of a query's work here. The placer hears of it in the reports, and stops the query everywhere. */

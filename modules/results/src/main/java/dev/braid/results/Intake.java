@@ -44,7 +44,7 @@ final class Intake implements FrameStreams.Sink {
         this.live = live;
         this.listener = listener;
         next = from;
-        worker = new Worker(around.loop, listener::failed);
+        worker = new Worker(around.spareLane, listener::failed);
         subscription =
                 around.streams.subscribe(StreamName.whole(producer.partition()).key(), from, producer.senders(), this);
         if (!live) subscription.neededFrom(Long.MAX_VALUE);

@@ -11,6 +11,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Producer;
+import dev.braid.replica.flow.SpareLane;
 import dev.braid.replica.talk.Inquiry;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class Neighbourhood {
     final NodeId self;
     final FrameStreams streams;
     final Inquiry inquiry;
+    final SpareLane spareLane;
 
     private final Messenger messenger;
     private @Nullable Dataflow dataflow;
@@ -35,6 +37,7 @@ final class Neighbourhood {
         this.messenger = messenger;
         this.streams = streams;
         loop = platform.loop();
+        spareLane = new SpareLane(loop);
         inquiry = new Inquiry(loop, messenger, Messenger.Channel.RESULTS);
     }
 

@@ -128,8 +128,9 @@ final class Version implements Intake.Listener {
         });
     }
 
-    /** Looks for an overdue window elsewhere, and for whoever holds it up. True while there is one. */
+    /** Writes what has come. Looks for an overdue window elsewhere, and for whoever holds it up. True while there is one. */
     boolean chase() {
+        shelf.store.flush();
         if (complete()) closeIntake();
         if (!overdue()) return false;
         // A stall may end in a forced suspension, whose cut is only as good as what the nodes remember.

@@ -148,6 +148,29 @@ class RecoveryTest {
     }
 
     @Test
+    void siteMatesStandInWhenEveryReplicaOfAStageIsDeadAndLeaveWhenOneIsBack() {
+        rig.start(HISTORY).run(80.5);
+        rig.consoles.removeIf(console -> console.node.equals("a1-1"));
+        for (String node : List.of("a1-1", "a2-1")) rig.wipe(node);
+        rig.run(20);
+        assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(3000);
+        assertThat(rig.worstDelayFrom(rig.now() - 10)).isLessThan(HEALTHY_MILLIS);
+        rig.world.machines().forEach(Machine::start);
+        rig.run(15);
+        assertThat(rig.report("a2-2", REGION_A).caughtUp()).isFalse();
+        assertThat(rig.worstDelayFrom(rig.now() - 20)).isLessThan(HEALTHY_MILLIS);
+    }
+
+    @Test
+    void nobodyStandsInForReplicasThatOnlyWaitForTheirInput() {
+        rig.start(HISTORY).run(10);
+        rig.isolate("c2");
+        rig.run(15);
+        for (String mate : List.of("a1-2", "a2-2", "c1-2"))
+            assertThat(rig.knobs.get(mate).freshStarts).isZero();
+    }
+
+    @Test
     void theWholeClusterCanLosePower() {
         rig.start(HISTORY).run(80);
         rig.world.machines().forEach(Machine::losePower);

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Suspensions whose cut lies in the past. {@link Deliveries} fails any test in which two consoles disagree. */
+/** Cuts between versions that would lie in the past. {@link Deliveries} fails any test in which two consoles disagree. */
 class SuspensionTest {
     /** The final stage of one reads placed stages, and that of the other reads site stages. */
     private static final String SQL = """
@@ -53,6 +53,7 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
     @ValueSource(longs = {1, 2, 3})
     void consolesAtASiteThatHearsButIsNotHeardShowNoWindowThatTheRestCanNotHave(long seed) {
         start(seed);
+        world.runFor(Duration.ofMillis(1000 - world.millis() % 1000));
         Runnable heal = world.network().cutOneWay(inside, inside.negate());
         world.runFor(Duration.ofSeconds(15));
         assertThat(suspend(false).status()).isEqualTo(200);
@@ -102,6 +103,23 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         assertGoesOnWithoutTheSite(heal);
     }
 
+    /** Its hold may have come too late to stop anything, and every node may have forgotten how far it got. */
+    @Test
+    void aPlannedChangeThatAPowerLossInterruptsEndsInTheFuture() {
+        start(1);
+        String sql = "CREATE OR REPLACE QUERY by_region AS SELECT COUNT(*) AS n FROM measurements";
+        send(new Control.Request("POST", List.of("queries"), Map.of(), sql.getBytes(StandardCharsets.UTF_8)));
+        world.runUntil(
+                () -> cluster.catalog().queries().stream().anyMatch(query -> query.holdWindow() != Query.OPEN),
+                Duration.ofSeconds(3));
+        world.machines().forEach(Machine::losePower);
+        world.runFor(Duration.ofSeconds(10));
+        long restarted = Windows.of(world.millis());
+        world.machines().forEach(Machine::start);
+        awaitEveryConsole();
+        assertThat(cluster.catalog().queries().getLast().firstWindow()).isGreaterThan(restarted);
+    }
+
     private void start(long seed) {
         world = new World(seed);
         Topology topology = Geography.draw(5, world.forkRandom());
@@ -122,11 +140,16 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
     private Control.Response suspend(boolean force) {
         var request = new Control.Request(
                 "POST", List.of("sites", "s0", "suspend"), Map.of("force", String.valueOf(force)), new byte[0]);
+        List<Control.Response> responses = send(request);
+        world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
+        return responses.getFirst();
+    }
+
+    private List<Control.Response> send(Control.Request request) {
         var responses = new ArrayList<Control.Response>();
         SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
         node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
-        world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
-        return responses.getFirst();
+        return responses;
     }
 
     private void assertGoesOnWithoutTheSite(Runnable heal) {

@@ -46,7 +46,7 @@ final class Cuts {
 
     /** Whether all who count have reported since they heard of the hold. */
     boolean isConfirmed(ClusterState state, List<Query> chain, Handover handover) {
-        boolean inThePast = handover.urgent() && handover.successor() != null;
+        boolean inThePast = handover.urgent() && handover.stoppedBecause() == null;
         for (Node node : state.topology().nodes()) {
             Site site = state.topology().siteOf(node.id());
             Health health = view.health(node.id());
@@ -61,8 +61,8 @@ final class Cuts {
         return true;
     }
 
-    /** The first window, from {@code earliest} on, that no console can have had as far as the reports tell. */
-    long end(ClusterState state, List<Query> chain, long earliest) {
+    /** The first window, from {@code earliest} on, that no console can have had as far as the reports tell. A {@code broken} query finishes no more. */
+    long end(ClusterState state, List<Query> chain, long earliest, boolean broken) {
         long end = earliest;
         for (Query query : chain) {
             List<Replicas.Report> replicas = new ArrayList<>();
@@ -77,7 +77,7 @@ final class Cuts {
                     if (replica.partition().query() == query.id()) replicas.add(replica);
             }
             reached = Math.max(reached, finishedBefore(replicas, lastStage(query), ""));
-            reached = Math.max(reached, suppliedBefore(state, query, replicas));
+            if (!broken) reached = Math.max(reached, suppliedBefore(state, query, replicas));
             if (reached > query.firstWindow()) end = Math.max(end, Math.min(reached, query.endWindow()));
         }
         return end;

@@ -314,14 +314,17 @@ public final class Handovers {
         List<Query> chain = chain(state, handover.name());
         if (!cuts.isConfirmed(state, chain, handover)) return OptionalLong.empty();
         boolean doubted = handover.urgent() && handover.successor() != null && doubt(state, handover.name()) != null;
-        return doubted ? OptionalLong.empty() : OptionalLong.of(cuts.end(state, chain, handover.earliestEnd()));
+        if (doubted) return OptionalLong.empty();
+        // A planned hold may have been published after its window, so only an end that is still ahead is safe.
+        long earliest = Math.max(handover.earliestEnd(), handover.urgent() ? 0 : Windows.of(view.millis()) + 1);
+        return OptionalLong.of(cuts.end(state, chain, earliest, handover.stoppedBecause() != null));
     }
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
     private @Nullable String doubt(ClusterState state, String name) {
         if (loop.nanos() - forcedUntilNanos < 0) return null;
         List<Query> chain = chain(state, name);
-        return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow()));
+        return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow(), false));
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long end) {

@@ -95,6 +95,13 @@ final class Publication {
         }
 
         @Override
+        public boolean needed(long window) {
+            for (Subscriber subscriber : subscribers)
+                if (subscriber.wants(window) && window >= subscriber.demand().neededFrom()) return true;
+            return false;
+        }
+
+        @Override
         public void gone(long window) {
             Wanted entry = unanswered(window);
             if (entry == null) return;

@@ -6,6 +6,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -58,6 +59,12 @@ public final class Dataflow {
     /** Whether a query has replicas. One that has ended keeps them until the consoles have all its windows. */
     public boolean isPlaced(long query) {
         return placed.contains(query) && queries.containsKey(query);
+    }
+
+    public boolean isServed(Partition partition) {
+        for (Replica replica : replicas(partition.query(), partition.stage(), partition.zone()))
+            if (replica.serving() && replica.partition().equals(partition)) return true;
+        return false;
     }
 
     public boolean isSitePartition(Query query, Partition partition) {
@@ -153,16 +160,30 @@ public final class Dataflow {
         var producers = new ArrayList<Producer>();
         for (int slice = 0; slice < slices; slice++) {
             var partition = new Partition(query.id(), stage, zone, slice, slices);
-            List<NodeId> senders = nearestFirst(serving.stream()
+            List<NodeId> nodes = nearestFirst(serving.stream()
                     .filter(replica -> replica.partition().equals(partition))
                     .map(Replica::node)
-                    .filter(node -> !elsewhereOnly || !siteOf(node).name().equals(here))
                     .toList());
+            List<NodeId> senders = nodes.stream()
+                    .filter(node -> !elsewhereOnly || !siteOf(node).name().equals(here))
+                    .toList();
             List<String> sites =
                     senders.stream().map(node -> siteOf(node).name()).distinct().toList();
-            producers.add(new Producer(partition, senders, sites, false));
+            producers.add(new Producer(partition, senders, nodes, standIns(query, stage, senders), sites, false));
         }
         return producers;
+    }
+
+    /** The node after each replica's at its site, so that all consumers call the same. Unbounded history takes too long. */
+    private List<NodeId> standIns(Query query, int stage, List<NodeId> replicas) {
+        var standIns = new ArrayList<NodeId>();
+        if (query.plan().stages().get(stage).historyWindows() == Stage.UNBOUNDED) return standIns;
+        for (NodeId replica : replicas) {
+            List<NodeId> mates = siteOf(replica).nodes().stream().map(Node::id).toList();
+            NodeId next = mates.get((mates.indexOf(replica) + 1) % mates.size());
+            if (!replicas.contains(next)) standIns.add(next);
+        }
+        return standIns;
     }
 
     /** By distance from this node, which comes first itself. */
@@ -183,7 +204,7 @@ public final class Dataflow {
         var members = new ArrayList<>(trio.members());
         Collections.rotate(members, (int) (partition.query() + partition.stage()));
         members.sort(Comparator.comparing(member -> !siteOf(member).name().equals(trio.site())));
-        return new Producer(partition, members, List.of(trio.site()), true);
+        return new Producer(partition, members, members, List.of(), List.of(trio.site()), true);
     }
 
     private static boolean isSiteStage(Query query, int stage) {

@@ -8,10 +8,18 @@ import java.util.List;
  * A partition, as one consumer sees it.
  *
  * @param senders the nodes that give its frames, best first
- * @param sites where they stand
+ * @param replicas the same, with those that this consumer may not read
+ * @param standIns the nodes to ask if every replica is silent
+ * @param sites where the senders stand
  * @param ingests whether it is a site stage, which waits for nothing but its own site
  */
-public record Producer(Partition partition, List<NodeId> senders, List<String> sites, boolean ingests) {
+public record Producer(
+        Partition partition,
+        List<NodeId> senders,
+        List<NodeId> replicas,
+        List<NodeId> standIns,
+        List<String> sites,
+        boolean ingests) {
     /** Why a query stops when two senders disagree. */
     public static String mismatch(Partition partition, long window, NodeId one, NodeId other) {
         return one + " and " + other + " gave different frames for window " + window + " of stage " + partition.stage();

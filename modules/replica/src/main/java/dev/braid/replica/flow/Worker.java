@@ -20,6 +20,7 @@ public final class Worker {
 
     private record Outcome<T>(@Nullable T value, @Nullable RuntimeException error, long nanos) {}
 
+    private final SpareLane spareLane;
     private final Loop loop;
     private final Consumer<String> failed;
     private final long[] recentNanos = {UNKNOWN, UNKNOWN, UNKNOWN};
@@ -28,18 +29,29 @@ public final class Worker {
     private long meanNanos;
     private boolean stopped;
 
-    public Worker(Loop loop, Consumer<String> failed) {
-        this.loop = loop;
+    public Worker(SpareLane spareLane, Consumer<String> failed) {
+        this.spareLane = spareLane;
+        loop = spareLane.loop();
         this.failed = failed;
     }
 
-    /** Work runs in the live lane only if it is urgent and one of the last three windows was cheap. */
+    /** Work runs in the live lane only if it is urgent and known to be cheap. */
     public <T> void run(boolean urgent, Supplier<T> work, Consumer<T> done) {
-        boolean cheap = Math.min(recentNanos[0], Math.min(recentNanos[1], recentNanos[2])) < COSTLY_NANOS;
-        loop.offload(
-                urgent && cheap ? Loop.Lane.LIVE : Loop.Lane.BACKGROUND,
-                () -> attempt(work),
-                outcome -> conclude(outcome, done));
+        Supplier<Outcome<T>> attempt = () -> attempt(work);
+        Consumer<Outcome<T>> conclude = outcome -> conclude(outcome, done);
+        if (urgent)
+            loop.offload(leastNanos() < COSTLY_NANOS ? Loop.Lane.LIVE : Loop.Lane.BACKGROUND, attempt, conclude);
+        else spareLane.run(attempt, conclude);
+    }
+
+    /** One slow window may be the collector's doing or a pause, but not three in a row. */
+    public boolean isCostly() {
+        long least = leastNanos();
+        return least != UNKNOWN && least >= COSTLY_NANOS;
+    }
+
+    public boolean isStopped() {
+        return stopped;
     }
 
     /** Runs work that is too small to be worth a hand-off on the loop itself. */
@@ -62,6 +74,10 @@ public final class Worker {
     /** Drops the outcome of whatever is under way. */
     public void stop() {
         stopped = true;
+    }
+
+    private long leastNanos() {
+        return Math.min(recentNanos[0], Math.min(recentNanos[1], recentNanos[2]));
     }
 
     private <T> void conclude(Outcome<T> outcome, Consumer<T> done) {

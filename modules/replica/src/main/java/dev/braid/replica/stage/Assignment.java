@@ -39,7 +39,7 @@ final class Assignment {
         this.code = code;
         query = Objects.requireNonNull(dataflow.query(partition.query()));
         stage = query.plan().stages().get(partition.stage());
-        worker = new Worker(around.loop(), failed);
+        worker = new Worker(around.spareLane(), failed);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
     }
 

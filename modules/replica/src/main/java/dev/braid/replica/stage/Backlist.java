@@ -112,6 +112,7 @@ final class Backlist {
             loan = new Loan(assignment, holder, owed, Math.max(owed + 1, endFor(owed)), listener);
         long lacking = firstLacking(0);
         if (rebuild != null) {
+            rebuild.upkeep();
             long ahead = firstLacking(rebuild.gives());
             if (ahead != Outlets.NONE && origins.startFor(ahead) <= rebuild.next() + REACH_WINDOWS) {
                 usefulNanos = now;

@@ -74,6 +74,10 @@ final class Front {
         if (assignment.around.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0) replayTo(first, Pace.STEADY);
     }
 
+    void woken() {
+        urgency.woken();
+    }
+
     /** Called often while the replica is not on time. */
     void steer(Twins twins) {
         headway.observe(lag(twins), loop.nanos());

@@ -34,8 +34,7 @@ final class Headway {
         starved = true;
     }
 
-    /** A starved replica takes its input as one that is on time does: as live traffic, a few windows at a time. */
     Pace adjust(Pace pace) {
-        return starved && pace.spare() ? Pace.STEADY : pace;
+        return starved && pace.spare() ? Pace.STARVED : pace;
     }
 }

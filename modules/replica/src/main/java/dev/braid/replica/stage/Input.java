@@ -23,7 +23,7 @@ final class Input {
 
         void gone(long window);
 
-        void failed(String reason);
+        void disputed(String reason);
     }
 
     final int edgeIndex;
@@ -114,6 +114,10 @@ final class Input {
             if (slice.frames.isEmpty()) sites.addAll(inquiry.holdUps(slice.producer, window - edge.lagWindows()));
     }
 
+    void reviewStandIns(Inquiry inquiry, boolean late) {
+        for (Slice slice : slices) slice.reviewStandIns(inquiry, late && slice.frames.isEmpty());
+    }
+
     void close() {
         for (Slice slice : slices) slice.subscription.close();
         slices.clear();
@@ -123,6 +127,7 @@ final class Input {
         final ArrayDeque<byte[]> frames = new ArrayDeque<>(4);
         final FrameStreams.Subscription subscription;
         Producer producer;
+        List<NodeId> standIns = List.of();
 
         Slice(Producer producer) {
             this.producer = producer;
@@ -135,8 +140,27 @@ final class Input {
         }
 
         void follow(Producer changed) {
-            if (!changed.senders().equals(producer.senders())) subscription.senders(changed.senders());
+            boolean moved = !changed.senders().equals(producer.senders());
             producer = changed;
+            if (moved) tellSenders();
+        }
+
+        /** Stand-ins stay until a replica is back at the window that is needed, whatever the catalog does meanwhile. */
+        void reviewStandIns(Inquiry inquiry, boolean late) {
+            if (standIns.isEmpty() && (!late || producer.standIns().isEmpty())) return;
+            long needed = window + frames.size() - edge.lagWindows();
+            List<NodeId> before = standIns;
+            if (before.isEmpty()) {
+                if (inquiry.allSilent(producer, needed)) standIns = producer.standIns();
+            } else if (inquiry.anyHasReached(producer, needed)) standIns = List.of();
+            for (NodeId node : standIns) inquiry.callStandIn(node, producer.partition());
+            if (!standIns.equals(before)) tellSenders();
+        }
+
+        private void tellSenders() {
+            var senders = new ArrayList<>(standIns);
+            senders.addAll(producer.senders());
+            subscription.senders(senders);
         }
 
         @Override
@@ -150,7 +174,7 @@ final class Input {
 
         @Override
         public void mismatch(long frameWindow, NodeId one, NodeId other) {
-            listener.failed(Producer.mismatch(producer.partition(), frameWindow, one, other));
+            listener.disputed(Producer.mismatch(producer.partition(), frameWindow, one, other));
         }
 
         @Override

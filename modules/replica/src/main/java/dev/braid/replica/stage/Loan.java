@@ -44,7 +44,7 @@ final class Loan implements FrameStreams.Sink {
 
     @Override
     public void mismatch(long given, NodeId one, NodeId other) {
-        listener.failed(Producer.mismatch(assignment.partition, given, one, other));
+        listener.disputed(Producer.mismatch(assignment.partition, given, one, other));
     }
 
     /** The twin's next answer says so too, and then the window is computed again. */

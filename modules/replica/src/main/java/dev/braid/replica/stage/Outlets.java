@@ -88,6 +88,12 @@ final class Outlets {
         return first;
     }
 
+    /** Whether a consumer waits for the window as live traffic. */
+    boolean needed(long window) {
+        for (Outflow outflow : outflows) if (outflow.outlet.needed(window)) return true;
+        return false;
+    }
+
     /** The highest wanted window, or 0. */
     long lastWanted() {
         long last = 0;
@@ -106,7 +112,7 @@ final class Outlets {
         if (!dividing.add(frame.window())) return;
         List<Integer> counts = partCounts();
         worker.run(
-                false,
+                needed(frame.window()),
                 () -> Frame.divided(frame.window(), Envelope.decode(frame.whole()), code, stage, counts),
                 divided -> {
                     dividing.remove(frame.window());

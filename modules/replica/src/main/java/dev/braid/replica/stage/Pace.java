@@ -1,6 +1,6 @@
 package dev.braid.replica.stage;
 
-/** How a run draws its input. */
+/** How a run draws its input, and its share of the processor. */
 enum Pace {
     /** On time: a few windows ahead. */
     STEADY,
@@ -9,10 +9,18 @@ enum Pace {
     /** Behind, and somebody is waiting for it: many windows at once. */
     HURRIED,
     /** Behind, and nobody is waiting for it: many windows at once, in the bandwidth that is left over. */
-    SPARE;
+    SPARE,
+    /** Nobody is waiting for it, but what is left over is too little: a few windows ahead, as live traffic. */
+    STARVED;
 
+    /** Whether its input travels as catch-up. */
     boolean spare() {
         return this == WAVERING || this == SPARE;
+    }
+
+    /** Whether its work may go beside that of live windows. */
+    boolean urgent() {
+        return this == STEADY || this == HURRIED;
     }
 
     boolean wide() {

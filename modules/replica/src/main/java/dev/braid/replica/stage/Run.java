@@ -18,9 +18,6 @@ final class Run implements Input.Listener {
     /** Fewer bytes than this wait for the rest of their window, since a hand-off would cost more than it saves. */
     private static final int FEED_BYTES = 4096;
 
-    /** Upkeep waits until the window has passed the stages downstream, which may share this node's threads. */
-    private static final long UPKEEP_DELAY_NANOS = 300_000_000;
-
     private static final long STALL_NANOS = 1_000_000_000;
 
     /** Hears what a run comes to. */
@@ -30,7 +27,7 @@ final class Run implements Input.Listener {
         /** The input of this window is no longer kept anywhere. */
         void gone(Run run, long window);
 
-        void failed(String reason);
+        void disputed(String reason);
     }
 
     private final Assignment assignment;
@@ -95,9 +92,9 @@ final class Run implements Input.Listener {
         return Math.max(next, rightFrom);
     }
 
-    /** It gives no window from this one on unless its query's limit allows, not even one that is under way. */
-    long committedBefore() {
-        return finishing ? next + 1 : next;
+    /** Whether the frame of {@link #next()} is being made. */
+    boolean finishing() {
+        return finishing;
     }
 
     boolean right() {
@@ -126,6 +123,19 @@ final class Run implements Input.Listener {
         for (Input input : inputs) {
             input.spare(pace.spare());
             allow(input, false);
+        }
+    }
+
+    /** Moves the last window into the history. That waits for a quiet time, since stages downstream may share the threads. */
+    void upkeep() {
+        if (!busy && awaitsUpkeep()) perform(next < limit(), false);
+    }
+
+    /** Has other nodes stand in for producers whose replicas are all silent. */
+    void seekStandIns() {
+        for (Input input : inputs) {
+            boolean late = input.window() == next && assignment.around.liveEdge() > next - input.edge.lagWindows();
+            input.reviewStandIns(assignment.around.inquiry(), late && next < limit());
         }
     }
 
@@ -167,8 +177,8 @@ final class Run implements Input.Listener {
     }
 
     @Override
-    public void failed(String reason) {
-        listener.failed(reason);
+    public void disputed(String reason) {
+        listener.disputed(reason);
     }
 
     private long limit() {
@@ -196,10 +206,13 @@ final class Run implements Input.Listener {
             else readyBytes += bytes;
         }
         if (complete && (timedByInput || hasEnded())) perform(true, true);
-        else if (readyBytes >= FEED_BYTES && !advanceOwed) perform(true, false);
-        else if (timer == null && advanceOwed) wake(UPKEEP_DELAY_NANOS);
-        else if (timer == null && complete)
-            wake(Math.clamp(Windows.endMillis(next) - loop.wallMillis(), 0, Windows.LENGTH_MILLIS) * 1_000_000);
+        else if (readyBytes >= FEED_BYTES && !awaitsUpkeep()) perform(true, false);
+        else if (timer == null && complete) wakeAtWindowsEnd();
+    }
+
+    /** Without history there is next to no upkeep, and it goes with the next window's work. */
+    private boolean awaitsUpkeep() {
+        return advanceOwed && assignment.stage.historyWindows() != 0;
     }
 
     /** With no input of its own window to wait for, a stage would run into the future. */
@@ -207,11 +220,11 @@ final class Run implements Input.Listener {
         return next < assignment.around.liveEdge();
     }
 
-    private void wake(long delayNanos) {
-        timer = loop.schedule(delayNanos, () -> {
+    private void wakeAtWindowsEnd() {
+        long millis = Math.clamp(Windows.endMillis(next) - loop.wallMillis(), 0, Windows.LENGTH_MILLIS);
+        timer = loop.schedule(millis * 1_000_000, () -> {
             timer = null;
-            if (advanceOwed) perform(next < limit(), false);
-            else pump();
+            pump();
         });
     }
 
@@ -225,8 +238,8 @@ final class Run implements Input.Listener {
 
         advanceOwed = false;
         busy = true;
-        finishing = finish;
-        assignment.worker.run(!pace.spare(), () -> computation.perform(step), result -> performed(result, finish));
+        finishing = ending == Computation.Ending.FINISH;
+        assignment.worker.run(pace.urgent(), () -> computation.perform(step), result -> performed(result, finish));
     }
 
     private List<Computation.Delivery> takeReady() {

@@ -16,118 +16,117 @@ import dev.braid.replica.flow.Worker;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A site stage at one member of its trio. It has no state, and computes a window from the seal when that is wanted. */
-public final class SiteStage {
+final class SiteStage {
     /** This many of the newest sealed windows count as live work. */
     private static final int LIVE_WINDOWS = 2;
 
+    final String stream;
+    final Track live;
+    final Track old;
+
     private final Surroundings around;
     private final Partition partition;
-    private final SealedLog log;
     private final QueryCode code;
     private final Site site;
-    private final String stream;
     private final Worker worker;
     private final Outlets outlets;
-    private final Track live;
-    private final Track old;
+    private final Runnable idle;
     private final long firstNeeded;
     private long limit;
-    private boolean closed;
 
-    public SiteStage(
+    /** {@code wanted} hears of each want that it can't meet at once, and {@code idle} of each track that falls free. */
+    SiteStage(
             Surroundings around,
             Query query,
             Partition partition,
             Site site,
-            SealedLog log,
             QueryCode code,
+            LongConsumer wanted,
+            Runnable idle,
             Consumer<String> failed) {
         this.around = around;
         this.partition = partition;
         this.site = site;
-        this.log = log;
         this.code = code;
+        this.idle = idle;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
         limit = Dataflow.limit(query);
-        worker = new Worker(around.loop(), failed);
-        outlets = new Outlets(code, partition.stage(), worker, _ -> pump());
+        worker = new Worker(around.spareLane(), failed);
+        outlets = new Outlets(code, partition.stage(), worker, wanted);
         firstNeeded = Dataflow.firstNeeded(query, partition.stage());
-        live = new Track(true);
-        old = new Track(false);
+        live = new Track();
+        old = new Track();
         live.prepare();
     }
 
-    public FrameStreams.Source open(StreamName name, FrameStreams.Outlet outlet) {
+    FrameStreams.Source open(StreamName name, FrameStreams.Outlet outlet) {
         return outlets.open(name, outlet);
     }
 
-    public SealedLog log() {
-        return log;
-    }
-
-    public void update(Query query) {
+    void update(Query query) {
         limit = Dataflow.limit(query);
-        pump();
     }
 
-    /** Starts on whatever is both wanted and sealed. */
-    public void pump() {
-        if (closed) return;
-        long end = Math.min(log.sealedBefore(), limit);
-        long liveFrom = log.sealedBefore() - LIVE_WINDOWS;
-        if (live.idle()) live.start(outlets.firstWanted(liveFrom), end);
+    /** What the live track should compute now, if anything. */
+    long nextLive(long sealedBefore) {
+        if (live.busy) return Outlets.NONE;
+        long end = Math.min(sealedBefore, limit);
+        long wanted = outlets.firstWanted(sealedBefore - LIVE_WINDOWS);
+        if (wanted < end) return wanted;
         // A member that rests computes one window unasked, so that its code is loaded when it has to stand in.
-        if (live.idle() && live.last == 0 && end > firstNeeded) live.start(end - 1, end);
-        if (!old.idle()) return;
-        // Going round keeps one consumer's long rebuild from starving another's short catch-up.
-        long oldEnd = Math.min(end, liveFrom);
-        long onward = outlets.firstWanted(old.last + 1);
-        old.start(onward < oldEnd ? onward : outlets.firstWanted(0), oldEnd);
+        return live.last == 0 && end > firstNeeded ? end - 1 : Outlets.NONE;
     }
 
-    public void close() {
-        closed = true;
+    /** The same for the other track. Going round keeps one consumer's long rebuild from starving another's short catch-up. */
+    long nextOld(long sealedBefore) {
+        if (old.busy) return Outlets.NONE;
+        long end = Math.min(sealedBefore - LIVE_WINDOWS, limit);
+        long window = outlets.firstWanted(old.last + 1);
+        if (window >= end) window = outlets.firstWanted(0);
+        return window < end && !(live.busy && live.last == window) ? window : Outlets.NONE;
+    }
+
+    /** Whether consoles may be waiting for an old window. */
+    boolean isNeeded(long window) {
+        return outlets.needed(window);
+    }
+
+    boolean isCostly() {
+        return worker.isCostly();
+    }
+
+    void close() {
         worker.stop();
-        live.memory.close();
-        old.memory.close();
+        live.close();
+        old.close();
         outlets.close();
     }
 
     /** One window at a time, with a runner of its own. */
-    private final class Track {
-        private final boolean urgent;
+    final class Track {
         private final MemoryBudget.Account memory = around.memory().open(partition);
         private @Nullable SiteRunner runner;
+        private Runnable release = () -> {};
         private boolean busy;
         private long last;
 
-        Track(boolean urgent) {
-            this.urgent = urgent;
-        }
-
-        boolean idle() {
-            return !busy;
-        }
-
-        void prepare() {
-            busy = true;
-            worker.run(false, this::runner, _ -> finish());
-        }
-
-        void start(long window, long end) {
-            if (window >= end || (live.busy && live.last == window)) return;
+        /** Keeps the track for a window that is being read. */
+        void claim(long window) {
             busy = true;
             last = window;
-            log.read(window, stream, this::compute, () -> {
-                outlets.gone(window);
-                finish();
-            });
         }
 
-        private void compute(SealedLog.SealedWindow sealed) {
+        /** {@code released} is called once the batches are no longer held. */
+        void compute(SealedLog.SealedWindow sealed, boolean urgent, Runnable released) {
+            if (worker.isStopped()) {
+                released.run();
+                return;
+            }
+            release = released;
             List<Integer> partCounts = outlets.partCounts();
             worker.run(urgent, () -> frameOf(sealed, partCounts), frame -> {
                 outlets.publish(frame);
@@ -136,8 +135,17 @@ public final class SiteStage {
             });
         }
 
-        private Frame frameOf(SealedLog.SealedWindow sealed, List<Integer> partCounts) {
+        void gone() {
+            outlets.gone(last);
+            finish();
+        }
 
+        private void prepare() {
+            busy = true;
+            worker.run(true, this::runner, _ -> finish());
+        }
+
+        private Frame frameOf(SealedLog.SealedWindow sealed, List<Integer> partCounts) {
             var envelope = new Envelope(
                     Coverage.of(partition.zone(), stream, sealed.missingSources()),
                     runner().run(sealed.window(), sealed.batches()));
@@ -155,7 +163,19 @@ public final class SiteStage {
         private void finish() {
             around.memory().enforce(around.loop());
             busy = false;
-            pump();
+            letGo();
+            idle.run();
+        }
+
+        private void close() {
+            memory.close();
+            letGo();
+        }
+
+        private void letGo() {
+            Runnable released = release;
+            release = () -> {};
+            released.run();
         }
     }
 }

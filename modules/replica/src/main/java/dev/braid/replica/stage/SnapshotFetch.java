@@ -87,7 +87,7 @@ final class SnapshotFetch {
 
     private void ask(int offset) {
         askedNanos = loop.nanos();
-        byte[] question = new Message.AskPiece(assignment.partition, id, offset, hurried).encode();
-        assignment.around.messenger().send(donor, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, question);
+        assignment.around.send(
+                donor, Messenger.Priority.CONTROL, new Message.AskPiece(assignment.partition, id, offset, hurried));
     }
 }

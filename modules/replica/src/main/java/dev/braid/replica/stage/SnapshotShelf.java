@@ -75,6 +75,6 @@ final class SnapshotShelf {
                 Arrays.copyOfRange(bytes, offset, offset + Math.min(SnapshotFetch.PIECE_BYTES, bytes.length - offset));
         var piece = new Message.Piece(assignment.partition, id, snapshot.window(), bytes.length, offset, part);
         Messenger.Priority priority = ask.hurried() ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
-        assignment.around.messenger().send(to, Messenger.Channel.REPLICA, priority, piece.encode());
+        assignment.around.send(to, priority, piece);
     }
 }

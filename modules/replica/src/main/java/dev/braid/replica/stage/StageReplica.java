@@ -2,6 +2,7 @@ package dev.braid.replica.stage;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
@@ -14,16 +15,24 @@ import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.replica.talk.Message;
 import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One replica of a partition: its live run, its spool of frames, and what it tells twins and the placer. */
 public final class StageReplica {
     public static final String DIRECTORY = "replica";
 
-    private static final long CALM_REVIEW_NANOS = 1_000_000_000;
     private static final long TROUBLED_REVIEW_NANOS = 200_000_000;
+    /** The host reviews every second, so a longer break was a pause. */
+    private static final long PAUSE_NANOS = 1_500_000_000;
+
+    /** A window's input has come by this time after its end, unless something is wrong. */
+    private static final long EXPECTED_MILLIS = 350;
+
+    private static final int PROVING_WINDOWS = 2;
     private static final int REPORTED_DIGESTS = 8;
 
     /** A spool holds about this much, or two hours. Older frames are computed again if they are ever wanted. */
@@ -42,10 +51,12 @@ public final class StageReplica {
     private final SnapshotShelf shelf;
     private final TreeMap<Long, Digest> digests = new TreeMap<>();
     private final Average outputBytes = new Average();
-    private Loop.Timer timer;
+    private Loop.@Nullable Timer timer;
+    private @Nullable StandIn standIn;
+    private long reviewedNanos;
     private long producedBefore;
     private long producedMillis;
-    private boolean troubled = true;
+
     private boolean level;
     private boolean closed;
 
@@ -63,7 +74,8 @@ public final class StageReplica {
         front = new Front(assignment, origins, spool, outcomes);
         backlist = new Backlist(assignment, origins, spool, front, outcomes);
         shelf = new SnapshotShelf(assignment);
-        timer = loop.schedule(0, this::review);
+        reviewedNanos = loop.nanos();
+        reviewIn(0);
         front.startIfNew();
     }
 
@@ -81,6 +93,21 @@ public final class StageReplica {
         for (Run run : new Run[] {front.live(), backlist.rebuild()}) if (run != null) run.connect();
     }
 
+    /** Makes it a replica that consumers have called and the catalog doesn't know of, or an ordinary one again. */
+    public void standsIn(boolean standsIn) {
+        standIn = standsIn ? new StandIn(loop) : null;
+    }
+
+    /** Whether it stands in, and some consumer still calls for that. */
+    public boolean isCalled() {
+        return standIn != null && standIn.isCalled();
+    }
+
+    /** The host calls this every second. A replica in trouble also has a timer of its own. */
+    public void beat() {
+        if (timer == null) review();
+    }
+
     public void receive(NodeId from, Message message) {
         switch (message) {
             case Message.Ask ask ->
@@ -93,6 +120,10 @@ public final class StageReplica {
                                 Messenger.Priority.CONTROL,
                                 status(ask.window()).encode());
             case Message.Status _ -> reviewIn(0);
+            case Message.Dispute dispute -> failed.accept(dispute.reason());
+            case Message.StandIn _ -> {
+                if (standIn != null) standIn.renew();
+            }
             case Message.AskPiece ask -> {
                 Run live = front.live();
                 if (live != null) shelf.serve(from, ask, live);
@@ -105,10 +136,12 @@ public final class StageReplica {
         Run live = front.live();
         long next = live == null ? 0 : live.next();
         long needsFrom = assignment.unbounded() ? origins.startFor(Long.MAX_VALUE / 2) : assignment.replayStart(next);
+        // A replica that only ever jumps ahead must not look on time, and a frame under way can't be called back.
+        long given = Math.max(producedBefore, live != null && live.finishing() ? next + 1 : 0);
         return new Replicas.Report(
                 assignment.partition,
-                Math.max(live == null ? 0 : live.committedBefore(), producedBefore),
-                live != null && live.right() && (level || front.onTime()),
+                given > 0 ? given : next,
+                live != null && live.right() && (level || (front.onTime() && isProven(live))),
                 new TreeMap<>(digests),
                 assignment.worker.nanosPerWindow(),
                 assignment.inputBytes.mean(),
@@ -130,7 +163,7 @@ public final class StageReplica {
 
     public void close() {
         closed = true;
-        timer.cancel();
+        if (timer != null) timer.cancel();
         front.drop();
         backlist.drop();
         assignment.worker.stop();
@@ -138,35 +171,57 @@ public final class StageReplica {
         spool.close();
     }
 
+    /** Consumers take up to two windows to notice that a replica has restarted, and until then its twin is alone. */
+    private boolean isProven(Run live) {
+        boolean idle = live.next() > assignment.around.liveEdge() || live.next() >= Dataflow.limit(assignment.query());
+        return idle || digests.size() >= PROVING_WINDOWS;
+    }
+
     private void wanted(long window) {
         Run live = front.live();
         if (live != null && live.right() && window >= Math.max(live.next(), producedBefore)) return;
         if (spool.has(window)) loop.defer(backlist::serveSpooled);
-        else if (!troubled) reviewIn(TROUBLED_REVIEW_NANOS);
+        else if (timer == null) reviewIn(TROUBLED_REVIEW_NANOS);
     }
 
     private void reviewIn(long delayNanos) {
-        timer.cancel();
-        troubled = delayNanos < CALM_REVIEW_NANOS;
+        if (timer != null) timer.cancel();
         if (!closed) timer = loop.schedule(delayNanos, this::review);
     }
 
     private void review() {
+        timer = null;
+        boolean woken = loop.nanos() - reviewedNanos > PAUSE_NANOS;
+        reviewedNanos = loop.nanos();
+        if (woken) front.woken();
         boolean onTime = front.onTime();
         boolean calm = onTime && backlist.idle();
-        if (!calm) {
-            Twins twins = Twins.ask(assignment, backlist.firstOwed());
-            if (!onTime) front.steer(twins);
-            backlist.review(twins);
-            backlist.serveSpooled();
-            Run live = front.live();
-            level = live != null && live.stalled() && twins.settled() && twins.servingNext() <= live.next();
-        }
+        if (!calm) recover(onTime);
         Run live = front.live();
-        if (live != null && onTime) live.pace(Pace.STEADY);
-        if (live != null) trimSpool(live.next());
+        if (live != null) {
+            if (onTime) live.pace(Pace.STEADY);
+            live.upkeep();
+            if (!woken) live.seekStandIns();
+            trimSpool(live.next());
+            calm &= live.next() >= Dataflow.limit(assignment.query())
+                    || loop.wallMillis() < Windows.endMillis(live.next()) + EXPECTED_MILLIS;
+        }
+        spool.flush();
         shelf.tidy();
-        reviewIn(calm ? CALM_REVIEW_NANOS : TROUBLED_REVIEW_NANOS);
+        if (!calm) reviewIn(TROUBLED_REVIEW_NANOS);
+    }
+
+    private void recover(boolean onTime) {
+        Twins twins = Twins.ask(assignment, backlist.firstOwed());
+        if (standIn != null) {
+            if (!standIn.mayStart(twins)) return;
+            twins = twins.withoutTheSilent();
+        }
+        if (!onTime) front.steer(twins);
+        backlist.review(twins);
+        backlist.serveSpooled();
+        Run live = front.live();
+        level = live != null && live.stalled() && twins.settled() && twins.servingNext() <= live.next();
     }
 
     private void trimSpool(long next) {
@@ -216,7 +271,13 @@ public final class StageReplica {
         }
 
         @Override
-        public void failed(String reason) {
+        public void disputed(String reason) {
+            Query query = assignment.query();
+            for (Replica last : assignment
+                    .dataflow()
+                    .replicas(query.id(), query.plan().stages().size() - 1, ""))
+                assignment.around.send(
+                        last.node(), Messenger.Priority.CONTROL, new Message.Dispute(last.partition(), reason));
             failed.accept(reason);
         }
     }

@@ -6,7 +6,9 @@ import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.MemoryBudget;
+import dev.braid.replica.flow.SpareLane;
 import dev.braid.replica.talk.Inquiry;
+import dev.braid.replica.talk.Message;
 import dev.braid.wire.Windows;
 
 /** What a node gives every stage that it runs. */
@@ -16,10 +18,15 @@ public record Surroundings(
         Messenger messenger,
         FrameStreams streams,
         Inquiry inquiry,
+        SpareLane spareLane,
         InputBudget budget,
         MemoryBudget memory) {
     Loop loop() {
         return platform.loop();
+    }
+
+    void send(NodeId to, Messenger.Priority priority, Message message) {
+        messenger.send(to, Messenger.Channel.REPLICA, priority, message.encode());
     }
 
     /** The window under way by this node's clock. The clock may be wrong, so this steers effort and never content. */

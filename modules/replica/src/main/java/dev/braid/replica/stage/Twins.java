@@ -58,6 +58,11 @@ record Twins(
         return new Twins(settled, answering.size() == asked.size(), next, servingNext, holder, donor, answering);
     }
 
+    /** The same, for a replica that knows that the silent ones are gone. */
+    Twins withoutTheSilent() {
+        return new Twins(true, true, next, servingNext, holder, donor, answering);
+    }
+
     /** While a zone is being sliced anew, the first of the serving slices tells the new ones where the front is. */
     private static List<Replica> nearest(Assignment assignment) {
         Partition own = assignment.partition;

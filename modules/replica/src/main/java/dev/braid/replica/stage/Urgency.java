@@ -23,12 +23,19 @@ final class Urgency {
     private final Surroundings around;
     private long troubleSinceNanos;
     private long observedNanos;
+    private long wokenNanos;
     private long wanted = Outlets.NONE;
     private long wantedSinceNanos;
 
     Urgency(Surroundings around) {
         this.around = around;
         observedNanos = around.loop().nanos() - 2 * DOUBT_NANOS;
+        wokenNanos = observedNanos;
+    }
+
+    /** The node has been paused, so its wants are old, and a twin has probably met them. */
+    void woken() {
+        wokenNanos = around.loop().nanos();
     }
 
     /** Notes the lowest window that a live consumer waits for. A break in these calls starts the judgement afresh. */
@@ -53,7 +60,7 @@ final class Urgency {
         boolean holdsUp = next == gives && wanted < next + SLACK_WINDOWS;
         if (holdsUp && observedNanos - troubleSinceNanos < DOUBT_NANOS) {
             if (passed) return Pace.WAVERING;
-            if (!twins.allAnswered()) return Pace.STEADY;
+            if (!twins.allAnswered()) return observedNanos - wokenNanos < DOUBT_NANOS ? Pace.WAVERING : Pace.STEADY;
         }
         if (!decided(twins) && !holdsUp && next == gives) return Pace.WAVERING;
         boolean alone = wanted != Outlets.NONE && twins.allAnswered() && twins.servingNext() == 0;

@@ -27,8 +27,7 @@ public final class WindowStore {
     private static final int OPEN_SEGMENTS = 3;
     private static final int READ_BYTES = 128 << 10;
 
-    /** Writes wait until the frame that caused them has left the node. */
-    private static final long WRITE_DELAY_NANOS = 20_000_000;
+    private static final int MOST_UNWRITTEN = 4;
 
     private final Loop loop;
     private final Disk disk;
@@ -58,11 +57,11 @@ public final class WindowStore {
             if (!directories.contains(name.substring(0, name.lastIndexOf('/')))) disk.delete(name);
     }
 
-    /** The value must not be empty. */
+    /** The value must not be empty. It is written with the next {@link #flush}, which the owner calls at a quiet time. */
     public void put(long window, byte[] value) {
         if (closed) return;
-        if (unwritten.isEmpty()) loop.schedule(WRITE_DELAY_NANOS, this::flush);
         unwritten.put(window, value);
+        if (unwritten.size() > MOST_UNWRITTEN) flush();
     }
 
     /** Whether it seems to be held. A read may yet find it damaged. */
@@ -164,7 +163,7 @@ public final class WindowStore {
         return values;
     }
 
-    /** Writes now what would be written shortly, so that {@link #has} counts only what found room. */
+    /** After this, {@link #has} counts only what found room. */
     public void flush() {
         if (unwritten.isEmpty()) return;
         try {

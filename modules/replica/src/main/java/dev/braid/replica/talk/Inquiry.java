@@ -78,6 +78,29 @@ public final class Inquiry {
         return first;
     }
 
+    /** Whether every replica of a producer has had the time to answer, and none has. */
+    public boolean allSilent(Producer producer, long window) {
+        boolean silent = true;
+        for (NodeId node : producer.replicas())
+            silent &= ask(node, producer.partition(), window) == null && !pending(node, producer.partition());
+        return silent;
+    }
+
+    /** Whether a sender has finished the window before this one. Its answer may be a second old. */
+    public boolean anyHasReached(Producer producer, long window) {
+        boolean reached = false;
+        for (NodeId node : producer.senders()) {
+            Message.Status status = ask(node, producer.partition(), window);
+            reached |= status != null && status.next() >= window - 1;
+        }
+        return reached;
+    }
+
+    public void callStandIn(NodeId node, Partition partition) {
+        byte[] call = new Message.StandIn(partition).encode();
+        messenger.send(node, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, call);
+    }
+
     /** The sites that keep a producer's window from coming. Each call learns from one more stage upstream. */
     public List<String> holdUps(Producer producer, long window) {
         if (producer.ingests()) return producer.sites();

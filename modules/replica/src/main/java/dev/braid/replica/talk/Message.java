@@ -37,6 +37,12 @@ public sealed interface Message {
     record Piece(Partition partition, long snapshotId, long window, int totalBytes, int offset, byte[] bytes)
             implements Message {}
 
+    /** Asks a node to run a replica for a few seconds more, because those in the catalog are silent. */
+    record StandIn(Partition partition) implements Message {}
+
+    /** Replicas of the query have given different frames. A final replica that reads only one of them can't see that. */
+    record Dispute(Partition partition, String reason) implements Message {}
+
     default byte[] encode() {
         Partition partition = partition();
         var out = new WireWriter().u8(VERSION);
@@ -59,6 +65,8 @@ public sealed interface Message {
                         .varint(piece.totalBytes())
                         .varint(piece.offset())
                         .bytes(piece.bytes());
+            case StandIn _ -> out.u8(4);
+            case Dispute dispute -> out.u8(5).text(dispute.reason());
         }
         return out.toBytes();
     }
@@ -74,6 +82,8 @@ public sealed interface Message {
             case 1 -> new Status(partition, in.varint(), in.bool(), count(in), in.list(WireReader::text));
             case 2 -> new AskPiece(partition, in.i64(), count(in), in.bool());
             case 3 -> new Piece(partition, in.i64(), in.varint(), count(in), count(in), in.bytes());
+            case 4 -> new StandIn(partition);
+            case 5 -> new Dispute(partition, in.text());
             default -> throw new MalformedException("unknown replica message " + kind);
         };
     }

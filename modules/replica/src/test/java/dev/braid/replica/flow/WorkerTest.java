@@ -15,7 +15,7 @@ class WorkerTest {
     private final List<Lane> lanes = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
     private long nanos;
-    private final Worker worker = new Worker(new InstantLoop(), failures::add);
+    private final Worker worker = new Worker(new SpareLane(new InstantLoop()), failures::add);
 
     @Test
     void onlyWorkThatHasLatelyBeenCheapRunsInTheLiveLane() {

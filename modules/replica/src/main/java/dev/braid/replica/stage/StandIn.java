@@ -1,0 +1,42 @@
+package dev.braid.replica.stage;
+
+import dev.braid.platform.Loop;
+
+/** The terms of a replica that consumers have called, because those in the catalog are silent. */
+final class StandIn {
+    private static final long CALL_NANOS = 5_000_000_000L;
+
+    /** A replica that is merely starved must not be given a rival, whose replay would starve the machines further. */
+    private static final long SILENCE_NANOS = 600_000_000;
+
+    /** Reviews come every 200 ms. If this node is as slow as that, others' silence proves nothing. */
+    private static final long STALL_NANOS = 300_000_000;
+
+    private final Loop loop;
+    private long calledNanos;
+    private long askedNanos;
+    private long silentSinceNanos;
+    private boolean started;
+
+    StandIn(Loop loop) {
+        this.loop = loop;
+        calledNanos = askedNanos = silentSinceNanos = loop.nanos();
+    }
+
+    void renew() {
+        calledNanos = loop.nanos();
+    }
+
+    boolean isCalled() {
+        return loop.nanos() - calledNanos < CALL_NANOS;
+    }
+
+    /** It takes no consumer's word, since that one may be the one that is cut off. */
+    boolean mayStart(Twins twins) {
+        long now = loop.nanos();
+        if (!twins.answering().isEmpty() || now - askedNanos > STALL_NANOS) silentSinceNanos = now;
+        askedNanos = now;
+        started |= now - silentSinceNanos >= SILENCE_NANOS;
+        return started;
+    }
+}
