@@ -89,7 +89,8 @@ public final class SiteStages {
         for (SiteStage stage : stages.values()) {
             long window = stage.nextLive(sealedBefore);
             if (window == Outlets.NONE) continue;
- live.computeIfAbsent(new Read(window, stage.stream, false), _ -> new ArrayList<>()).add(stage.live);
+            live.computeIfAbsent(new Read(window, stage.stream, false), _ -> new ArrayList<>())
+                    .add(stage.live);
         }
         for (Map.Entry<Read, List<SiteStage.Track>> read : live.entrySet())
             start(read.getKey(), read.getValue(), true, false);
