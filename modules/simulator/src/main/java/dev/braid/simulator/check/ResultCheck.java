@@ -61,23 +61,14 @@ public final class ResultCheck {
                     throw new Violation("invented-window", name + " window " + window + " belongs to no version");
     }
 
-    private boolean answersFor(Query query, String name, long window) {
-        return query.name().equals(name) && window >= query.firstWindow() && window < checkedEnd(query);
-    }
-
-    /** A drop waits for nobody, so a console that is cut off may get more windows. They must still be the query's. */
-    private long checkedEnd(Query query) {
-        return catalog.queries().stream()
-                .filter(later -> later.name().equals(query.name()) && later.id() > query.id())
-                .mapToLong(Query::firstWindow)
-                .min()
-                .orElse(Query.OPEN);
+    private static boolean answersFor(Query query, String name, long window) {
+        return query.name().equals(name) && window >= query.firstWindow() && window < query.endWindow();
     }
 
     private void check(Query query) {
         SortedMap<Long, ResultWindow> delivered = deliveries
                 .of(query.name())
-                .subMap(query.firstWindow(), Math.max(query.firstWindow(), checkedEnd(query)));
+                .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
         var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), query.inputFromWindow());
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));
