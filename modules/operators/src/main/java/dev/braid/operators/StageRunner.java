@@ -13,6 +13,9 @@ public interface StageRunner {
     /** Takes in one producer's frame, in any order. A producer that is left out counts as empty. */
     void accept(int input, byte[] frame);
 
+    /** Says that an input has no more frames for this window, so that work on it can start. It changes no result. */
+    default void complete(int input) {}
+
     /** Gives the window's frame, once every input is in. */
     byte[] finish();
 

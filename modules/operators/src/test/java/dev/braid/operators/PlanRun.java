@@ -103,8 +103,12 @@ final class PlanRun {
                                     ? query.slice(edge.from(), frame, slices).get(slice)
                                     : frame));
         }
-        for (Map.Entry<Integer, byte[]> arrival : inSomeOrder(arrivals))
+        var awaited = new int[edges.size()];
+        for (Map.Entry<Integer, byte[]> arrival : arrivals) awaited[arrival.getKey()]++;
+        for (Map.Entry<Integer, byte[]> arrival : inSomeOrder(arrivals)) {
             runner.accept(arrival.getKey(), arrival.getValue());
+            if (--awaited[arrival.getKey()] == 0 && twist == Twist.SHUFFLED) runner.complete(arrival.getKey());
+        }
         byte[] frame = runner.finish();
         runner.advance();
         return frame;

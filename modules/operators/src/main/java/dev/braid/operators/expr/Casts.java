@@ -136,7 +136,7 @@ public final class Casts implements Kernel {
     }
 
     /** ISO 8601, with a space or a T, in UTC unless it has an offset. */
-    private static long parseTime(String text) {
+    public static long parseTime(String text) {
         String iso = text.replace(' ', 'T');
         int time = iso.indexOf('T');
         if (time < 0)

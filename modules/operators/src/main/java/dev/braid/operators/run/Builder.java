@@ -231,6 +231,7 @@ final class Builder {
 
     <N extends Node> N add(N node, Node... sources) {
         for (Node source : sources) source.feed(node);
+        node.sources = sources;
         nodes.add(node);
         return node;
     }

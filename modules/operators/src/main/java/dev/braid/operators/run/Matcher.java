@@ -81,6 +81,10 @@ final class Matcher {
         return right.ready();
     }
 
+    void anticipate() {
+        if (prefixKey >= 0) sieve.update(right.keys());
+    }
+
     void advance() {
         pairsThisWindow = 0;
     }

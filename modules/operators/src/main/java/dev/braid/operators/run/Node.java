@@ -17,6 +17,15 @@ abstract class Node implements Sink {
     /** Whether it has pushed all of this window's rows. */
     boolean finished;
 
+    /** The nodes that feed it. */
+    Node[] sources = {};
+
+    /** Whether it is the left side of a join, or its rows come to one. */
+    boolean leadsToProbe;
+
+    /** Whether {@link #finish()} has been called in this window, perhaps before its turn. */
+    boolean drained;
+
     final void feed(Sink consumer) {
         consumers = Arrays.copyOf(consumers, consumers.length + 1);
         consumers[consumers.length - 1] = consumer;
@@ -39,6 +48,9 @@ abstract class Node implements Sink {
 
     /** Emits what it has held back. Its inputs have finished. */
     void finish() {}
+
+    /** Does ahead of time what the state of its inputs allows. */
+    void anticipate() {}
 
     /** Gets ready for the next window. */
     void advance() {}

@@ -35,6 +35,7 @@ final class Pipeline implements StageRunner {
         writer = new FrameWriter(coding);
         replicated = coding == Coding.DENSE;
         output.feed(writer);
+        for (Node node : nodes.reversed()) for (Node source : node.sources) source.leadsToProbe |= node.leadsToProbe;
     }
 
     @Override
@@ -49,11 +50,28 @@ final class Pipeline implements StageRunner {
         if (node != null) node.accept(inputFrame);
     }
 
+    /**
+     * Which rows wait at a join counts against a limit, and must not depend on the order of inputs. So no left side is
+     * drained early, and no right side is called finished.
+     */
+    @Override
+    public void complete(int input) {
+        InputNode completed = inputs.get(input);
+        if (completed == null) return;
+        completed.drained = true;
+        for (Node node : nodes) {
+            boolean fed = node.sources.length > 0;
+            for (Node source : node.sources) fed &= source.drained;
+            if (fed && !node.leadsToProbe) drain(node);
+            node.anticipate();
+        }
+    }
+
     @Override
     public byte[] finish() {
         if (frame != null) return frame;
         for (Node node : nodes) {
-            node.finish();
+            drain(node);
             node.finished = true;
         }
         frame = writer.take();
@@ -67,7 +85,7 @@ final class Pipeline implements StageRunner {
         finish();
         for (Node node : nodes) {
             node.advance();
-            node.finished = false;
+            node.finished = node.drained = false;
         }
         frame = null;
         context.window++;
@@ -104,6 +122,11 @@ final class Pipeline implements StageRunner {
         context.window = in.signedVarint();
         for (Node node : nodes) node.load(in);
         if (in.remaining() > 0) throw new MalformedException("the snapshot is of another stage");
+    }
+
+    private static void drain(Node node) {
+        if (!node.drained) node.finish();
+        node.drained = true;
     }
 
     private void emitted(int rows) {

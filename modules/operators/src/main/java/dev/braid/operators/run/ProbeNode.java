@@ -16,6 +16,7 @@ abstract class ProbeNode extends Node {
     ProbeNode(List<Type> leftTypes, Matcher matcher) {
         this.matcher = matcher;
         waiting = new Table(leftTypes);
+        leadsToProbe = true;
     }
 
     abstract void probe(Chunk left);
@@ -32,6 +33,11 @@ abstract class ProbeNode extends Node {
     @Override
     void finish() {
         selector.send(waiting.rows(), Chunk.everyRow(waiting.size()), waiting.size(), this::probe);
+    }
+
+    @Override
+    void anticipate() {
+        matcher.anticipate();
     }
 
     @Override

@@ -37,7 +37,7 @@ final class ScanNode extends Node {
     private int touched;
 
     /** The source of each decoded row, if that column is read. */
-    private String[] sources = {};
+    private String[] rowSources = {};
 
     ScanNode(Context context, Schema schema, List<Type> types, BitSet needed) {
         this.context = context;
@@ -76,8 +76,9 @@ final class ScanNode extends Node {
             int first = decoded.size();
             batch.appendTo(decoded, checkTimes ? unreadButTime : unread);
             if (!withSource) continue;
-            if (sources.length < decoded.size()) sources = Arrays.copyOf(sources, Math.max(Chunk.ROWS, decoded.size()));
-            Arrays.fill(sources, first, decoded.size(), batch.source());
+            if (rowSources.length < decoded.size())
+                rowSources = Arrays.copyOf(rowSources, Math.max(Chunk.ROWS, decoded.size()));
+            Arrays.fill(rowSources, first, decoded.size(), batch.source());
         }
         flush(checkTimes);
     }
@@ -99,7 +100,7 @@ final class ScanNode extends Node {
         decoded.truncate(0);
         if (size > 16 * Chunk.ROWS) {
             decoded = new Rows(schema);
-            sources = new String[0];
+            rowSources = new String[0];
         }
     }
 
@@ -110,7 +111,7 @@ final class ScanNode extends Node {
             if (!columns[c].isConstant()) copy(decoded.column(c), from, count, columns[c].reset(count));
         Vector source = columns[schema.size()];
         if (!source.isConstant())
-            System.arraycopy(sources, from, source.reset(count).texts(), 0, count);
+            System.arraycopy(rowSources, from, source.reset(count).texts(), 0, count);
         var chunk = new Chunk(columns, count);
         emit(kept == count ? chunk : selector.select(chunk, inside, kept));
     }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a run that lives on worker threads: the runner, and the coverage of the window that it is gathering. */
 final class Computation {
-    /** One zone's frames for the window. */
-    record Delivery(int edgeIndex, boolean lagged, List<byte[]> frames) {}
+    /** One zone's frames for the window, which may be the last over their edge. */
+    record Delivery(int edgeIndex, boolean lagged, List<byte[]> frames, boolean last) {}
 
     /** What a step does with the window once it has fed it. */
     enum Ending {
@@ -57,6 +57,7 @@ final class Computation {
                 if (!delivery.lagged()) coverage = coverage.merge(envelope.coverage());
                 running.accept(delivery.edgeIndex(), envelope.payload());
             }
+            if (delivery.last()) running.complete(delivery.edgeIndex());
         }
         Coverage covered = coverage;
         if (step.ending() != Ending.STAY_OPEN) coverage = Coverage.COMPLETE;

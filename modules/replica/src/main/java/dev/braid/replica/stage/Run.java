@@ -248,7 +248,10 @@ final class Run implements Input.Listener {
             long bytes = input.window() == next ? input.readyBytes() : -1;
             if (bytes < 0) continue;
             windowBytes += bytes;
-            deliveries.add(new Computation.Delivery(input.edgeIndex, input.edge.lagWindows() > 0, input.take()));
+            List<byte[]> frames = input.take();
+            boolean last = true;
+            for (Input other : inputs) last &= other.edgeIndex != input.edgeIndex || other.window() > next;
+            deliveries.add(new Computation.Delivery(input.edgeIndex, input.edge.lagWindows() > 0, frames, last));
         }
         return deliveries;
     }

@@ -2,13 +2,11 @@ package dev.braid.sql.bind;
 
 import dev.braid.frame.NetText;
 import dev.braid.frame.Type;
+import dev.braid.operators.expr.Casts;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.wire.MalformedException;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +107,8 @@ final class Typing {
 
     private static Expr parse(String text, Type type, SqlNode where) {
         try {
-            if (type.equals(Type.TIMESTAMP)) return new Expr.Literal(Long.toString(epochMillis(text)), type);
+            if (type.equals(Type.TIMESTAMP))
+                return new Expr.Literal(Long.toString(Casts.parseTime(text.strip())), type);
             return new Expr.Literal(
                     type.equals(Type.INET)
                             ? NetText.formatAddress(NetText.address(text))
@@ -118,13 +117,5 @@ final class Typing {
         } catch (MalformedException | DateTimeParseException | ArithmeticException e) {
             throw Nodes.refuse(where, "'" + text + "' is no " + type + ": " + e.getMessage());
         }
-    }
-
-    private static long epochMillis(String text) {
-        String iso = text.contains(":") ? text.strip().replace(' ', 'T') : text.strip() + "T00:00";
-        boolean zoned = iso.matches(".*T.*[Z+-].*");
-        return (zoned ? OffsetDateTime.parse(iso) : LocalDateTime.parse(iso).atOffset(ZoneOffset.UTC))
-                .toInstant()
-                .toEpochMilli();
     }
 }
