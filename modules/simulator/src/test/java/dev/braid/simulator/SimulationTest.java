@@ -53,6 +53,9 @@ class SimulationTest {
                         "catalog: node removed",
                         "catalog: site added",
                         "confirmed: restore",
+                        "remedied: hot stage",
+                        "remedied: limping machine",
+                        "effect: every node restarted with no late window",
                         "confirmed: restart in turn",
                         "effect: sources released",
                         "metric: braid_replica_starts_total snapshot");

@@ -29,6 +29,7 @@ public final class Console {
     private final Deliveries deliveries;
     private long next;
     private int turn;
+    private boolean superseded;
     private @Nullable Connection connection;
     private @Nullable String endedBecause;
 
@@ -49,11 +50,14 @@ public final class Console {
 
     /** Whether it still waits for a window that is past its deadline. */
     public boolean isLagging() {
-        if (cluster.world.millis() <= Windows.deadlineMillis(next)) return false;
+        return !superseded && cluster.world.millis() > Windows.deadlineMillis(next) && next < endWindow();
+    }
+
+    private long endWindow() {
         long end = firstWindow;
         for (Query version : cluster.catalog().queries())
             if (version.name().equals(query) && version.firstWindow() <= end) end = Math.max(end, version.endWindow());
-        return next < end;
+        return end;
     }
 
     private void watchOver() {
@@ -127,7 +131,9 @@ public final class Console {
         @Override
         public void end(String reason, long oldestKept) {
             if (connection != this) return;
-            if (next < oldestKept) throw new Violation("window-gone", Console.this + ": " + reason);
+            // A dropped query's windows go when its name is used again.
+            superseded = oldestKept > endWindow();
+            if (next < oldestKept && !superseded) throw new Violation("window-gone", Console.this + ": " + reason);
             // The node may know only an earlier query of this name, which was dropped.
             if (oldestKept < firstWindow) connection = null;
             else endedBecause = reason;
