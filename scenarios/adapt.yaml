@@ -1,5 +1,5 @@
 about: The paths to a site with a replica get slower for good, and the replica moves away.
-duration: 150
+duration: 130
 cluster: {cities: [ams, nyc, sin, lon, fra]}
 consoles: {sites: 2}
 steps:

@@ -19,7 +19,7 @@ class PacingTest {
 
     private void heatEveryRegion() {
         rig.workNanos = (partition, _) ->
-                partition.query() == 1 && partition.stage() == 1 ? 400_000_000 / partition.slices() : 5_000_000;
+                partition.query() == 1 && partition.stage() == 1 ? 250_000_000 / partition.slices() : 5_000_000;
     }
 
     private List<String> zonesWithNewSlices(boolean serving) {
@@ -49,6 +49,18 @@ class PacingTest {
             assertThat(zonesWithNewSlices(false)).hasSizeLessThan(2);
             return zonesWithNewSlices(true).size() == 5;
         });
+    }
+
+    @Test
+    void splitsStagesWithNoHistoryTogetherAndAsFarAsTheyNeed() {
+        rig.workNanos = (partition, _) ->
+                partition.query() == 2 && partition.stage() == 1 ? 500_000_000 / partition.slices() : 5_000_000;
+        rig.await("five splits", 70, () -> zonesWithNewSlices(true).size() == 5);
+        rig.run(120);
+        assertThat(rig.catalog().replicas())
+                .filteredOn(replica ->
+                        replica.partition().query() == 2 && replica.partition().stage() == 1)
+                .allMatch(replica -> replica.partition().slices() == 4);
     }
 
     @Test
@@ -113,7 +125,7 @@ class PacingTest {
                 .orElseThrow();
         rig.machine(swamped).load = 0.97;
         rig.machine(idle).load = 0.2;
-        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 200_000_000 : 1_000_000;
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 140_000_000 : 1_000_000;
         rig.await("a move", 90, () -> rig.serving(EUROPE).contains(idle));
         assertThat(rig.serving(EUROPE)).doesNotContain(swamped);
         assertThat(rig.get("status").findValuesAsText("code")).isEmpty();

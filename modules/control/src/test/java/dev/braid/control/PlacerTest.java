@@ -128,7 +128,7 @@ class PlacerTest {
     void splitsAHotStageAndMergesItWhenItHasCooled() {
         rig.workNanos =
                 (partition, _) -> partition.query() == 1 && partition.zone().equals("europe")
-                        ? 500_000_000 / partition.slices()
+                        ? 250_000_000 / partition.slices()
                         : 5_000_000;
         rig.await("a split", 70, () -> hasTwoLiveTwins(new Partition(1, 1, "europe", 1, 2)));
         assertThat(rig.serving(EUROPE)).isEmpty();

@@ -19,7 +19,9 @@ import java.util.Map;
 
 /** Finds the zones whose work no longer suits their number of slices. */
 final class Heat {
-    private static final double HOT_NANOS = 3e8;
+    /** A window waits for each stage in turn, so this much is already as long as the longest path. */
+    private static final double HOT_NANOS = 1.5e8;
+
     private static final double HOT_SHARE_OF_HEAP = 0.25;
 
     /** Two merged slices must stay far from hot. */
@@ -39,6 +41,11 @@ final class Heat {
     private record Spell(boolean hot, long sinceNanos) {}
 
     private record Effort(long workNanos, long stateBytes, long heapBytes) {
+        /** Enough to cool it in one go, since each split replays the history. */
+        int splitFactor() {
+            return heat() > 4 ? 8 : heat() > 2 ? 4 : 2;
+        }
+
         double heat() {
             return Math.max(
                     (double) workNanos / HOT_NANOS, (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP);
@@ -81,7 +88,7 @@ final class Heat {
             if (loop.nanos() - spell.sinceNanos() < (hot ? HOT_FOR_NANOS : COLD_FOR_NANOS)) return;
             String reason = "it takes " + Seconds.toMillis(effort.workNanos()) + " ms a window and "
                     + (effort.stateBytes() >> 20) + " MiB";
-            int slices = hot ? Math.min(mostSlices, zone.slices() * (effort.heat() > 2 ? 4 : 2)) : zone.slices() / 2;
+            int slices = hot ? Math.min(mostSlices, zone.slices() * effort.splitFactor()) : zone.slices() / 2;
             if (query.plan().stages().get(zone.stage()).splittable() && (!hot || slices > zone.slices()))
                 reslices.add(new Reslice(query, zone, slices, effort.heat(), reason));
             else if (effort.workNanos() > HOPELESS_WORK_NANOS && createdNanos.containsKey(query.id()))

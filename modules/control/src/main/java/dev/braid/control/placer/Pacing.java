@@ -9,9 +9,7 @@ import dev.braid.control.state.Move;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -46,17 +44,16 @@ final class Pacing {
     /** The first few of the wanted reslices that could begin now, so that no room is set aside for the others. */
     List<Heat.Reslice> nextReslices(ClusterState state, List<Heat.Reslice> wanted) {
         if (loop.nanos() - nextResliceNanos < 0) return List.of();
-        List<Move> underWay = state.moves().stream()
+        List<Partition> begun = state.moves().stream()
                 .filter(move -> move.cause() == Move.Cause.RESLICE)
-                .toList();
-        Set<String> zones =
-                underWay.stream().map(move -> move.partition().zone()).collect(Collectors.toCollection(HashSet::new));
+                .map(Move::partition)
+                .collect(Collectors.toCollection(ArrayList::new));
         var next = new ArrayList<Heat.Reslice>();
         for (Heat.Reslice reslice : wanted) {
-            String zone = reslice.partition().zone();
-            if (underWay.size() + next.size() < mostCatchUps(state)
-                    && trouble.quietNanos(zone) >= QUIET_NANOS
-                    && zones.add(zone)) next.add(reslice);
+            Partition zone = reslice.partition();
+            if (trouble.quietNanos(zone.zone()) < QUIET_NANOS || !mayJoin(state, zone, begun)) continue;
+            begun.add(zone);
+            next.add(reslice);
         }
         return next;
     }
@@ -67,11 +64,11 @@ final class Pacing {
         int mostMoves = Math.max(MOST_MOVES_AT_LEAST, state.topology().nodes().size() / NODES_PER_MOVE);
         if (!mendsLoss && draft.moves.size() >= mostMoves) return false;
         if (mendsLoss && !hasLiveTwin(state, move.partition())) return true;
-        if (!catchesUp(state, move)) return true;
+        if (!catchesUp(state, move.partition())) return true;
         int inZone = 0;
         int onJoiners = 0;
         for (Move other : draft.moves) {
-            if (!catchesUp(state, other)) continue;
+            if (!catchesUp(state, other.partition())) continue;
             if (other.partition().zone().equals(move.partition().zone())) inZone++;
             if (!Collections.disjoint(Migrations.nodes(other.joiners()), Migrations.nodes(move.joiners()))) onJoiners++;
         }
@@ -82,7 +79,7 @@ final class Pacing {
     /** Whether a move that is no repair should be called off, because trouble has come since it began. */
     boolean mustYield(ClusterState state, Move move) {
         return trouble.isStorm()
-                || (catchesUp(state, move)
+                || (catchesUp(state, move.partition())
                         && trouble.quietNanos(move.partition().zone()) < FRESH_NANOS);
     }
 
@@ -93,15 +90,24 @@ final class Pacing {
         nextResliceNanos = loop.nanos() + (finished ? RESLICE_GAP_NANOS : QUIET_NANOS << abandonedReslices);
     }
 
+    /** Slices with no history replay nothing, so more zones may get them at once. */
+    private static boolean mayJoin(ClusterState state, Partition zone, List<Partition> begun) {
+        if (begun.stream().anyMatch(other -> Draft.sameZone(other, zone))) return false;
+        if (!catchesUp(state, zone)) return begun.size() < MOST_MOVES_AT_LEAST * mostCatchUps(state);
+        List<Partition> replays =
+                begun.stream().filter(other -> catchesUp(state, other)).toList();
+        return replays.size() < mostCatchUps(state)
+                && replays.stream().noneMatch(other -> other.zone().equals(zone.zone()));
+    }
+
     private boolean hasLiveTwin(ClusterState state, Partition partition) {
         return state.replicasOf(partition).stream()
                 .anyMatch(replica -> replica.serving() && !fitness.isLost(replica.node()));
     }
 
-    private static boolean catchesUp(ClusterState state, Move move) {
-        Query query = state.findQuery(move.partition().query());
-        return query != null
-                && query.plan().stages().get(move.partition().stage()).historyWindows() > 0;
+    private static boolean catchesUp(ClusterState state, Partition partition) {
+        Query query = state.findQuery(partition.query());
+        return query != null && query.plan().stages().get(partition.stage()).historyWindows() > 0;
     }
 
     private static int mostCatchUps(ClusterState state) {
