@@ -66,7 +66,7 @@ final class QueryChanges {
                             ended == null || ended.isOpen()
                                     ? name + " gives no more windows, and goes once every gateway has confirmed that"
                                     : "Dropped " + name + "; its windows before " + ended.endWindow()
-                                            + " stay readable while they are kept");
+                                            + " stay readable while they are kept, or until the name is used again");
                 }));
     }
 
