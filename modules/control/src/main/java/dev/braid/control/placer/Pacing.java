@@ -92,7 +92,7 @@ final class Pacing {
 
     /** Slices with no history replay nothing, so more zones may get them at once. */
     private static boolean mayJoin(ClusterState state, Partition zone, List<Partition> begun) {
-        if (begun.stream().anyMatch(other -> Draft.sameZone(other, zone))) return false;
+        if (begun.stream().anyMatch(other -> Draft.sameZone(zone, other))) return false;
         if (!catchesUp(state, zone)) return begun.size() < MOST_MOVES_AT_LEAST * mostCatchUps(state);
         List<Partition> replays =
                 begun.stream().filter(other -> catchesUp(state, other)).toList();
