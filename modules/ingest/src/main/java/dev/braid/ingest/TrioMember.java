@@ -184,7 +184,7 @@ final class TrioMember implements Peer.Handler {
         watchdog.wake();
         if (recovery.isReady()) intake.save(stream, batch, forwarder, reply);
         else reply.accept(new SaveOutcome.Unavailable(merging()));
-        if (!passIsComing) pulse.wake();
+        if (!passIsComing || closer.isWaiting()) pulse.wake();
     }
 
     void export(String stream, long first, long last, Consumer<ExportOutcome> reply) {

@@ -174,4 +174,16 @@ class ClosingTest {
         assertThat(site.run(30_000).worstDelayMillis(window)).isLessThan(23);
         Promises.check(site);
     }
+
+    @Test
+    void aSlowFirstMemberHoldsUpNoSeal() {
+        for (int i = 0; i < 10; i++) site.addProbe(1 + i % 2, false);
+        long window = site.run(3000).window();
+        for (int second = 0; second < 20; second++) {
+            site.runToPhase(990).machine(0).pause();
+            site.run(40).machine(0).resume();
+        }
+        assertThat(site.worstDelayMillis(window)).isLessThan(8);
+        Promises.check(site);
+    }
 }

@@ -65,6 +65,7 @@ public final class Closer {
     private long lookAt;
     private long mostMissingAt;
     private long peerJudgedAt;
+    private boolean hurried;
     private boolean askedStalled;
     private boolean askedForAll;
 
@@ -94,7 +95,7 @@ public final class Closer {
         while (roster.judgedBefore() - ledger.sealedBefore() < Agreement.MAX_UNDECIDED && judge()) {}
         long judgedBefore = roster.judgedBefore();
         for (long window = ledger.closedBefore(); window < judgedBefore && isSeconded(window); window++)
-            if (!agreement.close()) break;
+            if (!agreement.close(window < roster.peerJudgedBefore(0), window < roster.peerJudgedBefore(1))) break;
         if (roster.awaitedCount() == 0 && judgedBefore == ledger.closedBefore()) return;
         for (int slot = 0; slot < 2; slot++) {
             if (toldBefore[slot] == judgedBefore || !peers.get(slot).isOpen()) continue;
@@ -106,6 +107,11 @@ public final class Closer {
 
     public void tick() {
         patience.survey(peers.siteMillis());
+    }
+
+    /** Whether a window has ended, and the next batch may be the one that it lacks. */
+    public boolean isWaiting() {
+        return waitingWindow == roster.judgedBefore();
     }
 
     /** The sources that the first window to be judged is waiting for. */
@@ -192,9 +198,14 @@ public final class Closer {
         long endedAt = endedAt(window, now);
         if (window != waitingWindow) {
             waitingWindow = window;
-            askedStalled = askedForAll = false;
+            hurried = askedStalled = askedForAll = false;
             mostMissingAt = endedAt;
             pause(Windows.endMillis(window) + STALL_MILLIS - now);
+        }
+        // Copies wait for a sync to start, but the peers are waiting for the last of this member's.
+        if (!hurried && roster.coveredHere(window)) {
+            hurried = true;
+            for (Peer peer : peers) peer.flush();
         }
         askForSpares(window, now - Windows.endMillis(window));
         if (health.nowMillis() < lookAt) {

@@ -54,6 +54,7 @@ public final class Roster {
     // Coverage only grows, so each source is looked at about once a window.
     private long checkedWindow;
     private int checked;
+    private int checkedHere;
 
     public Roster(Ledger ledger, HealthClock health) {
         this.ledger = ledger;
@@ -258,13 +259,22 @@ public final class Roster {
     boolean covered(long window) {
         if (window != checkedWindow) {
             checkedWindow = window;
-            checked = 0;
+            checked = checkedHere = 0;
         }
         while (checked < awaited.size()) {
             Source source = awaited.get(checked);
             if (source.stopsUntil <= Windows.startMillis(window)) lapse(source, window - 1);
             else if (source.covers(window)) checked++;
             else return false;
+        }
+        return true;
+    }
+
+    /** Whether the sources that use this member have, once {@link #covered} has found that not all have. */
+    boolean coveredHere(long window) {
+        for (checkedHere = Math.max(checkedHere, checked); checkedHere < awaited.size(); checkedHere++) {
+            Source source = awaited.get(checkedHere);
+            if (source.reliesOn(1 << SELF) && !source.covers(window)) return false;
         }
         return true;
     }

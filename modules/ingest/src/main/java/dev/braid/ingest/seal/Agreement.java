@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each closed window's seal. Usually all three members close it with the same batches, and that settles it.
- * Meanwhile one round of Paxos runs, which needs only two. Closing a window is also a promise to the first live member's
- * standing ballot, so that round costs that member's vote and one other. The rest propose in turn if it is slow.
+ * Meanwhile one round of Paxos runs, which needs only two. Closing a window is also a promise to one member's standing
+ * ballot, so that round costs that member's vote and one other. The rest propose in turn if it is slow.
  *
  * <p>A member tells its peers only what it has synced, and only a closed member promises.
  */
@@ -44,7 +44,7 @@ public final class Agreement {
     /** How many windows may be undecided at once, as after an outage. */
     public static final int MAX_UNDECIDED = 256;
 
-    private static final long STAGGER_NANOS = 25_000_000;
+    private static final long STAGGER_NANOS = 15_000_000;
     /** A batch may end 10 s ahead, so an earlier life may have had a part in so many windows after a start. */
     private static final int INHERITED_WINDOWS = 11;
 
@@ -154,10 +154,11 @@ public final class Agreement {
         if (isInReach(window)) instance(window).sides[peer.slot()].plain = true;
     }
 
-    /** Closes the first open window. False if out of room. */
-    public boolean close() {
+    /** Closes the first open window, which the peers in slots 0 and 1 may have judged too. False if out of room. */
+    public boolean close(boolean judgedBy0, boolean judgedBy1) {
         Instance instance = instance(ledger.closedBefore());
-        return change(instance, instance.state.promise(openingBallot(instance)));
+        boolean with0 = judgedBy0 || instance.sides[0].stance != null;
+        return open(instance, with0, judgedBy1 || instance.sides[1].stance != null);
     }
 
     public boolean isClosedAtAPeer(long window) {
@@ -235,7 +236,7 @@ public final class Agreement {
         for (Peer peer : peers) follow(instance, peer);
         if (!isClosed(instance)) return;
         if (!instance.state.promised().isAbove(Ballot.NONE))
-            change(instance, instance.state.promise(openingBallot(instance)));
+            open(instance, peers.get(0).isPrompt(), peers.get(1).isPrompt());
         propose(instance);
         if (!store.log().reached(instance.ticket) || !instance.state.promised().isAbove(Ballot.NONE)) return;
         announce(instance);
@@ -267,8 +268,9 @@ public final class Agreement {
             BatchSet batches = held(instance, peer, vote.batches());
             if (batches != null) change(instance, own.accept(theirs.accepted(), vote.with(batches)));
         }
-        if (isClosed(instance) && theirs.promised().isAbove(instance.state.promised()))
-            change(instance, instance.state.promise(theirs.promised()));
+        if (isClosed(instance)
+                && theirs.promised().isAbove(instance.state.promised())
+                && !isStanding(theirs.promised())) change(instance, instance.state.promise(theirs.promised()));
     }
 
     /** Casts the first vote of this member's ballot, once a peer has promised it. */
@@ -305,8 +307,10 @@ public final class Agreement {
         if (!instance.anyPeerClosed()) return;
         long roundTrip = 0;
         for (Peer peer : peers) if (peer.isPrompt()) roundTrip = Math.max(roundTrip, peer.roundTripNanos());
-        int turns = rank() + (instance.own == null && isStanding(instance.state.promised()) ? 0 : members.size());
-        long wait = (turns * (STAGGER_NANOS + 3 * (roundTrip + store.log().syncNanos())))
+        int turns = rank() + members.size();
+        if (isStanding(instance.state.promised()) && instance.own == null) turns = rank();
+        else if (isStanding(instance.state.promised()) && instance.state.value() == null) turns = Math.max(1, rank());
+        long wait = (turns * (STAGGER_NANOS + 2 * (roundTrip + store.log().syncNanos())))
                 << Math.min(instance.attempts, MAX_DOUBLINGS);
         if (!isDue(instance.changedAtNanos + wait)) return;
         instance.attempts++;
@@ -314,13 +318,16 @@ public final class Agreement {
         change(instance, instance.state.promise(instance.own));
     }
 
-    /** The first promise: to the standing ballot of the first member that answers promptly, which may be this one. */
-    private Ballot openingBallot(Instance instance) {
+    /**
+     * The first promise: to the standing ballot of the first among this member and those peers that are as far as it is.
+     * However their messages cross, two members choose the same one, and a slow or dead member is never chosen.
+     */
+    private boolean open(Instance instance, boolean with0, boolean with1) {
         int first = members.indexOf(self);
-        for (Peer peer : peers) if (peer.isPrompt()) first = Math.min(first, members.indexOf(peer.id()));
-        Ballot standing = standing(first);
-        if (members.get(first).equals(self)) instance.own = standing;
-        return standing;
+        if (with0) first = Math.min(first, members.indexOf(peers.get(0).id()));
+        if (with1) first = Math.min(first, members.indexOf(peers.get(1).id()));
+        if (members.get(first).equals(self)) instance.own = standing(first);
+        return change(instance, instance.state.promise(standing(first)));
     }
 
     private boolean isStanding(Ballot ballot) {
