@@ -3,6 +3,8 @@ package dev.braid.ingest.seal;
 import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import dev.braid.wire.Words;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -19,39 +21,43 @@ public final class BatchSet {
 
     private final Digest fingerprint;
     private final int size;
-    private final Digest @Nullable [] sorted;
-    private final byte[] encoded;
+    /** The keys in order. One array, since a busy trio searches ten thousand of them a second. */
+    private final byte @Nullable [] encoded;
 
-    private BatchSet(Digest fingerprint, int size, Digest @Nullable [] sorted, byte[] encoded) {
+    private BatchSet(Digest fingerprint, int size, byte @Nullable [] encoded) {
         this.fingerprint = fingerprint;
         this.size = size;
-        this.sorted = sorted;
         this.encoded = encoded;
     }
 
     /** The keys must be distinct. */
     public static BatchSet of(Collection<Digest> keys) {
-        Digest[] sorted = keys.toArray(new Digest[0]);
-        Arrays.sort(sorted);
+        Digest[] sorted = sort(keys.toArray(new Digest[0]));
         var out = new WireWriter(KEY_BYTES * sorted.length);
         for (Digest key : sorted) out.digest(key);
-        return new BatchSet(Digest.of(out.array()), sorted.length, sorted, out.array());
+        return new BatchSet(Digest.of(out.array()), sorted.length, out.array());
+    }
+
+    /** Comparing objects is slow, so they are first put in the order of their top bits, which is nearly always right. */
+    private static Digest[] sort(Digest[] keys) {
+        var places = new long[keys.length];
+        for (int i = 0; i < keys.length; i++) places[i] = (keys[i].high() & ~0xffffffffL) | i;
+        Arrays.sort(places);
+        var sorted = new Digest[keys.length];
+        for (int i = 0; i < keys.length; i++) sorted[i] = keys[(int) places[i]];
+        Arrays.sort(sorted);
+        return sorted;
     }
 
     static BatchSet read(WireReader in) {
         Digest fingerprint = in.digest();
         int size = in.bounded(Integer.MAX_VALUE / KEY_BYTES);
-        if (!in.bool()) return new BatchSet(fingerprint, size, null, new byte[0]);
-        byte[] encoded = in.raw(size * KEY_BYTES);
-        var keys = new WireReader(encoded);
-        var sorted = new Digest[size];
-        for (int i = 0; i < sorted.length; i++) sorted[i] = keys.digest();
-        return new BatchSet(fingerprint, size, sorted, encoded);
+        return new BatchSet(fingerprint, size, in.bool() ? in.raw(size * KEY_BYTES) : null);
     }
 
     void write(WireWriter out, boolean spelledOut) {
         out.digest(fingerprint).varint(size).bool(spelledOut && isSpelledOut());
-        if (spelledOut && isSpelledOut()) out.raw(encoded);
+        if (spelledOut && encoded != null) out.raw(encoded);
     }
 
     public int size() {
@@ -59,7 +65,7 @@ public final class BatchSet {
     }
 
     boolean isSpelledOut() {
-        return sorted != null;
+        return encoded != null;
     }
 
     boolean matches(BatchSet other) {
@@ -67,11 +73,20 @@ public final class BatchSet {
     }
 
     public List<Digest> keys() {
-        return Arrays.asList(Objects.requireNonNull(sorted));
+        var in = new WireReader(Objects.requireNonNull(encoded));
+        var keys = new ArrayList<Digest>(size);
+        while (in.remaining() > 0) keys.add(in.digest());
+        return keys;
     }
 
     public boolean contains(Digest key) {
-        return Arrays.binarySearch(Objects.requireNonNull(sorted), key) >= 0;
+        byte[] keys = Objects.requireNonNull(encoded);
+        int first = 0;
+        for (int left = size; left > 1; left -= left / 2)
+            first += Words.at(keys, (first + left / 2) * KEY_BYTES) < key.high() ? left / 2 : 0;
+        for (int at = first * KEY_BYTES; at < keys.length && Words.at(keys, at) <= key.high(); at += KEY_BYTES)
+            if (Words.at(keys, at) == key.high() && Words.at(keys, at + Long.BYTES) == key.low()) return true;
+        return false;
     }
 
     BatchSet union(BatchSet other) {

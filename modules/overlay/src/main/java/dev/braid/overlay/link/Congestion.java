@@ -8,6 +8,9 @@ import java.util.random.RandomGenerator;
 final class Congestion {
     private static final long MIN_WINDOW_BYTES = 8L * Network.MAX_DATAGRAM_BYTES;
     private static final long MAX_WINDOW_BYTES = 16 << 20;
+    /** Two busy loops take about 12 ms to answer each other, in which a trio's copies can come to this much. */
+    private static final long MAX_SITE_WINDOW_BYTES = 2 << 20;
+
     private static final long URGENT_EXTRA_BYTES = 64 << 10;
     private static final long QUEUE_IN_SIGHT_NANOS = 30 * Nanos.MILLI;
     private static final long OVERFLOW_QUEUE_NANOS = 150 * Nanos.MILLI;
@@ -91,12 +94,16 @@ final class Congestion {
         if (packet.lane == Lane.BULK && spreads(now))
             spread.sawQueue(delays.burstQueueNanos() - delays.peerStallNanos());
 
-        long ceiling = reach == Reach.SITE ? initialWindowBytes : Math.max(initialWindowBytes, 3 * flightBytes);
+        long ceiling = Math.max(initialWindowBytes, 3 * flightBytes);
+        if (reach == Reach.SITE)
+            ceiling = packet.lane == Lane.BULK ? Math.min(ceiling, MAX_SITE_WINDOW_BYTES) : initialWindowBytes;
         if (packet.sentAt - overflowAt > 0 && windowBytes < Math.min(ceiling, MAX_WINDOW_BYTES))
             windowBytes += packet.bytes / (queued ? 16 : 2);
     }
 
     void lost(Packet packet, long flightBytes, Delays delays, long now) {
+        // Inside a site what overflows is the peer's socket, which shows no queue first.
+        if (reach == Reach.SITE) windowBytes = Math.min(windowBytes, initialWindowBytes);
         boolean overflow = queueInSight(delays) || loss > MAX_RANDOM_LOSS;
         count(1, overflow);
         if (!overflow) return;
