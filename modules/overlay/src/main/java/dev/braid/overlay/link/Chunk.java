@@ -30,6 +30,14 @@ public abstract class Chunk {
         CATCH_UP
     }
 
+    /** What an urgent chunk is sent twice for, ahead of any timeout. Each includes those before it. */
+    public enum Guard {
+        NONE,
+        LOSS,
+        /** A copy takes a second path even while the first looks well. */
+        CUTS
+    }
+
     boolean settled;
     boolean queued;
     long order;
@@ -51,9 +59,8 @@ public abstract class Chunk {
         return Long.MIN_VALUE;
     }
 
-    /** Whether a copy should take a second path even while the first looks well. */
-    protected boolean raced() {
-        return false;
+    protected Guard guard() {
+        return Guard.NONE;
     }
 
     /** Whether it must not wait a few milliseconds for others to fill its packet. */

@@ -22,7 +22,7 @@ final class Congestion {
     private final Reach reach;
     private final long initialWindowBytes;
     private final Timetable live;
-    private final Lossiness lossiness;
+    private final Weather weather;
     private final Spread spread;
     private final Leftovers leftovers;
     private final Pacer bulkPacer;
@@ -35,8 +35,8 @@ final class Congestion {
     private double randomLoss;
     private int randomSamples;
 
-    Congestion(Reach reach, boolean detour, Timetable live, Lossiness lossiness, RandomGenerator random, long now) {
-        this.lossiness = lossiness;
+    Congestion(Reach reach, boolean detour, Timetable live, Weather weather, RandomGenerator random, long now) {
+        this.weather = weather;
         this.live = live;
         this.reach = reach;
         initialWindowBytes = reach == Reach.SITE ? 256 << 10 : 1 << 20;
@@ -55,7 +55,8 @@ final class Congestion {
 
     /** When the next packet of a burst that began at {@code burstAt} may leave. */
     long bulkReadyAt(long burstAt, long now) {
-        return Nanos.later(bulkPacer.readyAt(now), burstAt + (reach == Reach.WORLD ? spread.headStartNanos() : 0));
+        return Nanos.later(
+                bulkPacer.readyAt(now), burstAt + (reach == Reach.WORLD ? spread.headStartNanos(jammed(now)) : 0));
     }
 
     long catchUpReadyAt(long now) {
@@ -90,7 +91,8 @@ final class Congestion {
 
     void arrived(Packet packet, long flightBytes, Delays delays, long now) {
         boolean queued = queueInSight(delays);
-        count(0, queued);
+        count(0, queued || jammed(now));
+        if (reach != Reach.SITE) weather.arrived();
         if (packet.lane == Lane.BULK && spreads(now))
             spread.sawQueue(delays.burstQueueNanos() - delays.peerStallNanos());
 
@@ -105,7 +107,7 @@ final class Congestion {
         // Inside a site what overflows is the peer's socket, which shows no queue first.
         if (reach == Reach.SITE) windowBytes = Math.min(windowBytes, initialWindowBytes);
         boolean overflow = queueInSight(delays) || loss > MAX_RANDOM_LOSS;
-        count(1, overflow);
+        count(1, overflow || jammed(now));
         if (!overflow) return;
         if (packet.lane == Lane.CATCH_UP) leftovers.sawQueue(packet.sentAt, Nanos.SECOND / 4, now);
         // The queue would have grown longer than it could show.
@@ -126,17 +128,30 @@ final class Congestion {
                     arrived ? delays.burstQueueNanos() - delays.peerStallNanos() : queue + OVERFLOW_QUEUE_NANOS);
     }
 
+    void answered(Delays delays, long now) {
+        if (reach == Reach.WORLD && queueInSight(delays))
+            weather.sawQueue(delays.standingQueueNanos() - delays.peerStallNanos(), now);
+    }
+
+    boolean jammed(long now) {
+        return reach == Reach.WORLD && weather.jammed(now);
+    }
+
+    long allowanceNanos(long now) {
+        return reach == Reach.WORLD ? weather.allowanceNanos(now) : 0;
+    }
+
     /** A packet is missing though the next one came. */
     void lostAlone(Delays delays, long now) {
-        if (reach != Reach.SITE && !queueInSight(delays) && !overflowedLately(now)) lossiness.count(1);
+        if (reach != Reach.SITE && !queueInSight(delays) && !overflowedLately(now)) weather.lostAtRandom(now);
     }
 
     /** Whether a second copy of a small frame is worth its bytes here. */
     boolean wantsDoubles(long now) {
-        return reach != Reach.SITE && lossiness.noticeable() && !overflowedLately(now);
+        return reach != Reach.SITE && weather.lossy() && !overflowedLately(now);
     }
 
-    private boolean overflowedLately(long now) {
+    boolean overflowedLately(long now) {
         return now - overflowAt < 3 * Nanos.SECOND;
     }
 
@@ -148,7 +163,6 @@ final class Congestion {
     private void count(int lost, boolean explained) {
         loss += (lost - loss) / 64;
         if (explained) return;
-        if (reach != Reach.SITE && lost == 0) lossiness.count(0);
         randomSamples = Math.min(randomSamples + 1, 400);
         randomLoss += (lost - randomLoss) / Math.max(50, randomSamples);
     }
@@ -168,6 +182,6 @@ final class Congestion {
 
     /** Zero while queues overflow, when more redundancy would make things worse. */
     double randomLoss(long now) {
-        return overflowedLately(now) ? 0 : randomLoss;
+        return overflowedLately(now) || jammed(now) ? 0 : randomLoss;
     }
 }

@@ -42,7 +42,7 @@ public final class Links {
     final Loop loop;
     final Geography geography;
     final Detours detours;
-    final Lossiness lossiness = new Lossiness();
+    final Weather weather;
     final WireWriter body = new WireWriter(2 * Network.MAX_DATAGRAM_BYTES);
     private final Network network;
     private final Keyring keyring;
@@ -70,6 +70,7 @@ public final class Links {
         this.keyring = keyring;
         this.detours = detours;
         self = geography.self().id().code();
+        weather = new Weather(loop.nanos());
         loopback = new Loopback(this);
         stalls = new RecentPeak(5 * Nanos.SECOND, loop.nanos());
         Metrics metrics = platform.metrics();

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes the packets for one peer, and adds the acknowledgements that are owed to any that go the right way. */
 final class Packets {
     private static final int MAX_INBOUND_PATHS = 16;
-    private static final int LAST_CHANCE_PROBES = 8;
     private static final int MAX_CHALLENGES_PER_TICK = 16;
 
     private final Links links;
@@ -39,10 +38,8 @@ final class Packets {
         return links.transmit(session.header(lane == Lane.URGENT ? Kind.URGENT : Kind.BULK, path.forward), body);
     }
 
-    /** A path's last chance is a train of probes, so that neither random loss nor a short run of it takes it down. */
     void probe(Path path, long now) {
-        for (int left = path.onLastChance() ? LAST_CHANCE_PROBES : 1; left > 0; left--)
-            sendProbe(path, left <= 2 ? path.probeBytes() : 0, now);
+        for (int left = path.probes(now); left > 0; left--) sendProbe(path, left <= 2 ? path.probeBytes() : 0, now);
     }
 
     private void sendProbe(Path path, int bytes, long now) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Path {
     private static final int STRIKES_TO_FALL = 3;
+    private static final int LAST_CHANCE_PROBES = 8;
+
     /** Every IP path carries this much. */
     private static final int SAFE_BYTES = 512;
 
@@ -86,6 +88,7 @@ final class Path {
         long expected = delays.roundTripNanos();
         boolean wasMeasured = delays.measured();
         delays.add(ack, now);
+        congestion.answered(delays, now);
         answeredAt = now;
         answeredSendAt = now - delays.newestRoundTripNanos();
         boolean steady = wasMeasured && strikes < 2;
@@ -95,8 +98,10 @@ final class Path {
             congestion.overdue(packet, ack.covers(packet.sequence), delays, now);
             if (steady && ack.lacksOnly(packet.sequence)) congestion.lostAlone(delays, now);
             if (!ack.covers(packet.sequence)) continue;
+            // A jam, there and back, explains some lateness without a busy peer.
             if (wasMeasured && packet.sequence == ack.newest())
-                sluggishness.answeredLate(2 * (now - packet.sentAt - expected), now);
+                sluggishness.answeredLate(
+                        2 * (now - packet.sentAt - expected - 2 * congestion.allowanceNanos(now)), now);
             arrived(packet, now);
         }
         Packet unexplained = null;
@@ -161,7 +166,7 @@ final class Path {
         long unanswered = answerAt + delays.timeoutNanos();
         long silent = answeredAt + 2 * Answer.SOON.holdNanos + delays.roundTripNanos() / 4;
         return Nanos.later(unanswered, silent)
-                + sluggishness.nanos(now)
+                + Math.max(sluggishness.nanos(now), congestion.allowanceNanos(now))
                 + Math.min(strikes, STRIKES_TO_FALL) * BACKOFF_NANOS;
     }
 
@@ -238,9 +243,10 @@ final class Path {
         return strikes == 1 || answeredAt - struckAt > 0 ? doubtedBytes : 0;
     }
 
-    /** Whether the next silence takes the path down. */
-    boolean onLastChance() {
-        return strikes == STRIKES_TO_FALL - 1;
+    /** The last chance of a path that has worked is a train, so that a short run of loss seldom takes it down. */
+    int probes(long now) {
+        if (strikes != STRIKES_TO_FALL - 1) return 1;
+        return proven && !congestion.jammed(now) ? LAST_CHANCE_PROBES : 2;
     }
 
     boolean sound() {

@@ -39,6 +39,7 @@ final class Paths {
     private long nominatedAt;
     private long workedAt;
     private long racedAt;
+    private long guardedAt;
     private long bulkAt;
 
     Paths(Links links, Node peer, Reach reach, Outbox outbox, long now) {
@@ -50,7 +51,7 @@ final class Paths {
         direct = create(Route.DIRECT, Route.DIRECT, now);
         justDirect = List.of(direct);
         primary = new Primary(direct, now);
-        troubledAt = nominatedAt = racedAt = bulkAt = now - Nanos.AGES;
+        troubledAt = nominatedAt = racedAt = guardedAt = bulkAt = now - Nanos.AGES;
         workedAt = now;
         failingStandbys = new RecentPeak(3 * Nanos.SECOND, now);
     }
@@ -94,20 +95,25 @@ final class Paths {
                         || path == direct);
     }
 
-    /** The paths that take a copy of a raced packet. */
-    List<Path> copies(Path lead, long now) {
+    /** The paths that take a copy of a packet with small frames. */
+    List<Path> copies(Path lead, Chunk.Guard guard, long now) {
         racedAt = now;
         if (reach == Reach.WORLD) liveTimes.recur(now);
-        boolean doubt = primary.path().suspect() && !sluggishness.noticeable(now);
         var copies = new ArrayList<Path>();
         // The twin and the standby are farther, so a lost packet would cost the difference.
         if (lead.congestion.wantsDoubles(now)) copies.add(lead);
-        int spares = doubt ? MAX_PATHS : primary.isDirect() ? 1 : 2;
+        // A direct path that comes and goes is the fastest whenever it is there.
+        if (lead != direct && direct.hasRoom(Lane.URGENT)) copies.add(direct);
+        if (guard != Chunk.Guard.CUTS) return copies;
+        guardedAt = now;
+        if (lead.congestion.jammed(now)) return copies;
+        Path spare = null;
         for (Path path : all) {
-            if (path == lead || !path.hasRoom(Lane.URGENT)) continue;
-            // A direct path that comes and goes is the fastest whenever it is there.
-            if (path == direct || ((doubt ? !path.down() : path.sound()) && spares-- > 0)) copies.add(path);
+            if (path == lead || path == direct || path.down() || !path.hasRoom(Lane.URGENT)) continue;
+            if (path.sound()) spare = spare == null || path.cost() < spare.cost() ? path : spare;
+            else if (lead.suspect() && !sluggishness.noticeable(now)) copies.add(path);
         }
+        if (spare != null) copies.add(spare);
         return copies;
     }
 
@@ -146,6 +152,7 @@ final class Paths {
         for (Path path : all)
             if (path != lead
                     && standsIn(path, now)
+                    && !(straight && path.congestion.overflowedLately(now))
                     && !path.forward.isDirect()
                     && path.cost() < shortest + STRIPE_SLACK_NANOS) carriers.add(path);
         return carriers.isEmpty() ? List.of(lead) : carriers;
@@ -227,7 +234,7 @@ final class Paths {
     }
 
     private void keepStandbys(long now) {
-        int standbys = now - bulkAt < CALM_AFTER_NANOS ? BULK_STANDBYS : now - racedAt < CALM_AFTER_NANOS ? 1 : 0;
+        int standbys = now - bulkAt < CALM_AFTER_NANOS ? BULK_STANDBYS : now - guardedAt < CALM_AFTER_NANOS ? 1 : 0;
         // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
         if (standbys > 0) standbys += (int) failingStandbys.value();
         if (reach != Reach.WORLD) standbys = 0;
@@ -292,8 +299,7 @@ final class Paths {
     private Path create(Route forward, Route back, long now) {
         long guess =
                 (links.geography.guessNanos(forward, peer) + links.geography.guessNanos(back.reversed(), peer)) / 2;
-        var congestion =
-                new Congestion(reach, !forward.isDirect(), liveTimes, links.lossiness, links.loop.random(), now);
+        var congestion = new Congestion(reach, !forward.isDirect(), liveTimes, links.weather, links.loop.random(), now);
         var path = new Path(
                 nextId++ & 0xfffff, forward, back, new Delays(guess, now), congestion, sluggishness, outbox, now);
         if (forward.isDirect() && !all.isEmpty()) path.shareDoubt(all.getFirst());

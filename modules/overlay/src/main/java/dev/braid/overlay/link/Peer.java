@@ -4,6 +4,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.datagram.Header;
+import dev.braid.overlay.link.Chunk.Guard;
 import dev.braid.overlay.link.Chunk.Lane;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
@@ -237,10 +238,13 @@ public final class Peer implements Link {
                 bundling.sent(now);
             }
             List<Chunk> chunks = outbox.take(Lane.URGENT);
-            boolean raced = false;
-            for (int i = 0; i < chunks.size(); i++) raced |= chunks.get(i).raced();
+            Guard guard = Guard.NONE;
+            for (int i = 0; i < chunks.size(); i++)
+                if (chunks.get(i).guard().compareTo(guard) > 0)
+                    guard = chunks.get(i).guard();
+            boolean raced = guard != Guard.NONE;
             bytesSinceTick += packets.data(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
-            List<Path> copies = raced ? paths.copies(lead, now) : List.of();
+            List<Path> copies = raced ? paths.copies(lead, guard, now) : List.of();
             for (int i = 0; i < copies.size(); i++)
                 bytesSinceTick +=
                         packets.data(copies.get(i), Lane.URGENT, chunks, urgentAnswer(copies.get(i), true), true, now);

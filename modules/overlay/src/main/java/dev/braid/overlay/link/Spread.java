@@ -11,6 +11,7 @@ final class Spread {
     private static final long TARGET_QUEUE_NANOS = 20 * Nanos.MILLI;
     private static final long MAX_NANOS = 810 * Nanos.MILLI;
     private static final long MAX_HEAD_START_NANOS = 200 * Nanos.MILLI;
+    private static final long JAMMED_HEAD_START_NANOS = 150 * Nanos.MILLI;
     private static final long BURST_GAP_NANOS = 900 * Nanos.MILLI;
     private static final double MIN_BYTES_PER_SECOND = 20_000;
 
@@ -37,11 +38,12 @@ final class Spread {
 
     /**
      * How long a burst lets the window's small frames go first. They are ready at about the same moment, and on a narrow
-     * cable even one packet of each flow makes a queue. A cable with no time to spare gives none.
+     * cable even one packet of each flow makes a queue. A cable with no time to spare gives none, unless it is
+     * jammed: then the small frames are a burst of their own, which keeps it busy meanwhile.
      */
-    long headStartNanos() {
-        if (!narrow) return 0;
-        return Math.min(Math.min(4 * atBurstStart, MAX_HEAD_START_NANOS), MAX_NANOS - atBurstStart);
+    long headStartNanos(boolean jammed) {
+        long spare = Math.min(Math.min(4 * atBurstStart, MAX_HEAD_START_NANOS), MAX_NANOS - atBurstStart);
+        return Math.max(narrow ? spare : 0, jammed ? JAMMED_HEAD_START_NANOS : 0);
     }
 
     /** The rate for a packet that leaves now. */

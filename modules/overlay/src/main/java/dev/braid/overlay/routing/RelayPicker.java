@@ -133,14 +133,14 @@ public final class RelayPicker implements Detours {
                 weights.put(heard.node, weight(heard, peer, stretch, purpose));
     }
 
-    /** The median ratio of measured round trips to guessed ones, which makes the two comparable. */
+    /** How much longer measured round trips are than guessed ones. A busy peer only ever adds, so it errs low. */
     private double stretch() {
         var ratios = new ArrayList<Double>();
         for (var region : reports.values())
             for (Heard heard : region)
                 ratios.add((double) heard.roundTripNanos / geography.guessNanos(geography.self(), heard.node));
         Collections.sort(ratios);
-        return ratios.isEmpty() ? 1 : ratios.get(ratios.size() / 2);
+        return ratios.isEmpty() ? 1 : ratios.get(ratios.size() / 4);
     }
 
     private double weight(Heard heard, Node peer, double stretch, Purpose purpose) {

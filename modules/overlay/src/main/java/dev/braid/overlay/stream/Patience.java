@@ -6,12 +6,15 @@ import dev.braid.overlay.link.Nanos;
 /** Decides when a subscription stops counting on each sender for only a part of a frame. */
 final class Patience {
     private static final long START_NANOS = 250 * Nanos.MILLI;
-    private static final long SYMBOL_NANOS = 500 * Nanos.MILLI;
+    private static final long SYMBOL_NANOS = Nanos.SECOND;
     private static final long CATCH_UP_NANOS = 3 * Nanos.SECOND;
     private static final int WHOLE_FOR_WINDOWS = 3;
 
     private final Lineup lineup;
     private final Alarm alarm;
+    /** The last window at which it ran out. */
+    private long lostAt;
+
     private long wholeBefore = Long.MIN_VALUE;
 
     Patience(Lineup lineup, Alarm alarm) {
@@ -30,20 +33,22 @@ final class Patience {
      * @param symbolAt when the last symbol of any frame came
      */
     void watch(long cursor, boolean needed, long seenAt, long symbolAt, long now) {
-        if (cursor < wholeBefore) return;
         boolean divided = false;
         boolean allStarted = true;
         for (Feed feed : lineup.feeds()) {
             divided |= lineup.share(feed, cursor) != Share.WHOLE;
             allStarted &= feed.hasShown(cursor) || !feed.keepsUp(cursor);
         }
-        if (!divided) return;
-        // If no symbol has got through, the cause is probably a cut, and twice the bytes would flood its detours.
-        long symbolWait = symbolAt - seenAt >= 0 ? SYMBOL_NANOS : 2 * SYMBOL_NANOS;
-        long wait = !needed ? CATCH_UP_NANOS : allStarted ? symbolWait : START_NANOS;
+        if (allStarted) wholeBefore = Math.min(wholeBefore, lostAt + 1);
+        if (!divided || cursor < wholeBefore) return;
+        // Once both have the frame, a delay is probably the network's, and twice the bytes would only add to it.
+        long wait = !needed ? CATCH_UP_NANOS : allStarted ? SYMBOL_NANOS : START_NANOS;
         long deadline = (allStarted ? Nanos.later(seenAt, symbolAt) : seenAt) + wait;
-        if (deadline - now <= 0) wholeBefore = cursor + WHOLE_FOR_WINDOWS;
-        else alarm.noLaterThan(deadline);
+        if (deadline - now > 0) alarm.noLaterThan(deadline);
+        else {
+            lostAt = cursor;
+            wholeBefore = cursor + WHOLE_FOR_WINDOWS;
+        }
     }
 
     void close() {

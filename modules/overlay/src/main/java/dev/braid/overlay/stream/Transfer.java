@@ -133,9 +133,14 @@ final class Transfer {
             return frame.window();
         }
 
+        /** Of two far senders, one copy on a detour is enough. */
         @Override
-        protected boolean raced() {
-            return subscriber.demand().share() != Share.NONE;
+        protected Guard guard() {
+            return switch (subscriber.demand().share()) {
+                case NONE -> Guard.NONE;
+                case HALF -> subscriber.demand().strand() % 2 == 0 ? Guard.CUTS : Guard.LOSS;
+                case WHOLE -> Guard.CUTS;
+            };
         }
 
         @Override

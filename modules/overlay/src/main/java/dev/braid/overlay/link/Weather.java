@@ -1,0 +1,55 @@
+package dev.braid.overlay.link;
+
+/**
+ * What all of a node's flows to other sites have met lately. A flow of two packets a second would take minutes to notice
+ * 1% of loss by itself, and meets a queue at only one moment of the second.
+ */
+final class Weather {
+    private static final int LOSS_SAMPLES = 1000;
+
+    /** Two losses in a run of samples reach this, and one doesn't. */
+    private static final double NOTICEABLE_LOSS = 1.5 / LOSS_SAMPLES;
+
+    /** Five times what pacing aims at. */
+    private static final long JAM_NANOS = 100 * Nanos.MILLI;
+
+    private static final long JAM_LASTS_NANOS = 4 * Nanos.SECOND;
+    private static final long MAX_ALLOWANCE_NANOS = 300 * Nanos.MILLI;
+
+    private double loss;
+    private long jamNanos;
+    private long jamAt;
+
+    Weather(long now) {
+        jamAt = now - Nanos.AGES;
+    }
+
+    void arrived() {
+        loss -= loss / LOSS_SAMPLES;
+    }
+
+    void lostAtRandom(long now) {
+        if (!jammed(now)) loss += (1 - loss) / LOSS_SAMPLES;
+    }
+
+    void sawQueue(long nanos, long now) {
+        if (nanos < JAM_NANOS) return;
+        jamNanos = jammed(now) ? Math.max(jamNanos, nanos) : nanos;
+        jamAt = now;
+        loss = 0;
+    }
+
+    boolean lossy() {
+        return loss > NOTICEABLE_LOSS;
+    }
+
+    /** Whether some cable is so full that anything sent for safety's sake does harm. */
+    boolean jammed(long now) {
+        return now - jamAt < JAM_LASTS_NANOS;
+    }
+
+    /** How much longer an answer may take because of queues that its own path has not met yet. */
+    long allowanceNanos(long now) {
+        return jammed(now) ? Math.min(jamNanos, MAX_ALLOWANCE_NANOS) : 0;
+    }
+}

@@ -1,0 +1,50 @@
+package dev.braid.overlay;
+
+import static dev.braid.overlay.Globe.AMERICA;
+import static dev.braid.overlay.Globe.EUROPE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** The Atlantic is cut while no detour has room for more than half of it. Copies and repeats must not make that worse. */
+class TightCapsTest {
+    private final Globe globe = new Globe(BadNetworkTest.SEED, 20, 3);
+    private final Lanternet job = new Lanternet(globe);
+
+    @Test
+    void smallFramesStayOnTime() {
+        cutUnderCaps("tight caps");
+    }
+
+    @Test
+    void whatEarlierLossTaughtIsForgotten() {
+        globe.changeWide(path -> path.loss = 0.01);
+        globe.change(AMERICA, EUROPE, path -> path.loss = 0.05);
+        globe.run(30);
+        globe.changeWide(path -> path.loss = 0);
+        globe.run(3);
+        cutUnderCaps("tight caps after loss");
+    }
+
+    private void cutUnderCaps(String name) {
+        job.capDetours(1.25, 0.5, 0.2);
+        long from = job.traffic.window(), before = globe.bytesBetweenRegions();
+        globe.run(5);
+        globe.cut(AMERICA, EUROPE);
+        globe.run(22);
+        double megabits = (globe.bytesBetweenRegions() - before) * 8e-6 / 27;
+        long[] small = Traffic.delays(job.anomalies, from), large = Traffic.delays(job.large, from);
+        System.out.printf(
+                "%s: small p99 %d worst %d | large p99 %d worst %d | %.1f Mbit/s, usually %.1f%n",
+                name,
+                Traffic.percentile(small, 99),
+                Traffic.percentile(small, 100),
+                Traffic.percentile(large, 99),
+                Traffic.percentile(large, 100),
+                megabits,
+                job.usualMegabits());
+        assertThat(megabits).isLessThan(1.6 * job.usualMegabits());
+        assertThat(Traffic.percentile(small, 99)).isLessThan(500);
+        assertThat(Traffic.percentile(large, 95)).isLessThan(2000);
+    }
+}
