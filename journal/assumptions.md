@@ -6,10 +6,10 @@ secrets and ways for one client to stop a node. Findings come from reading unles
 | Reading | Covered |
 | --- | --- |
 | First | `wire`, `storage`, `client`, the parsers in `frame`, the node's disk and UDP shell, most of `gateway`, and the overlay's datagrams, sessions and races |
-| Second | Nearly all of `sql`, the operators' expressions and the finishing of aggregates, `runner`, the agent, exports, alerts, the overlay's coding, the plain JSON reader, and most of the console's `data/` |
+| Second | Nearly all of `sql`, the operators' expressions, joins, rankings and sliding groups, the finishing of aggregates, `runner`, the agent, exports, alerts, the overlay's coding, the plain JSON reader, and most of the console's `data/` |
 
-**Not read by either:** the operators' joins, sliding state and frame codec, the overlay's choice of paths, and the console's
-views. The first of these are compared with DuckDB; the others have only their authors' tests.
+**Not read by either:** the operators' hash tables, accumulators and frame codec, which the comparisons with DuckDB cover, and the
+overlay's choice of paths and the console's views, which have only their authors' tests.
 
 ## What was compared
 
@@ -31,10 +31,10 @@ views. The first of these are compared with DuckDB; the others have only their a
 
 ## SQL against DuckDB
 
-The generated queries of [planning SQL](sql-planning.md) qualify every name and use only well-behaved forms, so we wrote
-about 240 by hand for what they avoid: nulls, `NOT IN`, aggregates of no rows, casts, overflow, aliases that hide columns, `USING`,
+The generated queries of [planning SQL](sql-planning.md) qualify every name and use only well-behaved forms, so the model wrote
+about 250 more for what they avoid: nulls, `NOT IN`, aggregates of no rows, casts, overflow, aliases that hide columns, `USING`,
 and syntax that Calcite parses and Braid never meant to support. Queries ran whole, in slices and started late, beside DuckDB.
-Lone expressions were judged by eye.
+Lone expressions were compared with the manual.
 
 Three-valued logic, `NOT IN`, empty aggregates, division, decimals, text order and the order of nulls were all right. The faults were at
 the edge of the grammar, where the binder took Calcite's word or ignored an operand:
@@ -46,7 +46,7 @@ the edge of the grammar, where the binder took Calcite's word or ignored an oper
 | `CAST(ts AS VARCHAR FORMAT 'YYYY')` | The whole time | Refused |
 | `(SELECT SUM(outer.n) FROM …)` | A sum for each row, where SQL sums the outer rows | Refused |
 | A one-second window with an offset of half a second | The window with no offset | Refused |
-| `ORDER BY -1` | A plan that threw at its first window | Refused |
+| `ORDER BY -1` | A plan that threw when it was run | Refused |
 | A script saved as Latin-1, through a node | `'Zürich'` with a damaged letter, which matches nothing (by reading) | Refused |
 | `SELECT NULL AS x`, and `%` of doubles | Calcite's refusal | They work. `NULL` beside `AND` or `+` may still need a cast. |
 
@@ -127,8 +127,12 @@ These were read, not run.
 On the first release, in a fresh clone with an empty Maven cache, no `../shared` and two cores of a busy machine, both of the README's
 commands passed. The demo took 2.5 minutes with its build, with no wrong answer but only 72% of windows on time. The tests took 17 minutes.
 
-The examples for sending, HTTP, `braid run` and SQL (but for the Java function), and most of the operator's commands, ran against three nodes from a
-release's archive. One was wrong: the Java example wrote and read with one token. `systemd-analyze verify` and `promtool` accept the unit, the rules
+A second run of the tests, at `6459c6e`, was stopped after 30 minutes in its last class, `ConsoleTest`, on a machine that kept pausing it. Two tests
+had failed, and both passed on later commits. One expected an old message. The other, `twinsThatDisagreeStopTheirQueryAndNoOther`, saw the query run
+two windows too long. It was not changed, and we didn't find out why it failed.
+
+The examples for sending, HTTP, `braid run` and SQL, and most of the operator's commands, ran from a
+release's archive, with three nodes where they needed a cluster. One was wrong: the Java example wrote and read with one token. `systemd-analyze verify` and `promtool` accept the unit, the rules
 and a scrape. **The unit has not run under systemd, nor the dashboard in Grafana**, which our package sources lack; its metric names were compared
 with a scrape.
 
