@@ -3,6 +3,8 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -142,5 +144,15 @@ class BlameTest {
         assertThat(site.worstDelayMillis(window)).isGreaterThan(2700);
         assertThat(site.worstDelayMillis(window + 14)).isLessThan(8);
         Promises.check(site);
+    }
+
+    @Test
+    void aSourceThatStartsWhileItsSiteIsFrozenLosesNoWindow() {
+        long window = site.run(3000).window();
+        site.world.machines().forEach(Machine::pause);
+        Probe probe = site.run(2000).addProbe(1, false);
+        site.run(6000).world.machines().forEach(Machine::resume);
+        Promises.check(site.run(2000));
+        assertThat(probe.sent.getFirst().receipt.openFromMillis()).isEqualTo(Windows.startMillis(window));
     }
 }

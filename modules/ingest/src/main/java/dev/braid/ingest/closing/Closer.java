@@ -174,7 +174,8 @@ public final class Closer {
             wakeIn(due - now);
             return false;
         }
-        if (!peers.get(0).isCaughtUp() && !peers.get(1).isCaughtUp()) return false;
+        if (watchdog.hasJustWoken()
+                || (!peers.get(0).isCaughtUp() && !peers.get(1).isCaughtUp())) return false;
         List<SourceId> absent = roster.covered(window) ? List.of() : giveUp(window, now);
         if (absent == null) return false;
         if (!absent.isEmpty())

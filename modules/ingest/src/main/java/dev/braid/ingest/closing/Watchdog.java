@@ -29,6 +29,9 @@ public final class Watchdog {
     /** A delay this long that no stall explains was a cut. */
     private static final long CUT_MILLIS = 150;
 
+    /** Time to read what came during a pause, which may be the first batches of new sources. */
+    private static final long DROWSY_NANOS = 50_000_000;
+
     private static final double SATURATED = 0.9;
 
     /** What is known of one peer. */
@@ -56,6 +59,7 @@ public final class Watchdog {
     private final Side[] sides;
     private long seenNanos;
     private long tickedNanos;
+    private long drowsyUntilNanos;
     private long troubledNanos;
     private long failures;
     private long stalledMillis;
@@ -68,7 +72,7 @@ public final class Watchdog {
         this.health = health;
         this.onPeerLost = onPeerLost;
         sides = new Side[] {new Side(loop), new Side(loop)};
-        seenNanos = troubledNanos = tickedNanos = loop.nanos();
+        seenNanos = troubledNanos = tickedNanos = drowsyUntilNanos = loop.nanos();
     }
 
     public long failures() {
@@ -98,6 +102,7 @@ public final class Watchdog {
             peer.send(Item.STATUS);
         }
         if (gap <= FAILURE_NANOS) return;
+        drowsyUntilNanos = seenNanos + DROWSY_NANOS;
         LOG.warn("This node stood still for {} ms", gap / 1_000_000);
         outage();
     }
@@ -159,6 +164,10 @@ public final class Watchdog {
         side.hesitated = true;
         side.answeredAt = side.running.nowMillis();
         side.silentAt = side.answeredAt - silenceNanos / 1_000_000;
+    }
+
+    boolean hasJustWoken() {
+        return loop.nanos() - drowsyUntilNanos < 0;
     }
 
     /** Whether a peer's silence has yet to be explained, or to be deemed a failure. */
