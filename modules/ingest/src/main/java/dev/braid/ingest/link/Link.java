@@ -7,6 +7,7 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -77,14 +78,13 @@ final class Link {
         return open;
     }
 
-    /** A message to which the caller adds its content, and which it then passes to {@link #send}. */
-    WireWriter begin(int contentBytes, boolean demandsAnswer) {
+    void send(Status status, WireWriter items, boolean demandsAnswer) {
         ackOwed = false;
-        return header(contentBytes, ++sent).bool(demandsAnswer);
-    }
-
-    void send(WireWriter message, boolean demandsAnswer) {
-        int bytes = message.size();
+        WireWriter head = header(++sent).bool(demandsAnswer);
+        status.write(head);
+        int bytes = head.size() + items.size();
+        byte[] message = Arrays.copyOf(head.array(), bytes);
+        System.arraycopy(items.array(), 0, message, head.size(), items.size());
         unacknowledged.add(new Sent(sent, nanos() + bytes * NANOS_PER_BYTE, demandsAnswer, bytes));
         bufferedBytes += bytes;
         if (bufferedBytes > MAX_BUFFERED_BYTES || !transmit(message)) reset();
@@ -203,11 +203,11 @@ final class Link {
     private void sendHeader() {
         ackOwed = false;
         helloAtNanos = nanos() + HELLO_NANOS;
-        transmit(header(0, 0));
+        transmit(header(0).toBytes());
     }
 
-    private WireWriter header(int contentBytes, long sequence) {
-        WireWriter out = Envelope.SESSION.begin(contentBytes + 128).text(trio);
+    private WireWriter header(long sequence) {
+        WireWriter out = Envelope.SESSION.begin(128).text(trio);
         return out.i64(life)
                 .varint(epoch)
                 .i64(peerLife)
@@ -216,7 +216,7 @@ final class Link {
                 .varint(sequence);
     }
 
-    private boolean transmit(WireWriter message) {
-        return messenger.send(peer, Messenger.Channel.INGEST, Messenger.Priority.LIVE, message.toBytes());
+    private boolean transmit(byte[] message) {
+        return messenger.send(peer, Messenger.Channel.INGEST, Messenger.Priority.LIVE, message);
     }
 }

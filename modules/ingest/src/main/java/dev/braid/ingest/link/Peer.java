@@ -146,10 +146,8 @@ public final class Peer {
     public void flush() {
         if (items.size() == 0) return;
         if (link.isOpen()) {
-            WireWriter message = link.begin(items.size(), demandsAnswer);
-            handler.status().write(message);
             sentSinceTick = true;
-            link.send(message.raw(items.array(), 0, items.size()), demandsAnswer);
+            link.send(handler.status(), items, demandsAnswer);
         }
         dropItems();
     }
@@ -191,7 +189,7 @@ public final class Peer {
     }
 
     private void dropItems() {
-        items = items.array().length > MESSAGE_BYTES ? new WireWriter(MESSAGE_BYTES) : items.clear();
+        items = items.array().length > 2 * MESSAGE_BYTES ? new WireWriter(MESSAGE_BYTES) : items.clear();
         demandsAnswer = false;
         onlyCopies = true;
     }
