@@ -66,7 +66,7 @@ C1 alone is still the cheapest for a cluster that lives under two minutes, which
 **The cache.** `braid build` runs six nodes under the lab for a few seconds and records one, which isn't the one that
 plans SQL: a cache links all its classes at start, and Calcite's would burden every node. It saves about 1.3 CPU-seconds
 of a node's first 15 s. Its profiles at first made things worse later on: a method that the short training didn't find hot
-waits 250 times as long for C2 (loop 74 against 59 with a factor of 10). The cache is named after a checksum of the jars,
+waits 250 times as long for C2 (loop 74 against 59 with a factor of 10). [Longer training and a warm-up](cold-start.md) replaced that factor. The cache is named after a checksum of the jars,
 and the JVM ignores one from another JDK. The first version failed on this 125 GiB machine, where the default heap was too
 large for compressed pointers, so the default heap is now capped.
 
