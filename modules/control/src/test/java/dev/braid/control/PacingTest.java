@@ -120,7 +120,8 @@ class PacingTest {
         NodeId swamped = rig.serving(EUROPE).getFirst();
         NodeId idle = rig.catalog().topology().siteOf(swamped).nodes().stream()
                 .map(Node::id)
-                .filter(node -> !node.equals(swamped))
+                .filter(node -> !node.equals(swamped)
+                        && !rig.serving(new Partition(1, 2, "", 0, 1)).contains(node))
                 .findFirst()
                 .orElseThrow();
         rig.machine(swamped).load = 0.97;
@@ -146,6 +147,20 @@ class PacingTest {
             stutter(machine, rig.random.nextInt(200, 1300), rig.random.nextInt(300, 1500));
         rig.run(300);
         assertThat(rig.catalog().replicas()).isEqualTo(before);
+    }
+
+    @Test
+    void aPauseOfEveryMachineChangesNothing() {
+        rig.run(120);
+        long version = rig.catalog().version();
+        for (int round = 0; round < 10; round++) {
+            rig.world.machines().forEach(Machine::pause);
+            rig.run(60);
+            for (Machine machine : rig.world.machines())
+                rig.world.after(Duration.ofMillis(rig.random.nextInt(1500)), machine::resume);
+            rig.run(90);
+        }
+        assertThat(rig.catalog().version()).isEqualTo(version);
     }
 
     @Test

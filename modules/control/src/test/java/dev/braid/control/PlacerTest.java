@@ -3,6 +3,7 @@ package dev.braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -99,6 +100,21 @@ class PlacerTest {
         rig.loss = 0.02;
         rig.run(1800);
         assertThat(rig.catalog().version()).isEqualTo(version);
+    }
+
+    @Test
+    void aFinalReplicaKeepsOffItsProducersNodesHoweverCrowdedTheRestAre() {
+        var small = Rig.formed(1, Maps.topology(2, 3, 2));
+        for (int i = 0; i < 12; i++) small.ok("POST", "queries", (i % 2 == 0 ? "regional:q" : "light:q") + i);
+        for (Query query : small.catalog().queries()) {
+            int last = query.plan().stages().size() - 1;
+            List<NodeId> finals = small.serving(new Partition(query.id(), last, "", 0, 1));
+            assertThat(small.catalog().replicas())
+                    .filteredOn(replica -> replica.partition().query() == query.id()
+                            && replica.partition().stage() == last - 1)
+                    .isNotEmpty()
+                    .noneMatch(replica -> finals.contains(replica.node()));
+        }
     }
 
     @Test

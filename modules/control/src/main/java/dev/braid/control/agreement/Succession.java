@@ -33,6 +33,7 @@ public final class Succession {
     private final Map<NodeId, Beat> beats = new HashMap<>();
     private @Nullable NodeId placer;
     private long placerHeardNanos;
+    private long tickNanos;
 
     public Succession(Loop loop, Post post, Shelf shelf, Voter voter, Proposer proposer) {
         this.loop = loop;
@@ -68,7 +69,10 @@ public final class Succession {
     public void tick() {
         if (!voter.isMember()) return;
         NodeId named = shelf.edition() == null ? null : shelf.state().placer();
-        if (!Objects.equals(named, placer) || isActing()) placerHeardNanos = loop.nanos();
+        // Silence during a pause of this node proves nothing about the placer.
+        boolean wasPaused = loop.nanos() - tickNanos >= SILENCE_NANOS;
+        tickNanos = loop.nanos();
+        if (!Objects.equals(named, placer) || isActing() || wasPaused) placerHeardNanos = loop.nanos();
         placer = named;
         beats.keySet().retainAll(voter.members());
         boolean missed = placer != null && loop.nanos() - placerHeardNanos >= SILENCE_NANOS;

@@ -2,6 +2,7 @@ package dev.braid.control.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -9,13 +10,18 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
+import dev.braid.operators.plan.Stage;
 import dev.braid.replica.Replicas;
+import dev.braid.replica.flow.Dataflow;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +56,10 @@ final class StopCheck {
         for (NodeId node : stopping) {
             for (Trio trio : state.triosOf(node)) nodes.addAll(trio.members());
             for (Replica replica : state.replicasOn(node))
-                for (Replica twin : state.replicasOf(replica.partition())) nodes.add(twin.node());
+                for (Replica other : state.catalog().replicas())
+                    if (other.partition().equals(replica.partition())
+                            || (other.partition().query() == replica.partition().query()
+                                    && isAtLastHop(state, other.partition()))) nodes.add(other.node());
             if (state.catalog().members().contains(node))
                 nodes.addAll(state.catalog().members());
             Site site = state.topology().siteOf(node);
@@ -58,6 +67,15 @@ final class StopCheck {
         }
         stopping.forEach(nodes::remove);
         return nodes;
+    }
+
+    /** Whether it belongs to the final stage, or feeds it. */
+    private static boolean isAtLastHop(ClusterState state, Partition partition) {
+        List<Stage> stages = Objects.requireNonNull(state.findQuery(partition.query()))
+                .plan()
+                .stages();
+        return partition.stage() == stages.size() - 1
+                || stages.getLast().inputs().stream().anyMatch(edge -> edge.from() == partition.stage());
     }
 
     private final class Case {
@@ -75,7 +93,11 @@ final class StopCheck {
         List<String> objections() {
             for (NodeId node : stopping) {
                 state.triosOf(node).forEach(trio -> checkTrio(trio, node));
-                for (Replica replica : state.replicasOn(node)) if (replica.serving()) checkTwins(replica.partition());
+                for (Replica replica : state.replicasOn(node))
+                    if (replica.serving()) {
+                        checkTwins(replica.partition());
+                        checkLastHop(replica.partition().query());
+                    }
                 if (state.catalog().members().contains(node)) checkMembers(node);
                 Site site = state.topology().siteOf(node);
                 if (site.consoles()
@@ -100,12 +122,37 @@ final class StopCheck {
         }
 
         private void checkTwins(Partition partition) {
-            for (Replica twin : state.replicasOf(partition)) {
-                NodeReport node = remaining(twin.node());
-                Replicas.Report report = node == null ? null : node.replica(partition);
-                if (twin.serving() && report != null && report.caughtUp()) return;
+            if (state.replicasOf(partition).stream().noneMatch(this::goesOn))
+                objections.add(state.describe(partition) + " has no other replica that has caught up");
+        }
+
+        /** A final replica may not read a producer at its own site, so a live twin is not always enough. */
+        private void checkLastHop(long id) {
+            Query query = Objects.requireNonNull(state.findQuery(id));
+            var last = new Partition(id, query.plan().stages().size() - 1, "", 0, 1);
+            Map<Partition, List<Replica>> inputs = state.catalog().replicas().stream()
+                    .filter(replica -> replica.serving()
+                            && replica.partition().query() == id
+                            && !replica.partition().equals(last)
+                            && isAtLastHop(state, replica.partition()))
+                    .collect(Collectors.groupingBy(Replica::partition));
+            for (Replica end : state.replicasOf(last)) {
+                String site = state.topology().node(end.node()).site();
+                boolean guarded = Dataflow.guards(state.topology(), query, site);
+                Predicate<Replica> feeds = twin -> goesOn(twin)
+                        && !(guarded
+                                && state.topology().node(twin.node()).site().equals(site));
+                if (goesOn(end)
+                        && inputs.values().stream()
+                                .allMatch(twins -> twins.stream().anyMatch(feeds))) return;
             }
-            objections.add(state.describe(partition) + " has no other replica that has caught up");
+            objections.add("no final replica of " + query.name() + " would have all its input; drain the node first");
+        }
+
+        private boolean goesOn(Replica replica) {
+            NodeReport node = remaining(replica.node());
+            Replicas.Report report = node == null ? null : node.replica(replica.partition());
+            return replica.serving() && report != null && report.caughtUp();
         }
 
         /** A member that comes back needs to hear from more than half of the others. */

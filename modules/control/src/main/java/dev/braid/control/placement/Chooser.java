@@ -23,8 +23,11 @@ final class Chooser {
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
 
-    /** A final replica that dies with one of its producers can't stand in for the final beside the other. */
-    private static final double FINAL_WITH_PRODUCER = 8;
+    /**
+     * A final replica that dies with one of its producers can't stand in for the final beside the other. So they share a
+     * node only if its site has no other.
+     */
+    private static final double FINAL_WITH_PRODUCER = 20;
 
     /** Among near equals, a replica stays where it is. */
     private static final double STAYING = 3;
@@ -94,6 +97,7 @@ final class Chooser {
             var usable = new ArrayList<NodeId>();
             for (Node node : layout.delays().sites().get(index).nodes())
                 if (layout.isUsable(node.id()) && allowed.test(node.id())) usable.add(node.id());
+            if (!neighbours.containsAll(usable)) usable.removeAll(neighbours);
             if (!usable.isEmpty()) usableBySite.add(usable);
         }
         usableBySite = atHome(usableBySite);

@@ -11,7 +11,10 @@ import java.util.Map;
 /** How full each node is, from 0 to 1, and what more work would cost there. */
 final class Loads {
     private static final double PER_TRIO = 0.05;
-    private static final double PLACER = 0.3;
+    /** The placer's work grows with the cluster. In a small one, a takeover is no reason to move anything. */
+    private static final double PLACER_PER_NODE = 0.0005;
+
+    private static final double PLACER_AT_LEAST = 0.03;
     private static final double STATEFUL_STAGE = 0.25;
     private static final double STATELESS_STAGE = 0.12;
     private static final double FINAL_STAGE = 0.02;
@@ -50,7 +53,11 @@ final class Loads {
         busy = new HashMap<>(survey.loads());
         for (Trio trio : survey.state().topology().trios())
             for (NodeId member : trio.members()) crowding.merge(member, PER_TRIO, Double::sum);
-        crowding.merge(survey.state().placer(), PLACER, Double::sum);
+        crowding.merge(
+                survey.state().placer(),
+                PLACER_AT_LEAST
+                        + PLACER_PER_NODE * survey.state().topology().nodes().size(),
+                Double::sum);
     }
 
     /** Takes a running replica out of its node's reported load, so that adding it doesn't count it twice. */
