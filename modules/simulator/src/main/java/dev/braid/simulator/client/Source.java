@@ -142,7 +142,8 @@ public final class Source {
         }
         introduced = true;
         for (long window : receipt.lateWindows())
-            if (Windows.startMillis(window) >= awaitedFromMillis)
+            if (Windows.startMillis(window) >= awaitedFromMillis
+                    && !(manner == Manner.NAIVE && cluster.clientsAloneWereCut(site, window)))
                 throw new Violation("late-through-no-fault", sent + ", " + manner + ", got " + receipt);
         if (random.nextInt(20) == 0)
             world.afterNanos(random.nextLong(8_000_000_000L), () -> send(sent, random.nextInt(nodes), _ -> {}));

@@ -12,6 +12,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.time.Duration;
@@ -29,9 +30,13 @@ public final class SimulatedCluster {
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CLIENT_DELAY = Duration.ofNanos(200_000);
     private static final List<Duration> RESENDS = List.of(Duration.ofMillis(200), Duration.ofMillis(400));
+    private static final long BRIEF_MILLIS = 500;
+
+    private record BriefCut(List<NodeId> nodes, long sinceMillis) {}
 
     /** One start of a node. */
-    public record Running(NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics) {}
+    public record Running(
+            NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics, long sinceMillis) {}
 
     public final World world;
     public final Census census = new Census();
@@ -47,6 +52,7 @@ public final class SimulatedCluster {
     private final Map<String, Site> sitesByMachine = new HashMap<>();
     private final Map<NodeId, Running> latest = new HashMap<>();
     private final List<NodeId> shutOut = new ArrayList<>();
+    private final List<BriefCut> briefCuts = new ArrayList<>();
     private @Nullable Catalog newest;
     private final List<BiConsumer<Catalog, Catalog>> listeners = new ArrayList<>();
 
@@ -83,7 +89,13 @@ public final class SimulatedCluster {
             Member member = Member.start(platform, itsFile, node.id(), planner);
             latest.put(
                     node.id(),
-                    new Running(node.id(), platform.loop(), member, new Subscriptions(platform.loop()), metrics));
+                    new Running(
+                            node.id(),
+                            platform.loop(),
+                            member,
+                            new Subscriptions(platform.loop()),
+                            metrics,
+                            world.millis()));
             member.control().watch(this::learn);
         });
     }
@@ -147,7 +159,22 @@ public final class SimulatedCluster {
     /** Keeps clients from some nodes, and returns what lets them back. */
     public Runnable shutClientsOut(List<NodeId> nodes) {
         shutOut.addAll(nodes);
-        return () -> nodes.forEach(shutOut::remove);
+        long since = world.millis();
+        return () -> {
+            nodes.forEach(shutOut::remove);
+            if (world.millis() - since < BRIEF_MILLIS) briefCuts.add(new BriefCut(nodes, since));
+        };
+    }
+
+    /**
+     * Whether, as a window ended, clients briefly lost their way to a whole trio, whose own links held. No node can tell
+     * that from a silent source.
+     */
+    public boolean clientsAloneWereCut(Site site, long window) {
+        return briefCuts.stream()
+                .anyMatch(cut -> Math.abs(cut.sinceMillis() - Windows.endMillis(window)) < BRIEF_MILLIS
+                        && topology.site(site.name()).trios().stream()
+                                .anyMatch(trio -> cut.nodes().containsAll(trio.members())));
     }
 
     /** A request as HTTP would carry it: refused at once by a dead node, and timing out at a silent one. */
