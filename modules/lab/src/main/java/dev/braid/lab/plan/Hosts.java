@@ -30,7 +30,9 @@ public record Hosts(List<Host> all) {
         for (String line : Files.readAllLines(file)) {
             if (line.isBlank()) continue;
             if (!line.strip().matches("\\S+\\s+\\S+\\s+(node|load|watch)(,(node|load|watch))*"))
-                throw new IOException(file + ": expected a line like \"host-7 europe load,watch\", not: " + line);
+                throw new IOException(
+                        file + ": expected a line like \"host-7 europe node,load,watch\", with any of those jobs, not: "
+                                + line);
             String[] cells = line.strip().split("\\s+");
             var jobs = EnumSet.noneOf(Job.class);
             for (String job : cells[2].split(",")) jobs.add(Job.valueOf(job.toUpperCase(Locale.ROOT)));
