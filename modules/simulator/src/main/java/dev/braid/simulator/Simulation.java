@@ -157,11 +157,11 @@ SELECT COUNT(*) AS prefixes, SUM(rtt_us) AS total FROM LATEST(TABLE times, DESCR
         sources.subList(first, sources.size()).forEach(Source::start);
     }
 
-    /** Only one of a site's sources may fall silent: the site rightly waits minutes for half of them. */
+    /** Few sources fall silent, since a site waits for half of them; and none in a prelude, which needs calm. */
     private Source.Manner manner(int number) {
         if (settings.storms() == 0 || prelude == Prelude.ROLLING_RESTART || random.nextInt(3) > 0)
             return Source.Manner.HEDGING;
-        return number == PROBES_PER_SITE - 1 ? Source.Manner.FLAKY : Source.Manner.NAIVE;
+        return number == PROBES_PER_SITE - 1 && prelude == Prelude.NONE ? Source.Manner.FLAKY : Source.Manner.NAIVE;
     }
 
     private void followNewQueries() {
