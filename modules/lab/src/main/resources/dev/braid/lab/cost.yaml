@@ -2,7 +2,7 @@ about: One trio that saves every batch and runs anomalies twice, under a load th
 warm_up: 24
 duration: 108
 drain: 120
-cluster: {sites: 1, java_options: -XX:ActiveProcessorCount=2}
+cluster: {sites: 1, java_options: -Xms2g -Xmx2g -XX:+AlwaysPreTouch -XX:ActiveProcessorCount=2}
 network: {emulated: false}
 probes:
   spread_ms: 250

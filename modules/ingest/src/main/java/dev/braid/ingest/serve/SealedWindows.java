@@ -12,9 +12,7 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +27,6 @@ public final class SealedWindows implements SealedLog {
     private final Fetcher fetcher;
     private final List<Runnable> listeners = new ArrayList<>();
     private final ArrayDeque<Read> waiting = new ArrayDeque<>();
-    /** The newest announced window by stream, which every query is about to ask for. */
-    private final Map<String, SealedWindow> newest = new HashMap<>();
-
     private long announcedBefore;
     private long retriedAt;
     private boolean retired;
@@ -82,7 +77,6 @@ public final class SealedWindows implements SealedLog {
         }
         if (announcedBefore == ledger.sealedBefore()) return;
         announcedBefore = ledger.sealedBefore();
-        newest.clear();
         for (int i = 0; i < listeners.size(); i++) listeners.get(i).run();
     }
 
@@ -91,12 +85,6 @@ public final class SealedWindows implements SealedLog {
         if (retired) return true;
         if (read.window < oldestKept()) {
             read.gone.run();
-            return true;
-        }
-        boolean isNewest = read.window == announcedBefore - 1;
-        SealedWindow known = isNewest ? newest.get(read.stream) : null;
-        if (known != null) {
-            read.reply.accept(known);
             return true;
         }
         Seal seal = ledger.seal(read.window);
@@ -109,9 +97,7 @@ public final class SealedWindows implements SealedLog {
         }
         int missing = 0;
         for (SourceId source : seal.missing()) if (source.stream().equals(read.stream)) missing++;
-        var sealed = new SealedWindow(read.window, List.copyOf(batches), missing, seal.catalogVersion());
-        if (isNewest) newest.put(read.stream, sealed);
-        read.reply.accept(sealed);
+        read.reply.accept(new SealedWindow(read.window, batches, missing, seal.catalogVersion()));
         return true;
     }
 
