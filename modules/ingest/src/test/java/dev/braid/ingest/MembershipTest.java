@@ -65,4 +65,21 @@ class MembershipTest {
             assertThat(windows.get(TestSite.FIRST_WINDOW + 3).batches()).isNotEmpty();
         Promises.check(site);
     }
+
+    @Test
+    void aStrayResendDoesNotHideWhichForwarderASourceReliesOn() {
+        for (int home = 0; home < 6; home++)
+            for (int stray = 0; stray < 6; stray++) {
+                var site = new TestSite(home, 6);
+                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+                Probe probe = site.start().addProbe(home, true);
+                site.addProbes(18, false);
+                site.run(8000).runToPhase(600).save(stray, probe.sent.get(3).batch);
+                site.isolate(home);
+                site.run(4000).heal();
+                assertThat(site.run(2000).probes.getFirst().lateWindows())
+                        .as("%d, then %d", home, stray)
+                        .isEmpty();
+            }
+    }
 }

@@ -138,7 +138,7 @@ public final class Closer {
             if (source != null
                     && source.awaited
                     && source.releasedThroughWindow < window
-                    && (source.reliesOn(1 << Roster.SELF) || source.excuse.isGranted())) sources.add(source);
+                    && (source.hasUsed(1 << Roster.SELF) || source.excuse.isGranted())) sources.add(source);
         }
         surroundings.supply(peer, window, reaches);
         long endedAt = endedAt(window, peers.siteMillis());
@@ -236,18 +236,16 @@ public final class Closer {
         for (Source source : sources) {
             if (watchdog.isUnsure() && health.nowMillis() - dueAt < source.stream.failoverGraceMillis())
                 return LOOK_AGAIN_MILLIS;
-            if (source.forwarder == null) continue;
-            if (!source.askingForwarder) checkOn(source.forwarder, source);
-            remaining = FORWARDER_MILLIS;
+            while (!source.forwarders.isEmpty()) checkOn(source.forwarders.removeLast(), source);
+            if (source.forwardersBeingAsked > 0) remaining = FORWARDER_MILLIS;
         }
         return remaining;
     }
 
     private void checkOn(NodeId forwarder, Source source) {
-        source.askingForwarder = true;
+        source.forwardersBeingAsked++;
         surroundings.checkOn(forwarder, well -> {
-            source.askingForwarder = false;
-            source.forwarder = null;
+            source.forwardersBeingAsked--;
             if (!well) source.excuse.renew(Roster.NOBODY, health.nowMillis());
         });
     }

@@ -177,7 +177,7 @@ public final class Roster {
 
     public void forwarded(SourceId id, NodeId forwarder) {
         Source source = sources.get(id);
-        if (source != null) source.forwarder = forwarder;
+        if (source != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
     }
 
     /** Expects nothing more from a source up to a window, but goes on awaiting it after that. */
@@ -207,7 +207,7 @@ public final class Roster {
     void excuse(int members) {
         noteTrouble();
         for (Source source : awaited) {
-            if ((source.membersSincePunctual & members) != 0) source.excuse.grant(members, lastTroubleAt);
+            if (source.hasUsed(members)) source.excuse.grant(members, lastTroubleAt);
             source.excuse.extend(members, source.stream, lastTroubleAt);
         }
     }
@@ -300,9 +300,11 @@ public final class Roster {
             source.newestSpan = batch.until() - batch.from();
             source.taker = taker;
             source.members = NOBODY;
-            if (nowMillis - batch.until() <= source.stream.graceMillis() / 2) source.membersSincePunctual = NOBODY;
+            if (nowMillis - batch.until() <= source.stream.graceMillis() / 2) {
+                source.membersSincePunctual = NOBODY;
+                source.forwarders.clear();
+            }
             source.use(taker == UNKNOWN ? EVERYBODY : 1 << taker);
-            source.forwarder = null;
             if (batch.last()) source.stopsUntil = batch.until();
         }
         source.coverage.add(batch.from(), batch.until(), openMillis());

@@ -5,7 +5,8 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** What a member knows about a source. Times named {@code At} are on the {@link HealthClock}, the others the site's. */
 final class Source {
@@ -27,11 +28,10 @@ final class Source {
     int members;
     /** Those that it has used since a batch last came on time. Their trouble may be heard of only after it has left. */
     int membersSincePunctual;
-    /** The node outside the trio that passed its newest batch to this member, until that node is known to be well. */
-    @Nullable
-    NodeId forwarder;
+    /** The nodes outside the trio that have passed its batches to this member in that time, and are yet to be asked. */
+    final List<NodeId> forwarders = new ArrayList<>(0);
 
-    boolean askingForwarder;
+    int forwardersBeingAsked;
     long heardAt;
 
     boolean awaited;
@@ -62,6 +62,10 @@ final class Source {
     void use(int moreMembers) {
         members |= moreMembers;
         membersSincePunctual |= moreMembers;
+    }
+
+    boolean hasUsed(int anyOfMembers) {
+        return (membersSincePunctual & anyOfMembers) != 0;
     }
 
     boolean reliesOn(int anyOfMembers) {

@@ -79,7 +79,7 @@ public final class Watchdog {
         return failures;
     }
 
-    /** Whether this member has started, stalled or turned a source away within so long. */
+    /** Whether this member has started, stalled, been cut off or turned a source away within so long. */
     public boolean wasTroubledWithin(long nanos) {
         return loop.nanos() - troubledNanos < nanos;
     }
@@ -123,6 +123,7 @@ public final class Watchdog {
 
     /** Requests are queueing where ingest can't see them. */
     public void heldUp() {
+        troubledNanos = loop.nanos();
         health.lose(TICK_NANOS, TICK_NANOS);
     }
 
@@ -154,6 +155,7 @@ public final class Watchdog {
      * needs the rest of the grace to send again what the sources lost in it.
      */
     public void delayed(long nanos) {
+        troubledNanos = loop.nanos();
         health.lose(Math.min(nanos + TICK_NANOS, FAILURE_NANOS), 0);
     }
 
@@ -192,6 +194,7 @@ public final class Watchdog {
     }
 
     private void outage() {
+        troubledNanos = loop.nanos();
         failures++;
         roster.shutOutAll();
     }
