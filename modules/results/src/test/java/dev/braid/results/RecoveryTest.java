@@ -51,6 +51,21 @@ class RecoveryTest {
     }
 
     @Test
+    void aTwinOffersNoSnapshotThatWouldHoldUpItsOwnWindowsEvenIfTheReplayIsHeavier() {
+        rig.start(HISTORY).run(70);
+        rig.knobs.values().forEach(knobs -> {
+            knobs.stateBytes = 40 << 20;
+            knobs.frameBytes = 60_000;
+        });
+        rig.run(10);
+        rig.place(REGION_A, "a2-3", false);
+        rig.publish();
+        assertThat(rig.world.runUntil(() -> rig.knobs.get("a2-3").freshStarts > 0, Duration.ofSeconds(3)))
+                .isTrue();
+        assertThat(rig.knobs.get("a2-3").restores).isZero();
+    }
+
+    @Test
     void aSnapshotOfManyPiecesArrivesWhole() {
         rig.knobs.values().forEach(knobs -> {
             knobs.stateBytes = 700_000;
@@ -134,6 +149,22 @@ class RecoveryTest {
         assertThat(siteRuns("c1")).isEqualTo(before);
         heal.run();
         rig.run(30);
+        rig.assertCurrent();
+    }
+
+    @Test
+    void aNodeTooSlowForItsQueryIsSentOnlyABoundedPartOfItsBacklog() {
+        rig.start(HISTORY).run(10);
+        for (String node : List.of("a1-1", "a2-1")) rig.world.machine(node).extraWorkNanos = 5_000_000_000L;
+        rig.run(120);
+        long reached = rig.report("a2-1", REGION_A).nextWindow();
+
+        rig.run(120);
+        long gained = rig.report("a2-1", REGION_A).nextWindow() - reached;
+        assertThat(gained).isBetween(5L, 24L);
+        assertThat(siteRuns("a1-2") + siteRuns("a1-3")).isLessThan(2 * (reached + gained + 70 - Rig.FIRST));
+        for (String node : List.of("a1-1", "a2-1")) rig.world.machine(node).extraWorkNanos = 0;
+        rig.run(20);
         rig.assertCurrent();
     }
 

@@ -120,6 +120,23 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         assertThat(cluster.catalog().queries().getLast().firstWindow()).isGreaterThan(restarted);
     }
 
+    /** A later query of the same name may start at its end. */
+    @Test
+    void aQueryThatEndsWhileNodesAreInDoubtEndsInTheFuture() {
+        start(1);
+        Predicate<Machine> away = machine -> machine.name().startsWith("s2-");
+        world.network().cut(away, away.negate());
+        world.runFor(Duration.ofSeconds(3));
+        world.machine("s1-2").losePower();
+        world.machine("s1-2").start();
+        world.runFor(Duration.ofSeconds(15));
+        long asked = Windows.of(world.millis());
+        send(new Control.Request("DELETE", List.of("queries", "by_region"), Map.of(), new byte[0]));
+        world.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.catalog().queries().getFirst().endWindow()).isBetween(asked, asked + 10);
+    }
+
     private void start(long seed) {
         world = new World(seed);
         Topology topology = Geography.draw(5, world.forkRandom());

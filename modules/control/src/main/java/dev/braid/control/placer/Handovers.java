@@ -313,10 +313,11 @@ public final class Handovers {
     private OptionalLong agreedEnd(ClusterState state, Handover handover) {
         List<Query> chain = chain(state, handover.name());
         if (!cuts.isConfirmed(state, chain, handover)) return OptionalLong.empty();
-        boolean doubted = handover.urgent() && handover.successor() != null && doubt(state, handover.name()) != null;
-        if (doubted) return OptionalLong.empty();
-        // A planned hold may have been published after its window, so only an end that is still ahead is safe.
-        long earliest = Math.max(handover.earliestEnd(), handover.urgent() ? 0 : Windows.of(view.millis()) + 1);
+        boolean doubted = handover.urgent() && doubt(state, handover.name()) != null;
+        if (doubted && handover.successor() != null) return OptionalLong.empty();
+        // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
+        boolean ahead = doubted || !handover.urgent();
+        long earliest = Math.max(handover.earliestEnd(), ahead ? Windows.of(view.millis()) + 1 : 0);
         return OptionalLong.of(cuts.end(state, chain, earliest, handover.stoppedBecause() != null));
     }
 

@@ -89,9 +89,14 @@ public final class Dataflow {
      * Whether a site is kept from finishing windows for its consoles alone. Its final replicas then read only replicas at
      * other sites, or, if they read site stages, its console nodes read only final replicas at other sites. So if it is cut
      * off and suspended, the rest of the cluster knows of every window that it has shown, and can show the same.
+     * With only one other site, that would double the delay and leave one node that must not fail.
      */
     public static boolean guards(Topology topology, Query query, String site) {
-        for (String trio : query.trios()) if (!topology.trio(trio).site().equals(site)) return true;
+        var others = new HashSet<String>();
+        for (String trio : query.trios()) {
+            String other = topology.trio(trio).site();
+            if (!other.equals(site) && others.add(other) && others.size() == 2) return true;
+        }
         return false;
     }
 

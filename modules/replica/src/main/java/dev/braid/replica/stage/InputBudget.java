@@ -12,6 +12,9 @@ public final class InputBudget {
     /** What may be under way while runs are taking it in. */
     private static final long FLOWING_BYTES = 48 << 20;
 
+    /** What a run that nobody waits for may have under way. Its producers hold as much, until it has arrived. */
+    private static final long SPARE_BYTES = 4 << 20;
+
     private int wideRuns;
 
     /** A run counts as steady before its first pace and after its last. */
@@ -23,6 +26,7 @@ public final class InputBudget {
     int lookAhead(Pace pace, long bytesPerWindow, boolean pilingUp) {
         if (bytesPerWindow == 0) return STEADY_WINDOWS;
         long bytes = (pace.wide() && pilingUp ? STALLED_BYTES : FLOWING_BYTES) / Math.max(2, wideRuns);
+        if (pace.spare()) bytes = Math.min(bytes, SPARE_BYTES);
         return Math.clamp(bytes / bytesPerWindow, LEAST_WINDOWS, pace.wide() ? MOST_WINDOWS : STEADY_WINDOWS);
     }
 }

@@ -95,6 +95,16 @@ final class SiteStage {
         return outlets.needed(window);
     }
 
+    /** Frees the second runner, whose tables are as large as the live one's, unless it has been used since the last call. */
+    void tidy() {
+        if (!old.busy && !old.used && old.runner != null) {
+            old.runner = null;
+            old.memory.close();
+            old.memory = around.memory().open(partition);
+        }
+        old.used = false;
+    }
+
     boolean isCostly() {
         return worker.isCostly();
     }
@@ -108,15 +118,17 @@ final class SiteStage {
 
     /** One window at a time, with a runner of its own. */
     final class Track {
-        private final MemoryBudget.Account memory = around.memory().open(partition);
+        private MemoryBudget.Account memory = around.memory().open(partition);
         private @Nullable SiteRunner runner;
         private Runnable release = () -> {};
         private boolean busy;
+        private boolean used;
         private long last;
 
         /** Keeps the track for a window that is being read. */
         void claim(long window) {
             busy = true;
+            used = true;
             last = window;
         }
 

@@ -16,6 +16,9 @@ final class SnapshotShelf {
 
     private static final int FRESH_WINDOWS = 3;
 
+    /** The live run stands still for up to 15 ms a megabyte, and has half a second between two windows. */
+    private static final long MOST_STATE_BYTES = 32 << 20;
+
     private final Assignment assignment;
     private final Loop loop;
     private final Map<NodeId, Message.AskPiece> waiting = new TreeMap<>();
@@ -33,8 +36,9 @@ final class SnapshotShelf {
         loop = assignment.around.loop();
     }
 
-    /** How many windows of input weigh as much as a snapshot. */
+    /** How many windows of input weigh as much as a snapshot. None is offered that would make this replica late. */
     int costInWindows() {
+        if (assignment.stateBytes > MOST_STATE_BYTES && !assignment.unbounded()) return Message.Status.NO_SNAPSHOT;
         return (int)
                 Math.min(1e6, packing * (double) assignment.stateBytes / (double) (1 + assignment.inputBytes.mean()));
     }

@@ -16,7 +16,13 @@ class InputBudgetTest {
         assertThat(50 * WINDOW_BYTES * budget.lookAhead(Pace.HURRIED, WINDOW_BYTES, false))
                 .isLessThanOrEqualTo(48 << 20);
         for (int run = 0; run < 50; run++) budget.paceChanged(Pace.HURRIED, Pace.STEADY);
-        assertThat(budget.lookAhead(Pace.SPARE, WINDOW_BYTES, false)).isEqualTo(64);
+        assertThat(budget.lookAhead(Pace.HURRIED, WINDOW_BYTES, false)).isEqualTo(64);
+    }
+
+    @Test
+    void aRunThatNobodyWaitsForHoldsLittle() {
+        assertThat(WINDOW_BYTES * budget.lookAhead(Pace.SPARE, WINDOW_BYTES, false))
+                .isBetween(3L << 20, 4L << 20);
     }
 
     @Test
