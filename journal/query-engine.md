@@ -52,6 +52,8 @@ rows per CPU-second when first measured.
 
 ## Speed
 
+These are the first release's figures. [The cost of a row](cost.md) has later ones, and what the stages take in a real cluster.
+
 Millions of rows per CPU-second of the whole process, for `anomalies` on the peers' data, unreplicated. The first round
 includes compiling; the others are every later round of one run.
 
