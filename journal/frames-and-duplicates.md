@@ -55,3 +55,18 @@ work had overloaded. Live heap is the total of `jcmd PID GC.class_histogram`. Th
 At 30 s the six other nodes grew by 9% at most. The site mates grew by 25% and 18%, having been given the paused node's
 replicas by then. The last column settles nothing: the machine's load average had passed 140, and the placer had taken a
 node of the third site for dead. That site's growth is unexplained, and the run needs repeating on an idle machine.
+
+## Live heap, with a replica that really is five minutes behind
+
+The placer replaces a paused replica within seconds, so the run above mostly measured a move. `scenarios/memory.yaml` now takes the
+catalog's majority away with the paused node. Nine processes, 400,000 rows/s over three sites. A first try at idle priority on a busy
+machine was starved into nonsense. In the second, at ee017b1, every window was on time and the 60 answers compared were exact.
+
+| Live heap, MiB | Before | 30 s behind | 294 s behind | 1 s after it woke | 10 s after |
+| --- | --- | --- | --- | --- | --- |
+| Its site mates | 51.2, 44.3 | 59.4, 42.2 | 62.7, 47.8 | 73.5, 66.4 | 71.7, 58.4 |
+| Its twin, and that one's mate | 71.9, 45.3 | 71.7, 44.1 | 75.0, 46.4 | 91.0, 56.9 | 83.1, 54.5 |
+| The third site | 23.6, 35.8, 48.8 | 21.6, 34.9, 48.6 | 27.2, 39.1, 52.6 | 24.0, 37.0, 51.0 | 24.0, 35.9, 49.5 |
+
+So the lag cost at most 16% at 30 s and 22% at five minutes. The catch-up cost up to 50%, and about 10 MiB a node stayed. We put that
+down to the second runner that a site stage makes for old windows, which was never freed. It now goes after a second without use.

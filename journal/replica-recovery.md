@@ -20,7 +20,7 @@ routing changes a second, after 70 windows, one run each:
 So it is 2.5 to 3.6 times smaller than a 59-window replay, and a replica less than about 20 windows behind does better to
 just go on. No fixed rule fits every query, so the twin reports its snapshot's weight in windows of input, and the late
 replica takes the cheapest of going on, replaying and fetching. Before its first snapshot a twin guesses a fifth of its
-state's size, from this table.
+state's size, from this table. That counts only bytes. Large states later got [a limit](background-work.md) for the twin's time.
 
 ## Options
 

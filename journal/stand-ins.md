@@ -1,0 +1,26 @@
+# When both replicas of a stage die
+
+## The problem
+
+The outside checker's `crash` ends by killing one node at every site at once. When that took both replicas of a region's stage,
+windows were held for 6.4, 8.9 and 14 s in three runs. The logs of the second split it up: 7.7 s from the kill until the catalog
+had replacements, since the placer had died too, 0.9 s for a second version that made them serve, and 1 s for the replay of 59 windows
+and the way to the consoles. So nearly all of it was spent agreeing on something that needs no agreement. Any node gives the same frames.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| A third replica | Not built. Half as much again of every stage's work and input, all the time, for a double fault. |
+| A quicker placer | It takes 4 s of silence for death so as not to move replicas in every hiccup, and needs a quorum. |
+| List site mates as further senders, and let the overlay ask them | Not built. The overlay asks its standbys in every stall, so an isolated site would start replicas everywhere. A retired replica would be called back to life by consumers with an old catalog. |
+| **Consumers call a stand-in** | Chosen. |
+
+A consumer that is 350 ms overdue asks the replicas. If all are silent it calls the next node at each one's site, with a message
+that it repeats as a lease. The stand-in asks the replicas itself for 600 ms before it starts, and begins that count again if its
+own timers run late. On a saturated machine everybody looks silent, and a replay is the last thing that it needs.
+
+## Result
+
+The worst window of that fault was 2.3 s on a busy machine and 2.1 s on an idle one, one run each. Which nodes die is drawn
+afresh in each run, so the runs before and after did not lose the same replicas. About half of the 2 s is the two waits.
