@@ -155,4 +155,18 @@ class BlameTest {
         Promises.check(site.run(2000));
         assertThat(probe.sent.getFirst().receipt.openFromMillis()).isEqualTo(Windows.startMillis(window));
     }
+
+    @Test
+    void requestsThatTimeOutOneAfterAnotherAreNotASlowClock() {
+        site.addProbes(6, false);
+        long start = site.run(15_000).runToPhase(0).world.millis();
+        site.run(250).save(0, TestSite.batch("a", start, start + 250, false, 1));
+        site.world.machines().forEach(Machine::losePower);
+        site.run(2000).world.machines().forEach(Machine::start);
+        site.run(1000);
+        for (long from = start + 250; from < start + 2250; from += 250) {
+            Batch resent = TestSite.batch("a", from, from + 250, false, 1);
+            assertThat(SavingTest.late(site.run(250).save(0, resent))).isEmpty();
+        }
+    }
 }

@@ -51,12 +51,23 @@ final class Excuse {
         leastLagMillis = Long.MAX_VALUE;
     }
 
-    /** Notes a batch, which leaves the source so far behind. The excuse ends once it has caught up past the trouble. */
-    void hear(long lagMillis, StreamDefinition stream, HealthClock health) {
+    /** It was awaited before this member started, so its clock was right then. */
+    void vouchForClock() {
+        wasEverCurrent = true;
+    }
+
+    /**
+     * Notes a batch. The excuse ends once the source has caught up past the trouble.
+     *
+     * @param lagMillis how far it is behind, up to its first gap
+     * @param ageMillis the age of its newest batch, which alone tells of its clock: lost requests come back at a steady
+     *     pace too, as their timeouts run out
+     */
+    void hear(long lagMillis, long ageMillis, StreamDefinition stream, HealthClock health) {
         heardSince = true;
         long grace = stream.graceMillis();
-        wasEverCurrent |= lagMillis <= grace;
-        keepsPace = isSteady(lagMillis, stream, health);
+        wasEverCurrent |= ageMillis <= grace;
+        keepsPace = isSteady(ageMillis, stream, health);
         if (!isGranted()) return;
         long now = health.nowMillis();
         if (now - lagMillis > troubleAt && lagMillis <= grace / 2) troubleAt = graceFromAt = NONE;

@@ -141,6 +141,7 @@ public final class Roster {
                 if (entry.label().kind() == Label.Kind.BATCH) labels.add(entry.label());
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
+        for (Source source : awaited) source.excuse.vouchForClock();
     }
 
     /** Stops awaiting the sources given up on in a window, unless they are back already. */
@@ -312,7 +313,7 @@ public final class Roster {
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
         if (!source.awaited) return batch.with(source.id, new Marks(open, open, Marks.NEVER));
         long reach = Math.min(source.newestUntil, source.reach(judgedBefore()));
-        source.excuse.hear(nowMillis - reach, source.stream, health);
+        source.excuse.hear(nowMillis - reach, nowMillis - source.newestUntil, source.stream, health);
         excuseIfOutOfTouch(source);
         if (awaitedMarks.ownFrom() != open || awaitedMarks.awaitedFrom() != judgedBefore())
             awaitedMarks = new Marks(open, open, judgedBefore());
