@@ -46,7 +46,7 @@ public final class FirstPlacement {
         int moves = 0;
         for (int round = 0; round < 10; round++) {
             var draft = new Draft(settled);
-            for (Move move : new Rebalancer(new Survey(settled, delays, Map.of(), Map.of(), Map.of()), 0).improvements()) {
+            for (Move move : new Rebalancer(new Survey(settled, delays, Map.of(), Map.of(), Map.of()), 0).improvements().stream().map(Rebalancer.Improvement::move).toList()) {
                 draft.begin(move);
                 draft.finish(move);
                 moves++;

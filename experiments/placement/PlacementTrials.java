@@ -108,7 +108,7 @@ public final class PlacementTrials {
         draft.replicas.addAll(search(-1));
         for (int round = 0; round < 10; round++) {
             var survey = new Survey(draft.toState(), (from, to) -> delays.get(from + " " + to), Map.of(), Map.of(), Map.of());
-            for (Move move : new Rebalancer(survey, 0).improvements()) {
+            for (Move move : new Rebalancer(survey, 0).improvements().stream().map(Rebalancer.Improvement::move).toList()) {
                 draft.begin(move);
                 draft.finish(move);
             }

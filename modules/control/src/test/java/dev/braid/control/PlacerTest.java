@@ -118,6 +118,17 @@ class PlacerTest {
     }
 
     @Test
+    void aFinalStageThatReadsSitesRunsAtTwoSitesBesidesTheConsoles() {
+        var small = Rig.formed(1, Maps.topology(4, 3, 1));
+        small.ok("POST", "queries", "direct:q");
+        assertThat(small.serving(new Partition(4, 1, "", 0, 1)))
+                .extracting(node -> small.catalog().topology().siteOf(node))
+                .doesNotHaveDuplicates()
+                .filteredOn(site -> !site.consoles())
+                .hasSize(2);
+    }
+
+    @Test
     void aPausedPlacerBlamesNobody() {
         List<Replica> before = rig.catalog().replicas();
         Machine placer = rig.machine(rig.placer());

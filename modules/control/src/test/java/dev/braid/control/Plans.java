@@ -41,7 +41,11 @@ final class Plans implements Planner {
         var stages = new ArrayList<Stage>();
         var reach = shape.equals("nowhere") ? new Stage.Reach(List.of("typo"), null) : Stage.Reach.EVERYWHERE;
         stages.add(new Stage(Stage.Scope.SITE, "pings", reach, List.of(), 0, false, new byte[200]));
-        add(stages, Stage.Scope.REGION, shape.equals("regional") ? 30 : shape.equals("table") ? Stage.UNBOUNDED : 0);
+        if (!shape.equals("direct"))
+            add(
+                    stages,
+                    Stage.Scope.REGION,
+                    shape.equals("regional") ? 30 : shape.equals("table") ? Stage.UNBOUNDED : 0);
         if (shape.equals("global")) add(stages, Stage.Scope.GLOBAL, 0);
         add(stages, Stage.Scope.FINAL, 0);
         return new QueryPlan(1, Schema.of(new Field("n", Type.BIGINT, true)), stages);

@@ -15,10 +15,10 @@ import java.util.function.Predicate;
  * console, healthy and with either twin lost, plus penalties for traffic, crowding, past failures and twins too close.
  */
 final class Chooser {
-    private static final double WORST_HEALTHY = 0.57;
-    private static final double WORST_AFTER_FAILURE = 0.29;
-    private static final double MEAN_HEALTHY = 0.14;
-    private static final double PER_MILLI_OF_INPUT = 0.05;
+    private static final double WORST_HEALTHY = 0.8;
+    private static final double WORST_AFTER_FAILURE = 0.17;
+    private static final double MEAN_HEALTHY = 0.03;
+    private static final double PER_MILLI_OF_INPUT = 0.02;
     private static final double OUTSIDE_ITS_REGION = 120;
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
@@ -42,6 +42,7 @@ final class Chooser {
     private final Paths paths;
     private final List<NodeId> present;
     private final Set<NodeId> neighbours;
+    private final Set<NodeId> otherInputs;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     Chooser(Layout layout, Slot slot, List<NodeId> present) {
@@ -50,6 +51,7 @@ final class Chooser {
         this.present = present;
         paths = layout.pathsOf(slot.query());
         neighbours = layout.acrossTheLastHop(slot);
+        otherInputs = layout.otherInputsOfTheFinal(slot);
     }
 
     double costOfPresent() {
@@ -98,6 +100,7 @@ final class Chooser {
             for (Node node : layout.delays().sites().get(index).nodes())
                 if (layout.isUsable(node.id()) && allowed.test(node.id())) usable.add(node.id());
             if (!neighbours.containsAll(usable)) usable.removeAll(neighbours);
+            if (!otherInputs.containsAll(usable)) usable.removeAll(otherInputs);
             if (!usable.isEmpty()) usableBySite.add(usable);
         }
         usableBySite = atHome(usableBySite);

@@ -9,6 +9,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Copy;
+import dev.braid.control.state.Draft;
 import dev.braid.control.state.Move;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** A working copy of the placement, as it will be once the moves under way have finished. */
 public final class Layout {
@@ -143,15 +145,28 @@ public final class Layout {
     /** For a final stage the nodes of its producers, for those producers the final stage's, and otherwise none. */
     Set<NodeId> acrossTheLastHop(Slot slot) {
         Query query = slot.query();
-        int last = query.plan().stages().size() - 1;
+        var last = new Partition(query.id(), query.plan().stages().size() - 1, "", 0, 1);
+        if (slot.partition().equals(last)) return nodesWhere(partition -> feedsTheFinal(query, partition));
+        return feedsTheFinal(query, slot.partition()) ? new HashSet<>(nodesOf(last)) : Set.of();
+    }
+
+    /** For a producer of the final stage, the nodes of other zones' producers. One crash there could stall two finals. */
+    Set<NodeId> otherInputsOfTheFinal(Slot slot) {
+        if (!feedsTheFinal(slot.query(), slot.partition())) return Set.of();
+        return nodesWhere(
+                partition -> feedsTheFinal(slot.query(), partition) && !Draft.sameZone(partition, slot.partition()));
+    }
+
+    private static boolean feedsTheFinal(Query query, Partition partition) {
+        return partition.query() == query.id()
+                && query.plan().stages().getLast().inputs().stream().anyMatch(edge -> edge.from() == partition.stage());
+    }
+
+    private Set<NodeId> nodesWhere(Predicate<Partition> wanted) {
         var found = new HashSet<NodeId>();
-        for (Stage.Edge edge : query.plan().stages().get(last).inputs())
-            if (slot.partition().stage() == edge.from())
-                found.addAll(nodesOf(new Partition(query.id(), last, "", 0, 1)));
-            else if (slot.partition().stage() == last)
-                nodes.forEach((partition, twins) -> {
-                    if (partition.query() == query.id() && partition.stage() == edge.from()) found.addAll(twins);
-                });
+        nodes.forEach((partition, twins) -> {
+            if (wanted.test(partition)) found.addAll(twins);
+        });
         return found;
     }
 

@@ -4,6 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.operators.plan.Stage;
+import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -89,9 +90,9 @@ final class Paths {
     /** So that a site that is cut off can't finish a window alone, a final replica there reads only the twin elsewhere. */
     private boolean reads(Zone consumer, int site, int producerSite) {
         return site != producerSite
-                || delays.sites().size() == 1
                 || consumer.stage() < query.plan().stages().size() - 1
-                || delays.sites().get(site).trios().isEmpty();
+                || !Dataflow.guards(
+                        layout.topology(), query, delays.sites().get(site).name());
     }
 
     private List<Source> sources(Zone zone) {

@@ -8,6 +8,7 @@ import dev.braid.control.state.Move;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,9 @@ public final class Rebalancer {
     private static final double LEAST_GAIN_MILLIS = 6;
 
     private static final double LEAST_GAIN_SHARE = 0.03;
+
+    /** A move, and by how much it would cut the cost of its slot. */
+    public record Improvement(Move move, double gainMillis) {}
 
     private final Survey survey;
     private final long nowMillis;
@@ -56,19 +60,19 @@ public final class Rebalancer {
                 var chooser = new Chooser(layout, slot, present);
                 List<NodeId> chosen = (needed ? chooser.choose(kept) : chooser.chooseWithRoom(kept)).nodes();
                 settle(
-                        slot,
-                        present,
-                        needed || chosen.size() == slot.copies() ? chosen : present,
-                        Move.Cause.REPAIR,
-                        reason,
-                        moves);
+                                slot,
+                                present,
+                                needed || chosen.size() == slot.copies() ? chosen : present,
+                                Move.Cause.REPAIR,
+                                reason)
+                        .ifPresent(moves::add);
             }
         return moves;
     }
 
     /** Moves that would cut the cost of a slot by enough to matter. */
-    public List<Move> improvements() {
-        var moves = new ArrayList<Move>();
+    public List<Improvement> improvements() {
+        var found = new ArrayList<Improvement>();
         for (Query query : running) {
             if (!query.isOpen()) continue;
             for (Slot slot : layout.slotsOf(query)) {
@@ -83,10 +87,11 @@ public final class Rebalancer {
                 boolean worthIt = best.nodes().size() == slot.copies()
                         && gain >= Math.max(LEAST_GAIN_MILLIS, LEAST_GAIN_SHARE * Math.min(500, best.costMillis()));
                 String reason = "it costs " + Math.round(gain) + " ms less there";
-                settle(slot, present, worthIt ? best.nodes() : present, Move.Cause.IMPROVEMENT, reason, moves);
+                settle(slot, present, worthIt ? best.nodes() : present, Move.Cause.IMPROVEMENT, reason)
+                        .ifPresent(move -> found.add(new Improvement(move, gain)));
             }
         }
-        return moves;
+        return found;
     }
 
     /** Replicas that no slot wants, because the console sites have changed, once the slots have theirs. */
@@ -128,14 +133,14 @@ public final class Rebalancer {
         return new Move(joiners, List.of(), Move.Cause.RESLICE, reason, nowMillis);
     }
 
-    private void settle(
-            Slot slot, List<NodeId> present, List<NodeId> chosen, Move.Cause cause, String reason, List<Move> moves) {
+    private Optional<Move> settle(
+            Slot slot, List<NodeId> present, List<NodeId> chosen, Move.Cause cause, String reason) {
         List<Copy> joiners = copies(slot, chosen, present);
         layout.add(slot.query(), slot.partition(), joiners.isEmpty() ? present : chosen);
-        if (joiners.isEmpty()) return;
+        if (joiners.isEmpty()) return Optional.empty();
         var move = new Move(joiners, copies(slot, present, chosen), cause, reason, nowMillis);
-        moves.add(move);
         note(move);
+        return Optional.of(move);
     }
 
     private static List<Copy> copies(Slot slot, List<NodeId> nodes, List<NodeId> except) {

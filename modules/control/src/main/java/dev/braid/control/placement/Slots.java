@@ -4,6 +4,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.operators.plan.Stage;
+import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -20,6 +21,8 @@ final class Slots {
     /** About 10 ms, which is not worth another replica. */
     private static final int NEARLY_AS_NEAR_KM = 1500;
 
+    private static final int SPREAD_SITES = 3;
+
     private final List<Site> sites;
     private final BitSet everywhere = new BitSet();
     private final BitSet consoleSites = new BitSet();
@@ -28,13 +31,19 @@ final class Slots {
     /** The sites of each slot of a final stage. Empty if its two replicas may be anywhere. */
     private final List<BitSet> finalGroups;
 
+    /** The same for a final stage that reads site stages. Gateways read only those at other sites, and need two. */
+    private final List<BitSet> spreadGroups;
+
     Slots(Delays delays) {
         sites = delays.sites();
         everywhere.set(0, sites.size());
         for (int site = 0; site < sites.size(); site++) if (sites.get(site).consoles()) consoleSites.set(site);
         consoles = consoleSites.isEmpty() ? new int[] {0} : farApart(delays);
-        if (consoleSites.cardinality() < 2) finalGroups = List.of();
-        else finalGroups = consoleSites.cardinality() > MOST_CONSOLE_SITES ? byRegion() : withStandbys();
+        int count = consoleSites.cardinality();
+        if (count > MOST_CONSOLE_SITES) finalGroups = byRegion();
+        else finalGroups = count < 2 ? List.of() : singly(withStandbys());
+        boolean enough = count == 0 || count > MOST_CONSOLE_SITES || sites.size() < SPREAD_SITES;
+        spreadGroups = enough ? finalGroups : singly(spread(count < 2 ? consoleSites : withStandbys()));
     }
 
     /** The console sites that stand for them all. */
@@ -45,8 +54,9 @@ final class Slots {
     List<Slot> of(Query query, Partition partition) {
         int[] all = IntStream.range(0, consoles.length).toArray();
         boolean last = query.plan().stages().get(partition.stage()).scope() == Stage.Scope.FINAL;
-        if (!last || finalGroups.isEmpty()) return List.of(new Slot(query, partition, 2, everywhere, all));
-        return finalGroups.stream()
+        List<BitSet> groups = Dataflow.finalStageReadsSites(query.plan()) ? spreadGroups : finalGroups;
+        if (!last || groups.isEmpty()) return List.of(new Slot(query, partition, 2, everywhere, all));
+        return groups.stream()
                 .map(group -> {
                     int[] served = Arrays.stream(all)
                             .filter(c -> group.get(consoles[c]))
@@ -73,13 +83,27 @@ final class Slots {
      * Each console site, and a neighbour to stand by for it. Gateways race the two nearest by the map, and without the
      * neighbour the second could be an ocean away.
      */
-    private List<BitSet> withStandbys() {
+    private BitSet withStandbys() {
         var chosen = (BitSet) consoleSites.clone();
         consoleSites.stream().forEach(site -> {
             int nearest = nearestOther(site, everywhere);
             if (kilometres(site, nearestOther(site, chosen)) > kilometres(site, nearest) + NEARLY_AS_NEAR_KM)
                 chosen.set(nearest);
         });
+        return chosen;
+    }
+
+    private BitSet spread(BitSet some) {
+        var chosen = (BitSet) some.clone();
+        while (chosen.cardinality() < SPREAD_SITES) {
+            var left = (BitSet) everywhere.clone();
+            left.andNot(chosen);
+            chosen.set(nearestOther(consoleSites.nextSetBit(0), left));
+        }
+        return chosen;
+    }
+
+    private static List<BitSet> singly(BitSet chosen) {
         return chosen.stream()
                 .mapToObj(site -> {
                     var group = new BitSet();

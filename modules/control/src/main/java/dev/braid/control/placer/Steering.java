@@ -5,6 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.placement.Rebalancer;
+import dev.braid.control.placement.Rebalancer.Improvement;
 import dev.braid.control.placement.Survey;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.report.ClusterView;
@@ -28,9 +29,11 @@ final class Steering {
     private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
     private static final long REVIEW_NANOS = Seconds.nanos(10);
     private static final long LASTING_NANOS = Seconds.nanos(20);
+    private static final double CLEAR_GAIN_MILLIS = 25;
+    private static final double GAIN_OVER_NOISE = 5;
     private static final long REST_NANOS = Seconds.nanos(300);
 
-    private record Plan(List<Move> repairs, List<Move> reslices, List<Move> improvements, List<Copy> surplus) {}
+    private record Plan(List<Move> repairs, List<Move> reslices, List<Improvement> improvements, List<Copy> surplus) {}
 
     private final Loop loop;
     private final ClusterView view;
@@ -91,9 +94,10 @@ final class Steering {
         for (Move move : ready.repairs()) begin(state, draft, move);
         for (Move move : ready.reslices()) begin(state, draft, move);
         arrivals.values().removeIf(nanos -> loop.nanos() - nanos > REST_NANOS);
-        for (Move move : ready.improvements()) {
+        for (Improvement improvement : ready.improvements()) {
+            Move move = improvement.move();
             Long since = improvableSince.get(move.partition());
-            if (since == null || loop.nanos() - since < LASTING_NANOS) continue;
+            if (since == null || loop.nanos() - since < lastingNanos(improvement)) continue;
             if (isResting(move) || !begin(state, draft, move)) continue;
             for (Copy joiner : move.joiners()) arrivals.put(joiner, loop.nanos());
         }
@@ -113,10 +117,19 @@ final class Steering {
         return new Plan(repairs, reslices, improve ? rebalancer.improvements() : List.of(), surplus);
     }
 
-    private void noteImprovable(List<Move> improvements) {
-        Set<Partition> partitions = improvements.stream().map(Move::partition).collect(Collectors.toSet());
+    private void noteImprovable(List<Improvement> improvements) {
+        Set<Partition> partitions = improvements.stream()
+                .filter(found ->
+                        found.gainMillis() >= GAIN_OVER_NOISE * view.links().noiseMillis())
+                .map(found -> found.move().partition())
+                .collect(Collectors.toSet());
         improvableSince.keySet().retainAll(partitions);
         for (Partition partition : partitions) improvableSince.putIfAbsent(partition, loop.nanos());
+    }
+
+    /** Noise can feign a small gain for as long as a link's samples are kept, so the smaller it is, the longer it must last. */
+    private static long lastingNanos(Improvement improvement) {
+        return (long) (LASTING_NANOS * Math.max(1, CLEAR_GAIN_MILLIS / improvement.gainMillis()));
     }
 
     /** A replica that has just been moved for a gain is not moved for another. */

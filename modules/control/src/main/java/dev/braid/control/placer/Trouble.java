@@ -21,6 +21,7 @@ final class Trouble {
     private static final long CALM_NANOS = Seconds.nanos(30);
     private static final int ON_TIME_WINDOWS = 2;
     private static final long STALL_MILLIS = 100;
+    private static final int BUSY_PERCENT = 50;
     private static final int NODES_PER_CASUALTY = 10;
     private static final int MOST_CASUALTIES_AT_LEAST = 2;
 
@@ -99,9 +100,16 @@ final class Trouble {
         troubledNanos.put(ANYWHERE, loop.nanos());
     }
 
+    /** A trio that is late but idle only waits for sources, and a catch-up takes nothing from it. */
     private boolean sealsLate(Site site) {
         return site.trios().stream()
-                .anyMatch(trio -> Progress.sealsBehind(view, trio).orElse(0) > ON_TIME_WINDOWS);
+                .anyMatch(trio -> Progress.sealsBehind(view, trio).orElse(0) > ON_TIME_WINDOWS
+                        && trio.members().stream().anyMatch(this::isBusy));
+    }
+
+    private boolean isBusy(NodeId node) {
+        NodeReport report = view.report(node);
+        return report != null && (report.loadPercent() >= BUSY_PERCENT || report.stallMillis() >= STALL_MILLIS);
     }
 
     private boolean isCut(Topology topology) {

@@ -23,6 +23,8 @@ public final class LinkHistory {
     private static final double DETOUR_MILLIS = 20;
     private static final double MILLIS_PER_OUTAGE = 8;
     private static final double MOST_OUTAGES = 5;
+    private static final double LARGEST_NOISE_MILLIS = 20;
+    private static final int NOISE_SAMPLES = 64;
     private static final double OUTAGE_HALF_LIFE_NANOS = Seconds.nanos(1800);
 
     /** A link from one site to another. */
@@ -59,6 +61,7 @@ public final class LinkHistory {
     private final SortedMap<String, SortedMap<String, Link>> links = new TreeMap<>();
     private long upheavalNanos;
     private boolean hadUpheaval;
+    private double noiseMillis;
 
     /** A node measures each link only now and then, and reports the same finding until the next. */
     void record(Site from, Site to, Routes.Link sample, long reportNanos) {
@@ -73,6 +76,10 @@ public final class LinkHistory {
             upheavalNanos = reportNanos;
             hadUpheaval = true;
             if (!link.up) link.outages++;
+        }
+        if (link.roundTripMicros > 0 && link.up) {
+            double stepMillis = Math.abs(sample.roundTripMicros() - link.roundTripMicros) / 2000.0;
+            noiseMillis += (Math.min(stepMillis, LARGEST_NOISE_MILLIS) - noiseMillis) / NOISE_SAMPLES;
         }
         link.roundTripMicros = (int) Math.min(Integer.MAX_VALUE, sample.roundTripMicros());
         link.loss = (float) sample.loss();
@@ -96,6 +103,11 @@ public final class LinkHistory {
 
     public SortedMap<String, Link> from(String site) {
         return links.getOrDefault(site, Collections.emptySortedMap());
+    }
+
+    /** By how much a link's delay differs from one measurement to the next, on average over all links lately. */
+    public double noiseMillis() {
+        return noiseMillis;
     }
 
     /** Whether some link has gone down or come back since this time. */
