@@ -27,7 +27,7 @@ only a new session and a comparison.
 ## What the model found
 
 `ModelTest` has one window, one batch, two ballots, one disk that comes back with any part of its contents, one more restart, and a
-last message from each ended life that may be delayed for any time. It has 4.9 million states. Its first form let any message be
+last message from each ended life that may be delayed for any time. It had 4.9 million states. Its first form let any message be
 delayed, and had passed 27 million states and a minute when it met its first violation, too slow for a test.
 
 I had believed the four rules and the fence were enough. The model showed two holes, and a third came up while I was writing it.
@@ -39,7 +39,7 @@ None had appeared in 1,200 random runs of the real code.
 | The same, from damage | A damaged log keeps a vote and loses its batch. | Such a vote is withdrawn after the merge. |
 | An inherited vote decides | A member that had promised a higher ballot inherits a lower vote, which then matches its peer's. | A vote decides only if it equals the promise. |
 
-Dropping any of the 14 conditions in `Rule` breaks a promise. One I could not make fail: with the fence in place, "counts itself in
+Dropping any of the conditions in `Rule` breaks a promise. One I could not make fail: with the fence in place, "counts itself in
 the quorum" is redundant (4.8 million states, no violation). The code keeps to it anyway.
 
 ## Overlapping the two syncs of a receipt
@@ -56,6 +56,55 @@ in the virtual world, but the model breaks it as soon as a restart and a lost di
 
 At first only the first member had a standing ballot. With it dead, the other two promised different ballots and paid a fourth sync: 39 ms
 against 30 with 10 ms syncs. Now each has one, and members promise that of the first who answers promptly: 31 ms.
+
+## A quicker seal
+
+A trace of 45 real nodes at 100,000 rows a second, on a shared machine, gave these medians in milliseconds after a window's end:
+
+| | Last batch taken | First close | Third close | Proposer's vote | Second vote | Sealed and read |
+| --- | --- | --- | --- | --- | --- | --- |
+| Any site | 14 | 17 | 21 | 24 | 28 | 31 |
+| The slowest of 15 | 18 | 23 | 28 | 33 | 42 | 46 |
+
+Nearly half passes before ingest has the last batch. Each sync or hop then costs 3 to 5 ms, and about twice that when the machine is busy.
+Handing the window to its site stage costs under 1 ms. When a member freezes, the sources' own hedge of 50 ms comes first.
+
+**Three equal sets need no vote.** If all three members close with the same batches, every union is that set. So a member
+that hears as much decides after one sync, with rule 1 intact, while Paxos runs on in case one is slow. The window must be *plain*:
+nobody given up on, and no catalog version to announce, which is now fixed when a member judges.
+
+I first required only that nobody had voted for another set. The model broke that in 18 steps: a damaged disk keeps a vote and
+loses its batch, a restarting peer inherits the vote, and it wins later. So a member takes part only in windows that no earlier
+life of it can have touched, which with batches up to 10 s ahead means from 12 s after its start. The model now has 6.2 million states.
+
+**The proposer is the first of those that have judged,** not the first that answers. Two members always choose alike, and a
+slow one isn't waited for. A trace had shown a take-over that began 120 ms after the close, so a turn is now 15 ms and two
+syncs and round trips, not 25 and three. Members no longer join a peer's higher standing ballot, which would only break up a pair.
+
+**A member's last copies of a window leave at once,** without waiting for a sync to start.
+
+In the virtual world, with syncs of up to 10 ms (median and worst, in ms):
+
+| The first member is | First release | Now |
+| --- | --- | --- |
+| Healthy | 31, 37 | 17, 21 |
+| Dead | 32, 40 | 32, 41 |
+| Frozen for 55 ms across each window's end | 60, 64 | 33, 40 |
+| Killed in the first 30 ms after a window's end | 95, 117 | 31, 93 |
+
+Real nodes gained much less. In one run of 45, windows took turns among five variants, 270 seals each, before the proposer's change:
+
+| Variant | p50 | p90 | p99 |
+| --- | --- | --- | --- |
+| The first release's path | 35.0 | 50.9 | 65.0 |
+| With the [second judgement](window-closing.md#starting-again-from-evidence) | 38.9 | 63.2 | 113.8 |
+| And unanimity | 35.0 | 52.1 | 71.4 |
+| And early copies (shipped) | 33.4 | 48.9 | 69.9 |
+| That without the second judgement | 34.1 | 52.0 | 76.8 |
+
+So the speed-ups pay for the safer close, and little more. The last row should have been the quickest, which shows that a difference of 1 or 2 ms
+is noise. The load also has a period of 5 s, which may favour a variant. I had expected unanimity to save 12 ms, but it waits
+for the slowest of three members, and on a shared machine one is usually late. The scripts are in `experiments/seal-delay/`.
 
 ## Cost
 
@@ -93,4 +142,5 @@ on paper that the only copy of a seal could then be lost while the votes behind 
   after it is a torn tail.
 - A damaged index was rebuilt by a scan on every read, and the records that the scan skipped were never fetched again. One test took 107 s
   and failed; it now takes 3 s.
+- `storage` had a second record log, which served only `AtomicFile`. It is gone, and that file's bytes are unchanged.
 - A member with a full disk kept pulling batches that it could not store.

@@ -17,7 +17,7 @@ are sealed in about a second.
 sources concerned the failover grace. With one threshold, I estimated that on a busy machine about one stall in seven would coincide with a dying
 probe and cost 10 s.
 
-**No heartbeats.** A member learns of a peer's failure from its own unanswered messages. An idle trio sends at most 14 messages a second in all.
+**No heartbeats,** at first. A member learns of a peer's failure from its own unanswered messages. An idle trio sends at most 14 messages a second in all.
 
 **The site's clock is the median of three,** and each peer's clock is the highest recent reading, because a message can only be late. Otherwise a
 member that wakes from a long pause reads old timestamps and refuses good batches as being in the future.
@@ -55,7 +55,7 @@ connections sat in the accept queue for 3 s. Netty accepted 16 connections a pas
 
 We also tried giving every source the failover grace for 10 s after any strain (commit `1d44751`). It passed in the virtual world and
 failed the first real `probe-churn` run: it fired on a healthy site, where one dead probe then held three windows for 8 to 10 s, and 63%
-were on time against 100% before. It was taken back. Time in the accept queue is still invisible to ingest.
+were on time against 100% before. It was taken back. Time in the accept queue stayed invisible to ingest.
 
 ## A receipt that waits for its own successor
 
@@ -63,7 +63,7 @@ If one member closes a window early and another dies, a receipt needs the seal. 
 one batch at a time waits for the receipt. I first broke the circle by giving up on the source, which counted it as missing in windows for which it had
 been promised nothing. Now the site just expects no more from it in that window.
 
-## What remains
+## What the first release left
 
 The run with no failures above did not inherit closed windows at a restart, only votes. That went against the fourth rule, and I put the rule back. The
 price: one member can close a window on batches that it alone holds, or before it has heard of a brand-new source. If a second fault follows at once, a
@@ -73,4 +73,74 @@ after a pause, or while its only peer is hesitating, and a torn log keeps no clo
 A sweep of 3,000 fresh seeds then had no wrong window, lost batch or differing receipt, and 6 with a blameless late source. Two causes were plain. A member that
 had merged from one peer long before the other missed sources, so it now compares again once it is ready. And a resent first batch was promised windows that
 had closed since it was first stored.
-That mended four of the six. Seeds 3674 and 4309 of `RandomFaultsTest` still fail, and we have not found out why.
+That mended four of the six. Seeds 3674 and 4309 of `RandomFaultsTest` still failed, and we had not found out why.
+
+## Starting again from evidence
+
+The first release broke the promise in four ways, and held windows needlessly in a fifth. Each is now a test in `BlameTest` or
+`FoundBugsTest`. Under a harsher `RandomFaultsTest` (brief cuts, back-to-back stalls, two crashes as a window closes) that
+release fails 4 of 3,000 seeds.
+
+| Failure | Cause | Rule now |
+| --- | --- | --- |
+| Seed 4309 | With both peers dead, a member closed a window on two batches that it alone held. Restarting members inherit a close. | A member only *judges* alone. It closes once a peer has judged too. |
+| Seed 3674, starved nodes | Stalls too short to be failures stopped the grace's clock, but put a source with one request at a time 4 s behind. It had no excuse, and the clock ran out as it caught up. | Losing half of 2 s is a failure. Late timers count as lost time. |
+| Brief cuts | Nobody happened to be sending, so nobody noticed. | Heartbeats while a trio has sources |
+| One member after another fails a source | The failover grace ran from the first failure only. Found by reading: the first release passes our test of it, by another route. | Another member's failure begins it again. |
+| `probe-churn` | Each 429 renewed the excuse of a probe whose clock was 2.7 s slow. The gateway also reported a wait of 100 ms as a refusal. | A steady lag is a slow clock. A wait only stops the clock. |
+
+Any two members include one that stored a source's first batch, so the second judgement is sound where three guards had
+been likely. A receipt's `open_from` now allows for what the peers have judged. The price is a message, and
+[4 ms](ingest-agreement.md#a-quicker-seal).
+
+Two kinds of excuse became one. An outage is no longer a state of each source: while half are behind, the site keeps renewing
+their failover grace. Excuses run on plain time, so a member that is always slow holds a dead source's window for 10 s.
+The grace's own clock would never have run out there if every receipt took over 100 ms.
+
+### Heartbeats
+
+A cut matters if it swallows a request and TCP's retransmission 200 ms later, since the next comes after the grace.
+
+| Option | Cuts noticed | Messages a second from a member |
+| --- | --- | --- |
+| One every 100 ms (built first) | From 0.2 s, or 0.3 s if a request vanishes | 10, estimated at a tenth of a node's CPU |
+| Only while a batch is overdue (not built) | From 0.2 s, but a vanished request only if the cut outlasts the source's next batch | About 0 |
+| While one is overdue, and after a silent tick (chosen) | From 0.2 s, or 0.4 s if a request vanishes | At most 5 when none is overdue |
+
+I expected a test of every length and phase of cut to fail on the first release. With retransmission it passes; only the
+simulator's seeds and the test of vanishing requests showed the gap.
+
+### What the sweeps found in the new rules
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| `MembershipTest` | Members fetched missing batches on hearing of a peer's close, which now waited for them. | They fetch on its judgement. |
+| 1 of 3,500 seeds | A receipt promised windows to a source whose first batch had been stranded on a cut-off member. I blamed a mark that was never written. That was a bug too, but this seed's taker had dropped the source while skipping ahead. | A source is dropped only if a seal names it or can't be seen, and a resend updates its mark. |
+| 3 of 6,000 seeds | Peers learned of a failure only after its source had moved on with a backlog. | A failure excuses all who used that member since they were last punctual. |
+| A mixed trio | I had removed the 50 ms of waiting after a pause as needless. Without it a source that started during the pause loses those windows, truthfully. | It is back. |
+| The simulator | A stray resend replaced the forwarding node that a member would ask after. | It asks all since the source was last punctual. |
+| The simulator | After a power cut, lost requests came back one by one as their timeouts ran out. That steady lag passed for a slow clock. | Only the newest batch's age counts, and a source from before a restart gets 10 s. |
+
+After the third fix, 10,000, 6,000 and 15,000 fresh seeds passed on successive commits.
+The outside checker's `probe-churn` passed once, with a worst window of 1,094 ms, but that run had no 429.
+
+The judgement travels as an answer to no poll, which the first release ignores. With each start drawing the old or the new
+classes at random, 1,500 seeds gave no wrong window or lost batch, and two late sources, near the old rate.
+
+### Tests that had been loosened
+
+`aSaturatedMemberDoesNotBlameItsSources` has lost its extra second. The starved trio's bound of twice the healthy bytes is back
+for sources that don't hedge (0.98 times). Hedging ones cost 2.44 times, for five times the requests, so that test now bounds the bytes
+for each distinct pair of batch and node. I first allowed no more than when healthy, measured 1.6% more, and allowed 10%.
+
+### What remains
+
+- A loss that no node can see: under 0.2 s, or on the source's own path. A lost SYN costs a second however brief the cut.
+- A source that keeps going back to a failed node, and waits there for longer than the grace. The audit saw four such sources made
+  late by a node that accepted connections a second before it could answer. They are now waited for if three or more, and half of those
+  that left, fall silent together. Waiting for each one would cover the rest, but then every probe that died while a member was down
+  would hold its site for 10 s, and the failover grace is meant to end once a source has caught up elsewhere.
+- On paper: a member closes, its seconder loses power before syncing, and the first loses its disk between greeting the
+  restarted one and sending it the batches. No seed has shown it. The receipt would say "late" truthfully.
+- The slow-clock rule is a heuristic. A brand-new source whose backlog drains at exactly real time, for reasons that no member
+  sees, would be taken for one.

@@ -169,4 +169,24 @@ class BlameTest {
             assertThat(SavingTest.late(site.run(250).save(0, resent))).isEmpty();
         }
     }
+
+    @Test
+    void sourcesThatGoBackToARestartingMemberTogetherAreWaitedFor() {
+        for (int i = 0; i < 12; i++) site.addProbe(i % 3, false);
+        site.run(15_000).machine(2).kill();
+        site.run(15_000).runToPhase(900);
+        for (int i = 2; i < 12; i += 3) site.probes.get(i).queueMillis = 1000;
+        site.run(1500).machine(2).start();
+        site.probes.forEach(probe -> probe.queueMillis = 0);
+        Promises.check(site.run(3000));
+    }
+
+    @Test
+    void aSourceThatDiesLongAfterItsMemberCostsOnlyTheGrace() {
+        site.addProbes(12, false);
+        site.run(15_000).machine(2).kill();
+        long window = site.run(3000).window();
+        site.probes.get(2).die();
+        assertThat(site.run(12_000).worstDelayMillis(window)).isBetween(500L, 520L);
+    }
 }

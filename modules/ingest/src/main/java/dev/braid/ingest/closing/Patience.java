@@ -70,13 +70,17 @@ final class Patience {
         int overdue = 0;
         int[] sources = new int[Roster.UNKNOWN + 1];
         int[] silentSources = new int[sources.length];
+        int[] leavers = new int[sources.length];
+        int[] silentLeavers = new int[sources.length];
         for (Source source : roster.awaited()) {
             long grace = source.stream.graceMillis();
             boolean isSilent = !source.covers(window) || source.overdueMillis(nowMillis) > grace;
             sources[source.taker]++;
+            leavers[source.formerTaker]++;
             if (isSilent) {
                 silent.add(source);
                 silentSources[source.taker]++;
+                silentLeavers[source.formerTaker]++;
             }
             if (isSilent || source.overdueMillis(nowMillis) > grace / 4) overdue++;
         }
@@ -86,8 +90,13 @@ final class Patience {
             boolean withItsMember = taker != Roster.UNKNOWN
                     && sources[taker] >= FEWEST_TO_BLAME_A_MEMBER
                     && silentSources[taker] == sources[taker];
-            if (source.excuse.remainingMillis(source.stream, endedAt) > 0 || !(isHalf(silent.size()) || withItsMember))
-                continue;
+            // Sources that prefer one node try it again and again, and hang there once it accepts but can't answer.
+            int former = source.formerTaker;
+            boolean wentBack = roster.isOut(former, source)
+                    && silentLeavers[former] >= FEWEST_TO_BLAME_A_MEMBER
+                    && 2 * silentLeavers[former] >= leavers[former];
+            boolean shared = isHalf(silent.size()) || withItsMember || wentBack;
+            if (!shared || source.excuse.remainingMillis(source.stream, endedAt) > 0) continue;
             source.excuse.renew(Roster.NOBODY, health.nowMillis());
             wait = true;
         }

@@ -45,6 +45,7 @@ public final class Roster {
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private long lastTroubleAt;
     private int outOfTouch = EVERYBODY & ~(1 << SELF);
+    private final long[] backAt = new long[2];
     private long judgedBefore;
     private final long[] peersJudgedBefore = new long[2];
 
@@ -215,7 +216,15 @@ public final class Roster {
 
     void inTouch(int slot, boolean now) {
         outOfTouch = now ? outOfTouch & ~(1 << slot) : outOfTouch | 1 << slot;
-        if (!now) excuse(1 << slot);
+        if (now) backAt[slot] = health.nowMillis();
+        else excuse(1 << slot);
+    }
+
+    /** Whether a member is a peer that is out of touch, or has only just come back. */
+    boolean isOut(int member, Source source) {
+        return member < SELF
+                && ((outOfTouch & 1 << member) != 0
+                        || health.nowMillis() - backAt[member] < source.stream.failoverGraceMillis());
     }
 
     /** For all that this member knows, the whole site has been unable to save. */
@@ -299,6 +308,8 @@ public final class Roster {
         if (batch.until() >= source.newestUntil) {
             source.newestUntil = batch.until();
             source.newestSpan = batch.until() - batch.from();
+            if (taker != source.taker && source.taker != UNKNOWN && !isOut(source.formerTaker, source))
+                source.formerTaker = source.taker;
             source.taker = taker;
             source.members = NOBODY;
             if (nowMillis - batch.until() <= source.stream.graceMillis() / 2) {

@@ -23,6 +23,8 @@ final class Source {
 
     /** The member that took its newest batch. */
     int taker = Roster.UNKNOWN;
+    /** The member that it last moved away from, and may go back to. */
+    int formerTaker = Roster.UNKNOWN;
 
     /** The members that it has sent that batch to, one bit each. It may go on with any of them. */
     int members;
