@@ -6,7 +6,6 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
-import dev.braid.simulator.check.Drops;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
@@ -111,7 +110,6 @@ SELECT COUNT(*) AS prefixes, SUM(rtt_us) AS total FROM LATEST(TABLE times, DESCR
                 .filter(site -> before.topology().findSite(site.name()) == null)
                 .forEach(this::startSources));
         cluster.onChange(new CatalogCensus(cluster.census)::count);
-        var drops = new Drops(cluster);
         followNewQueries();
         world.runFor(Duration.ofSeconds(2));
 
@@ -132,7 +130,7 @@ SELECT COUNT(*) AS prefixes, SUM(rtt_us) AS total FROM LATEST(TABLE times, DESCR
         await("no-receipt", () -> sources.stream().allMatch(Source::finished), () -> "some batches are not saved");
         awaitRecovery();
         new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
-        new ResultCheck(cluster, sources, deliveries, drops).run();
+        new ResultCheck(cluster, sources, deliveries).run();
         int batches = sources.stream().mapToInt(source -> source.batches.size()).sum();
         long bytes = world.network()
                 .bytes(path -> !cluster.siteOf(path.from)

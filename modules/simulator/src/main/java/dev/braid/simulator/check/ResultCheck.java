@@ -30,12 +30,10 @@ public final class ResultCheck {
 
     private final Catalog catalog;
     private final Deliveries deliveries;
-    private final Drops drops;
     private final Map<Long, Set<String>> lateSources = new HashMap<>();
     private final Map<Long, Map<Feeder, List<Batch>>> counted = new HashMap<>();
 
-    public ResultCheck(SimulatedCluster cluster, List<Source> sources, Deliveries deliveries, Drops drops) {
-        this.drops = drops;
+    public ResultCheck(SimulatedCluster cluster, List<Source> sources, Deliveries deliveries) {
         catalog = cluster.catalog();
         this.deliveries = deliveries;
         for (Source source : sources)
@@ -63,14 +61,14 @@ public final class ResultCheck {
                     throw new Violation("invented-window", name + " window " + window + " belongs to no version");
     }
 
-    private boolean answersFor(Query query, String name, long window) {
-        return query.name().equals(name) && window >= query.firstWindow() && window < drops.end(query);
+    private static boolean answersFor(Query query, String name, long window) {
+        return query.name().equals(name) && window >= query.firstWindow() && window < query.endWindow();
     }
 
     private void check(Query query) {
         SortedMap<Long, ResultWindow> delivered = deliveries
                 .of(query.name())
-                .subMap(query.firstWindow(), Math.max(query.firstWindow(), drops.end(query)));
+                .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
         var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), query.inputFromWindow());
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));

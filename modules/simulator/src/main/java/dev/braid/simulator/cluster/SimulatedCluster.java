@@ -35,8 +35,7 @@ public final class SimulatedCluster {
     private record BriefCut(List<NodeId> nodes, long sinceMillis) {}
 
     /** One start of a node. */
-    public record Running(
-            NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics, long sinceMillis) {}
+    public record Running(NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics) {}
 
     public final World world;
     public final Census census = new Census();
@@ -89,13 +88,7 @@ public final class SimulatedCluster {
             Member member = Member.start(platform, itsFile, node.id(), planner);
             latest.put(
                     node.id(),
-                    new Running(
-                            node.id(),
-                            platform.loop(),
-                            member,
-                            new Subscriptions(platform.loop()),
-                            metrics,
-                            world.millis()));
+                    new Running(node.id(), platform.loop(), member, new Subscriptions(platform.loop()), metrics));
             member.control().watch(this::learn);
         });
     }
