@@ -34,9 +34,27 @@ Two details came from measuring and reading:
 
 The training includes loss, a crash, a pause and a cut. Compiled code that meets a new branch is thrown away, and a fault is the worst time for that.
 
-The price is about 8 CPU-seconds before a node is ready: 45 to 55 s for 180 at once, and 10 to 12 s for one that restarts under load. It serves
-all the while, and only `/ready` waits. When 60 nodes restarted together, the machine was saturated for 55 s and windows ran up to 20 s late, so the
-optimising compiler now runs at the lowest priority.
+The price is about 8 CPU-seconds before a node is ready, or 45 to 55 s for 180 at once. It serves all the while, and only `/ready` waits.
+
+### Restarts are the other way round
+
+At first every start warmed up. When 60 nodes restarted together, the machine was saturated for 55 s and windows ran up to 20 s late. We gave the
+optimising compiler the lowest priority, and shipped that without measuring it (8b53b0d). On one-core machines a site that lost power then
+never caught up. A method that waits in that compiler's queue gets no quick code meanwhile, so it stays interpreted, and the interpreter takes the core.
+
+So we restarted a whole trio after 5 s, with 200 probes holding a backlog, and all of it on two cores:
+
+| On restart | Worst windows (p99) | Ready again after |
+| --- | --- | --- |
+| Warm-up, with the optimiser at low priority | 43 s | 67 s |
+| Warm-up | 32 s | 42 s |
+| Warm-up through the quick compiler first, optimiser at low priority | 23 s | 45 s |
+| The same at normal priority, three runs | 19 to 23 s | 33 to 43 s |
+| **No warm-up (chosen)**, two runs | 13 and 14 s | 7 s |
+| No warm-up, and the quick compiler alone | 10 s | 5 s |
+
+Compiling ahead pays only while nobody is waiting. So a node warms up only on an empty data directory. A replaced disk still takes the slow way, with
+its two peers there to carry the load, and so does a new cluster whose probes don't wait for `/ready`.
 
 ## 2. Abandoned requests used up the probes' ports
 

@@ -4,7 +4,6 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.member.Member;
 import dev.braid.node.shell.Fatal;
-import dev.braid.node.shell.OptimiserPriority;
 import dev.braid.platform.Tool;
 import dev.braid.sql.SqlPlanner;
 import dev.braid.wire.MalformedException;
@@ -32,7 +31,6 @@ public final class NodeCommand implements Tool {
         if (!cluster.topology().contains(self))
             throw new MalformedException(clusterFile + " has no node named " + name);
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Fatal.halt(cause));
-        OptimiserPriority.lower();
         try (var node = new RunningNode(
                 cluster,
                 self,

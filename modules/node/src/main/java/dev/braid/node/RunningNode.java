@@ -77,10 +77,11 @@ public final class RunningNode implements AutoCloseable {
             var network = new UdpNetwork(loop, metrics);
             var server = new HttpServer(shell.limits(), certificate, metrics);
             listen(peerAddress, () -> network.bind(peerAddress));
+            loop.execute(() -> start(boot.apply(new Platform(loop, network, disk, metrics)), server, certificate));
+            // Only now, since a probe that is refused moves on sooner than one that is kept waiting.
             listen(
                     httpAddress,
                     () -> server.bind(loop.eventLoop(), shell.sockets().serverChannels(), httpAddress));
-            loop.execute(() -> start(boot.apply(new Platform(loop, network, disk, metrics)), server, certificate));
         } catch (IOException refusal) {
             loop.close();
             throw refusal;

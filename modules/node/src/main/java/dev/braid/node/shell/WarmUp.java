@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the JVM compile a node's code before clients come. The ahead-of-time cache knows which methods will be hot, and the
+ * Has the JVM compile a new node's code before clients come. The ahead-of-time cache knows which methods will be hot, and the
  * JVM compiles each as soon as the classes that it uses are initialised. Left alone, the first requests would initialise
  * them, and would then compete with the compilers for half a minute.
  *
