@@ -116,7 +116,8 @@ One cause was a quadratic scan in ingest, and the heaps were at least partly Ser
 third. A pass parsed every request that was ready, so with thousands waiting, peers' datagrams and the timers waited too,
 and a member that is silent for 600 ms counts as failed. `BatchQueue` now gives parsing 4 ms of a pass, and answers 429 to
 what has waited a second. That hides the delay from ingest, which had noticed long passes and excused the sources, so the
-queue tells it whenever a batch has waited 100 ms.
+queue tells it whenever a batch has waited 100 ms. A fixed 4 ms proved too little on a cold node with one core: its passes took 25 ms, and
+it refused 6,521 requests while it saved 881. Parsing now gets as long as the rest of the pass took, up to 40 ms.
 
 This is tested against a scripted clock, and not proven on a real trio. In the one real overload since (1.6 million binary
 rows/s, on a machine with a load average of 200) the lab found no promise broken, and after 53 s the largest node held

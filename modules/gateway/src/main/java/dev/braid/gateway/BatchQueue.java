@@ -21,7 +21,7 @@ final class BatchQueue {
     /** Enough to keep the workers busy for a pass, and too few to hold up a window's operators behind them. */
     private static final int MEDIUM_PARSES_PER_PROCESSOR = 8;
 
-    private static final long SLICE_NANOS = 4_000_000;
+    private static final long LEAST_SLICE_NANOS = 4_000_000, MOST_SLICE_NANOS = 40_000_000;
     private static final long MOST_WAIT_NANOS = 1_000_000_000;
 
     /** Well within the default grace, after which a source would be given up on. */
@@ -54,6 +54,7 @@ final class BatchQueue {
     private final Lane large;
     private final List<Lane> lanes;
     private boolean draining;
+    private long deferredNanos;
     private boolean watching;
 
     /** {@code heldUp} is called while a batch is slow to reach ingest, which must not blame its source. */
@@ -74,14 +75,17 @@ final class BatchQueue {
     private void drainSoon() {
         if (draining) return;
         draining = true;
+        deferredNanos = loop.nanos();
         loop.defer(this::drain);
     }
 
     private void drain() {
         long startNanos = loop.nanos();
-        for (Lane lane : lanes) while (loop.nanos() - startNanos < SLICE_NANOS && advance(lane)) {}
+        // As long as the rest of the pass took, or a slow node would spend it all on requests that it then refuses.
+        long sliceNanos = Math.clamp(startNanos - deferredNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
+        for (Lane lane : lanes) while (loop.nanos() - startNanos < sliceNanos && advance(lane)) {}
         draining = false;
-        if (loop.nanos() - startNanos >= SLICE_NANOS) drainSoon();
+        if (loop.nanos() - startNanos >= sliceNanos) drainSoon();
         watch();
     }
 

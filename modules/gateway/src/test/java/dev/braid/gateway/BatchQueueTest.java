@@ -88,6 +88,16 @@ class BatchQueueTest {
     }
 
     @Test
+    void aSlowLoopStillGivesHalfItsTimeToParsing() {
+        add(200, 1000);
+        while (!loop.deferred.isEmpty()) {
+            loop.nanos += 30 * MILLI;
+            loop.pass();
+        }
+        assertThat(List.of(saved, refused)).containsExactly(200, 0);
+    }
+
+    @Test
     void largeBodiesGoOneAtATimeWithoutHoldingUpSmallOnes() {
         add(3, 16 << 20);
         add(1, 1000);
