@@ -1,10 +1,13 @@
 #!/usr/bin/env bash
-# run.sh PATCH|shipped TESTS [MAVEN OPTION...]: prints the tests' figures for three seeds, from a scratch copy of HEAD.
+# run.sh PATCH|shipped TESTS [MAVEN OPTION...]: prints the tests' figures for three seeds, from a scratch copy of HEAD
+# or of the commit that the patch's first line names.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
-git -C "$here/../.." archive HEAD | tar -x -C "$copy"
+commit=HEAD
+[[ $1 == shipped ]] || commit=$(sed -n '1s/^Applies to //p' "$here/$1.patch")
+git -C "$here/../.." archive "$commit" | tar -x -C "$copy"
 cd "$copy"
 [[ $1 == shipped ]] || patch -s -p1 <"$here/$1.patch"
 for seed in 1 2 3; do

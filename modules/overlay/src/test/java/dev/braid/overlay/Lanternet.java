@@ -58,6 +58,10 @@ final class Lanternet {
         });
     }
 
+    void capAll(double timesUsual) {
+        Job.forEachLink((a, b) -> globe.cap(a, b, Math.max(0.2, timesUsual * usualMegabits.get(a + b)), 250));
+    }
+
     double usualMegabits() {
         return usualMegabits.values().stream().mapToDouble(Double::doubleValue).sum();
     }

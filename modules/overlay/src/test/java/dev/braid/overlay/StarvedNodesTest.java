@@ -29,6 +29,7 @@ class StarvedNodesTest {
     @Test
     void longStalls() {
         starve(1.5);
+        assertThat(job.largeMillis(100)).isLessThan(10_000);
     }
 
     @Test

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-/** The Atlantic is cut while no detour has room for more than half of it. Copies and repeats must not make that worse. */
+/** Cables with little room beyond their usual traffic. Copies, repeats and probes must not make that worse. */
 class TightCapsTest {
     private final Globe globe = new Globe(BadNetworkTest.SEED, 20, 3);
     private final Lanternet job = new Lanternet(globe);
@@ -24,6 +24,23 @@ class TightCapsTest {
         globe.changeWide(path -> path.loss = 0);
         globe.run(3);
         cutUnderCaps("tight caps after loss");
+    }
+
+    /** No detour can help here. The caps come at once, so the first windows overflow every queue, and the
+     * backlog then drains at a fifth of a window a second. */
+    @Test
+    void trafficSettlesWhenEveryCableIsNarrow() {
+        job.capAll(1.3);
+        globe.run(50);
+        long from = job.traffic.window(), before = globe.bytesBetweenRegions();
+        globe.run(20);
+        double megabits = (globe.bytesBetweenRegions() - before) * 8e-6 / 20;
+        long small = Traffic.percentile(Traffic.delays(job.anomalies, from), 99);
+        long large = Traffic.percentile(Traffic.delays(job.large, from), 99);
+        System.out.printf("all narrow: small p99 %d | large p99 %d | %.1f Mbit/s%n", small, large, megabits);
+        assertThat(megabits).isLessThan(1.3 * job.usualMegabits());
+        assertThat(small).isLessThan(500);
+        assertThat(large).isLessThan(2000);
     }
 
     private void cutUnderCaps(String name) {

@@ -133,6 +133,11 @@ public final class Links {
         return new ArrayList<>(peers.values());
     }
 
+    /** Whether some cable from this node is so full that anything sent for safety's sake does harm. */
+    public boolean jammed() {
+        return weather.jammed(loop.nanos());
+    }
+
     public void tick() {
         long now = loop.nanos();
         long late = ticks == 0 ? 0 : now - tickedAt - TICK_NANOS;

@@ -20,6 +20,8 @@ final class Outbox {
     private final Queue<Chunk> catchUp = new PriorityQueue<>(BY_RANK);
     private final RecentPeak burst;
     private long bulkBytes;
+    private final RecentPeak oneWindow;
+    private long windowBytes;
     private long burstAt;
     private long burstWindow = Long.MIN_VALUE;
     private long urgentBytes;
@@ -28,13 +30,17 @@ final class Outbox {
 
     Outbox(long now) {
         burst = new RecentPeak(Nanos.SECOND, now);
+        oneWindow = new RecentPeak(2 * Nanos.SECOND, now);
         burstAt = now - Nanos.AGES;
     }
 
     void add(Chunk chunk, long now) {
         chunk.order = nextOrder++;
         enqueue(chunk);
-        if (chunk.window() <= burstWindow || chunk.lane() != Lane.BULK) return;
+        if (chunk.window() < burstWindow || chunk.lane() != Lane.BULK) return;
+        windowBytes = (chunk.window() == burstWindow ? windowBytes : 0) + chunk.size();
+        oneWindow.add(windowBytes, now);
+        if (chunk.window() == burstWindow) return;
         burstWindow = chunk.window();
         if (now - burstAt > BURST_GAP_NANOS) burstAt = now;
     }
@@ -76,9 +82,10 @@ final class Outbox {
     }
 
     /** The most bulk that has waited at once lately: the size of a window's burst. */
-    long burstBytes(long now) {
+    long burstBytes(boolean jammed, long now) {
         burst.add(bulkBytes, now);
-        return burst.value();
+        // A backlog must not raise the rate into the queue that caused it.
+        return jammed && burstWindow != Long.MIN_VALUE ? Math.min(burst.value(), oneWindow.value()) : burst.value();
     }
 
     /** Puts each chunk in its present lane, and drops those that are obsolete. */

@@ -20,6 +20,9 @@ final class Path {
     private static final int SIZE_TOLERANCE_BYTES = 48;
     private static final int MAX_OVERDUE = 1024;
     private static final long BACKOFF_NANOS = 50 * Nanos.MILLI;
+    private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
+    private static final long JAMMED_SILENCE_NANOS = 5 * Nanos.SECOND;
+    private static final long QUEUE_MEMORY_NANOS = 10 * Nanos.SECOND;
     private static final long SUSPECT_FLIGHT_BYTES = 4L * Chunk.MAX_BYTES;
 
     final int id;
@@ -50,6 +53,7 @@ final class Path {
     private long lastMissAt;
     private long answeredSendAt;
     private long answeredAt;
+    private long queuedAt;
     private long sentAt;
     private long upSince;
 
@@ -69,7 +73,7 @@ final class Path {
         this.sluggishness = sluggishness;
         this.delays = delays;
         this.congestion = congestion;
-        struckAt = answeredSendAt = firstMissAt = lastMissAt = answeredAt = sentAt = now - Nanos.AGES;
+        struckAt = answeredSendAt = firstMissAt = lastMissAt = answeredAt = queuedAt = sentAt = now - Nanos.AGES;
     }
 
     PathHeader nextHeader(Answer answer, long now) {
@@ -89,6 +93,7 @@ final class Path {
         boolean wasMeasured = delays.measured();
         delays.add(ack, now);
         congestion.answered(delays, now);
+        if (delays.roundTripNanos() - delays.leastRoundTripNanos() > QUEUED_NANOS) queuedAt = now;
         answeredAt = now;
         answeredSendAt = now - delays.newestRoundTripNanos();
         boolean steady = wasMeasured && strikes < 2;
@@ -137,7 +142,18 @@ final class Path {
         doubtedBytes = 0;
     }
 
+    /** Whether this path's own recent answers came through a jam. */
+    boolean jammed(long now) {
+        return congestion.jammed(now) && now - answeredAt < JAMMED_SILENCE_NANOS && queuedLately(now);
+    }
+
+    boolean queuedLately(long now) {
+        return now - queuedAt < QUEUE_MEMORY_NANOS;
+    }
+
     private void strike(Packet missed, long now) {
+        // A full queue explains the loss, and a detour would load two more cables.
+        if (strikes == 0 && jammed(now)) return;
         if (strikes++ == 0) firstMissAt = missed.sentAt;
         lastMissAt = missed.sentAt;
         struckAt = now;

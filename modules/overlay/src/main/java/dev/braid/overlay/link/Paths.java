@@ -68,6 +68,11 @@ final class Paths {
         return reach == Reach.WORLD && direct.congestion.overloaded(now) && sluggishness.nanos(now) < Nanos.SECOND;
     }
 
+    /** Probing detours for every flow on a jammed cable would take more bytes than their frames do. Only bulk looks for room. */
+    private boolean sitsOutJam(long now) {
+        return primary.isDirect() && direct.jammed(now) && now - bulkAt > CALM_AFTER_NANOS;
+    }
+
     /** Whether the detours carry nothing but copies. */
     private boolean standingBy(long now) {
         return well() && !spills(now);
@@ -152,7 +157,7 @@ final class Paths {
         for (Path path : all)
             if (path != lead
                     && standsIn(path, now)
-                    && !(straight && path.congestion.overflowedLately(now))
+                    && !(straight && (path.congestion.overflowedLately(now) || path.queuedLately(now)))
                     && !path.forward.isDirect()
                     && path.cost() < shortest + STRIPE_SLACK_NANOS) carriers.add(path);
         return carriers.isEmpty() ? List.of(lead) : carriers;
@@ -199,6 +204,7 @@ final class Paths {
         failingStandbys.add(failing, now);
         boolean poor = direct.cost() > 2 * direct.delays.leastRoundTripNanos() + 100 * Nanos.MILLI;
         if (lead(now) == null) gamble(now);
+        else if (sitsOutJam(now)) while (all.size() > 1) drop(all.getLast());
         else if (!primary.isDirect() || direct.suspect() || poor) widen(now);
         else keepStandbys(now);
     }
@@ -218,12 +224,13 @@ final class Paths {
     /** Data proves the primary. The others need a packet now and then, and a direct path that is out of use often. */
     boolean dueForProbe(Path path, long now) {
         if (!path.idle() || (path == primary.path() && path.sound())) return false;
-        return path.down() || path.quietNanos(now) > (path == direct ? Nanos.SECOND / 3 : 2 * Nanos.SECOND);
+        long gap = path == direct ? Nanos.SECOND / 3 : 2 * Nanos.SECOND;
+        return path.congestion.jammed(now) ? path.quietNanos(now) > 2 * gap : path.down() || path.quietNanos(now) > gap;
     }
 
     private void widen(long now) {
         troubledAt = now;
-        if (now - nominatedAt < RENOMINATE_NANOS) return;
+        if (now - nominatedAt < RENOMINATE_NANOS || sitsOutJam(now)) return;
         nominate(reach == Reach.SITE ? 1 : reach == Reach.REGION ? 2 : MAX_OCEAN_DETOURS, now);
         nominatedAt = now;
         // If only the way back is cut, the data can still go straight.
@@ -236,7 +243,7 @@ final class Paths {
     private void keepStandbys(long now) {
         int standbys = now - bulkAt < CALM_AFTER_NANOS ? BULK_STANDBYS : now - guardedAt < CALM_AFTER_NANOS ? 1 : 0;
         // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
-        if (standbys > 0) standbys += (int) failingStandbys.value();
+        if (standbys > 0 && !direct.congestion.jammed(now)) standbys += (int) failingStandbys.value();
         if (reach != Reach.WORLD) standbys = 0;
         if (now - troubledAt > CALM_AFTER_NANOS) {
             for (int i = all.size() - 1; i > 0; i--) if (!suitsAsStandby(all.get(i), now)) drop(all.get(i));

@@ -20,6 +20,7 @@ public final class Peer implements Link {
 
     private static final long FORGET_NANOS = SESSION_SILENCE_NANOS + 10 * Nanos.SECOND;
 
+    private static final long STARVED_NANOS = 100 * Nanos.MILLI;
     private static final long MAX_ARREARS_NANOS = 100 * Nanos.MILLI;
 
     /** What is known of the direct path. */
@@ -264,7 +265,7 @@ public final class Peer implements Link {
         if (!outbox.has(lane) || (lane == Lane.CATCH_UP && outbox.has(Lane.BULK))) return wakeAt;
         long dueAt = now - Math.clamp(now - bulkDueAt, 0, MAX_ARREARS_NANOS);
         List<Path> stripes = paths.stripes(now);
-        long burstBytes = outbox.burstBytes(now) / Math.max(1, stripes.size());
+        long burstBytes = outbox.burstBytes(cableJammed(now), now) / Math.max(1, stripes.size());
         for (boolean sent = true; sent; ) {
             sent = false;
             for (int i = 0; i < stripes.size() && outbox.has(lane); i++) {
@@ -286,6 +287,12 @@ public final class Peer implements Link {
             wakeAt = Nanos.earlier(wakeAt, readyAt(path, lane, now));
         }
         return wakeAt;
+    }
+
+    /** Ends that stall look like a jam too, but their backlog must be sent in the moments when they run. */
+    private boolean cableJammed(long now) {
+        long stall = Math.max(links.stallMillis() * Nanos.MILLI, paths.direct.delays.peerStallNanos());
+        return paths.direct.congestion.jammed(now) && stall < STARVED_NANOS;
     }
 
     private long readyAt(Path path, Lane lane, long now) {

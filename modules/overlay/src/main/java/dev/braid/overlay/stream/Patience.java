@@ -7,7 +7,7 @@ import dev.braid.overlay.link.Nanos;
 final class Patience {
     private static final long START_NANOS = 250 * Nanos.MILLI;
     private static final long SYMBOL_NANOS = Nanos.SECOND;
-    private static final long CATCH_UP_NANOS = 3 * Nanos.SECOND;
+    private static final long LONG_NANOS = 3 * Nanos.SECOND;
     private static final int WHOLE_FOR_WINDOWS = 3;
 
     private final Lineup lineup;
@@ -29,10 +29,11 @@ final class Patience {
     /**
      * Runs out once a sender that was counted on is slow to start on the cursor's frame, or the symbols stop coming.
      *
+     * @param hurried false for catch-up, and in a jam
      * @param seenAt when the first sender showed that it has the frame
      * @param symbolAt when the last symbol of any frame came
      */
-    void watch(long cursor, boolean needed, long seenAt, long symbolAt, long now) {
+    void watch(long cursor, boolean hurried, long seenAt, long symbolAt, long now) {
         boolean divided = false;
         boolean allStarted = true;
         for (Feed feed : lineup.feeds()) {
@@ -42,7 +43,7 @@ final class Patience {
         if (allStarted) wholeBefore = Math.min(wholeBefore, lostAt + 1);
         if (!divided || cursor < wholeBefore) return;
         // Once both have the frame, a delay is probably the network's, and twice the bytes would only add to it.
-        long wait = !needed ? CATCH_UP_NANOS : allStarted ? SYMBOL_NANOS : START_NANOS;
+        long wait = !hurried ? LONG_NANOS : allStarted ? SYMBOL_NANOS : START_NANOS;
         long deadline = (allStarted ? Nanos.later(seenAt, symbolAt) : seenAt) + wait;
         if (deadline - now > 0) alarm.noLaterThan(deadline);
         else {

@@ -170,9 +170,13 @@ final class Race implements FrameStreams.Subscription {
         if (closed) return;
         long now = loop.nanos();
         long waited = cursor < limit ? now - Nanos.later(waitingSince, symbolAt) : 0;
-        lineup.review(cursor, waited > ASK_ALL_NANOS ? Lineup.ALL : waited > STUCK_NANOS ? 1 : 0, now);
+        lineup.review(
+                cursor,
+                waited > ASK_ALL_NANOS && !subscriptions.jammed() ? Lineup.ALL : waited > STUCK_NANOS ? 1 : 0,
+                now);
         Entry awaited = entries.get(cursor);
-        if (awaited != null) patience.watch(cursor, cursor >= needed(now), awaited.seenAt, symbolAt, now);
+        boolean hurried = cursor >= needed(now) && !subscriptions.jammed();
+        if (awaited != null) patience.watch(cursor, hurried, awaited.seenAt, symbolAt, now);
         tellSenders(waited > STUCK_NANOS, now);
         if (reportedGone != cursor && lineup.allSayGone(cursor)) {
             reportedGone = cursor;
@@ -189,7 +193,7 @@ final class Race implements FrameStreams.Subscription {
             boolean doubt = stuck || !feed.keepsUp(cursor);
             boolean routine = small && !doubt && feed.canWait(cursor, end) && feed.wasTold(cursor, needed, share);
             // Asking again is also what uncovers a sender's restart.
-            long repeatNanos = doubt ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
+            long repeatNanos = doubt && !subscriptions.jammed() ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
             if (roundDue || !routine) feed.tell(key, cursor, end, needed, share, repeatNanos, now);
         }
         roundDue = false;

@@ -72,6 +72,10 @@ public final class Subscriptions {
         for (Race race : races) race.tick(round);
     }
 
+    boolean jammed() {
+        return links.jammed();
+    }
+
     /** Whether this node stood still until less than a second ago. */
     boolean justWoke(long now) {
         return now - tickedAt > PAUSE_NANOS || now - wokeAt < Nanos.SECOND;
