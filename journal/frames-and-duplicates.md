@@ -70,3 +70,15 @@ machine was starved into nonsense. In the second, at ee017b1, every window was o
 
 So the lag cost at most 16% at 30 s and 22% at five minutes. The catch-up cost up to 50%, and about 10 MiB a node stayed. We put that
 down to the second runner that a site stage makes for old windows, which was never freed. It now goes after a second without use.
+
+The same run at 5dff50b, again on time and exact:
+
+| Live heap, MiB | Before | 30 s behind | 294 s behind | 1 s after it woke | 10 s after |
+| --- | --- | --- | --- | --- | --- |
+| Its site mates | 59.4, 46.0 | 60.5, 42.5 | 61.5, 44.8 | 144.8, 65.1 | 127.9, 50.5 |
+| Its twin, and that one's mate | 63.7, 54.5 | 62.3, 55.1 | 64.9, 56.7 | 73.8, 57.1 | 59.5, 49.4 |
+| The third site | 29.7, 37.3, 50.0 | 26.7, 35.9, 49.3 | 29.0, 38.2, 51.0 | 29.6, 37.6, 50.4 | 26.5, 36.0, 48.8 |
+
+While the replica was behind, no heap grew by more than 4%. Outside its site the catch-up cost at most 16%, and nothing stayed. But one
+site mate more than doubled, so **the scenario still fails** its limit of a quarter, on the last two measurements. The woken node is also
+a member of their trio, and has five minutes of batches to fetch from them. We suspect that copying, and took no histogram to show it.

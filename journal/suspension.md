@@ -95,7 +95,7 @@ a frame from its twin. The first try took one frame at a time, at 0.8 s each, an
 The rule also leaves a final replica with one sender for its own region, when the other twin shares its site. If that sender
 dies, the final replica at the neighbouring site serves the consoles.
 
-Three more things came out of the simulator and a review:
+Four more things came out of the simulator and a review:
 
 - **A planned change could still cut in the past.** A placer proposed a hold three windows ahead and lost power. Its successor
   published it 8 s later, when consoles had passed it, and then they lost power too. An end that doesn't rest on anybody's memory,
@@ -104,3 +104,6 @@ Three more things came out of the simulator and a review:
   sites a console site has only one node that it may read, so there the rule is off, and suspending a console site takes force.
 - **It hid a disagreement between twins.** A final replica with one sender has no digests to compare, and went on after the others
   had stopped. In `ChangeTest` the broken query ran two windows too long. A replica that sees a mismatch now tells every final replica.
+- **Input that is read late got round the hold.** In about one of 2,500 two-site seeds, a site that had missed a planned change
+  finished the window at its end. The query read only earlier windows, so that needed no frame that the hold forbade. A stage now
+  stops as many windows before the limit as results lag behind it.

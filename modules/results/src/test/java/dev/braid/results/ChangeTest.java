@@ -10,6 +10,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
@@ -126,6 +127,21 @@ class ChangeTest {
         rig.publish();
         rig.run(3);
         assertThat(rig.report("a2-1", slice(0, 1)).nextWindow()).isEqualTo(reached);
+    }
+
+    /** A query that reads all its input late would otherwise give the window at its end to a site that missed the news. */
+    @Test
+    void inputThatIsReadAWindowLateStopsAWindowBeforeTheEnd() {
+        rig.run(20.5);
+        long end = rig.end(first, rig.now() + 3, _ -> true);
+        rig.publish();
+        rig.run(8);
+        var served = new ArrayList<Long>();
+        var routes = new Partition(1, 1, "a2", 0, 1);
+        rig.world.machine("b1-3").run(() -> rig.subscribe("b1-3", routes, end - 2, served::add));
+        rig.run(3);
+        assertThat(served).containsExactly(end - 2);
+        for (Console console : rig.consoles) assertThat(console.next).isEqualTo(end);
     }
 
     @Test

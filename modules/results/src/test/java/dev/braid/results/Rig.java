@@ -15,10 +15,12 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Overlay;
 import dev.braid.platform.Platform;
 import dev.braid.replica.ReplicaHost;
 import dev.braid.replica.Replicas;
+import dev.braid.replica.flow.StreamName;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -33,6 +35,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -46,7 +49,7 @@ final class Rig {
     static final List<String> REGIONS = List.of("a", "b", "c");
 
     /** What runs on a node. */
-    record Program(ReplicaHost replicas, ResultKeeper results) {}
+    record Program(Overlay overlay, ReplicaHost replicas, ResultKeeper results) {}
 
     final World world;
     final Topology topology;
@@ -205,6 +208,30 @@ final class Rig {
         return console;
     }
 
+    /** Reads a site stage as a consumer would that knows of no limit. */
+    void subscribe(String node, Partition partition, long from, LongConsumer served) {
+        var sink = new FrameStreams.Sink() {
+            @Override
+            public void frame(long window, byte[] frame) {
+                served.accept(window);
+            }
+
+            @Override
+            public void mismatch(long window, NodeId one, NodeId other) {
+                throw new AssertionError("a mismatch in " + window);
+            }
+
+            @Override
+            public void gone(long window) {
+                throw new AssertionError(window + " is gone");
+            }
+        };
+        List<NodeId> members = topology.trio(partition.zone()).members();
+        on(node).overlay()
+                .subscribe(StreamName.whole(partition).key(), from, members, sink)
+                .allowBefore(from + 10);
+    }
+
     long now() {
         return Windows.of(world.millis());
     }
@@ -278,6 +305,7 @@ final class Rig {
         programs.put(
                 self.name(),
                 new Program(
+                        overlay,
                         new ReplicaHost(platform, self, overlay, overlay, ingest, compiler, 384L << 20),
                         new ResultKeeper(platform, self, overlay, overlay, compiler)));
         tell(self.name());

@@ -14,6 +14,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -83,6 +84,24 @@ public final class Dataflow {
     /** The first window that nobody may compute or hand out: the version's end, or the hold while that is undecided. */
     public static long limit(Query query) {
         return Math.min(query.endWindow(), query.holdWindow());
+    }
+
+    /**
+     * The same for a stage's frames. One that results read only a window late must stop a window earlier, or a replica that
+     * has missed the news could still finish the window at the limit.
+     */
+    public static long limit(Query query, int stage) {
+        long limit = limit(query);
+        return limit == Query.OPEN ? limit : limit - leastLag(query.plan(), stage);
+    }
+
+    private static long leastLag(QueryPlan plan, int stage) {
+        long[] lags = new long[plan.stages().size()];
+        Arrays.fill(lags, 0, lags.length - 1, Integer.MAX_VALUE);
+        for (int consumer = lags.length - 1; consumer > stage; consumer--)
+            for (Stage.Edge edge : plan.stages().get(consumer).inputs())
+                lags[edge.from()] = Math.min(lags[edge.from()], lags[consumer] + edge.lagWindows());
+        return lags[stage];
     }
 
     /**

@@ -62,6 +62,11 @@ final class Assignment {
         return (query.name() + " stage " + partition.stage() + " " + partition.zone()).strip() + slice;
     }
 
+    /** The first window that it may not compute. */
+    long limit() {
+        return Dataflow.limit(query, partition.stage());
+    }
+
     boolean unbounded() {
         return stage.historyWindows() == Stage.UNBOUNDED;
     }

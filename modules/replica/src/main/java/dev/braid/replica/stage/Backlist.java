@@ -3,7 +3,6 @@ package dev.braid.replica.stage;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
-import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.store.WindowStore;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +78,7 @@ final class Backlist {
     /** The lowest wanted window that neither the spool nor the live run will give. */
     long firstLacking(long from) {
         Run live = front.live();
-        long end = Math.min(live == null ? 0 : live.gives(), Dataflow.limit(assignment.query()));
+        long end = Math.min(live == null ? 0 : live.gives(), assignment.limit());
         long window = outlets.firstWanted(from);
         while (window < end && spool.has(window)) window = outlets.firstWanted(window + 1);
         return window < end ? window : Outlets.NONE;
@@ -91,7 +90,7 @@ final class Backlist {
         Run live = front.live();
         if (lacking != Outlets.NONE || live == null || !live.stalled()) return lacking;
         long wanted = outlets.firstWanted(live.gives());
-        return wanted < Dataflow.limit(assignment.query()) && !spool.has(wanted) ? wanted : Outlets.NONE;
+        return wanted < assignment.limit() && !spool.has(wanted) ? wanted : Outlets.NONE;
     }
 
     boolean idle() {

@@ -65,7 +65,7 @@ final class Front {
 
     /** Whether its output is right, and neither the clock nor a consumer says that it should be further. */
     boolean onTime() {
-        return live != null && live.right() && (live.next() >= Dataflow.limit(assignment.query()) || !behind(live));
+        return live != null && live.right() && (live.next() >= assignment.limit() || !behind(live));
     }
 
     /** A query that is only just beginning has no history to ask anybody about. */
@@ -154,7 +154,7 @@ final class Front {
     /** Takes the cheaper way to the target, if that costs no more than {@code budget} windows of input. */
     private void moveTo(long wish, long budget, Twins twins) {
         long first = Dataflow.firstNeeded(assignment.query(), assignment.partition.stage());
-        long target = origins.firstReachable(Math.max(first, Math.min(wish, Dataflow.limit(assignment.query()))));
+        long target = origins.firstReachable(Math.max(first, Math.min(wish, assignment.limit())));
         if (live != null && target <= live.next()) return;
         long replayCost = origins.reaches(target) ? target - origins.startFor(target) : Long.MAX_VALUE;
         Twins.Donor donor = loop.nanos() - snapshotsFromNanos >= 0 ? twins.donor() : null;

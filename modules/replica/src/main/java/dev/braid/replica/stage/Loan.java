@@ -3,7 +3,6 @@ package dev.braid.replica.stage;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.StreamKey;
-import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.wire.Digest;
@@ -39,7 +38,7 @@ final class Loan implements FrameStreams.Sink {
     @Override
     public void frame(long given, byte[] frame) {
         next = given + 1;
-        if (given < Dataflow.limit(assignment.query())) listener.produced(Frame.whole(given, frame), Digest.of(frame));
+        if (given < assignment.limit()) listener.produced(Frame.whole(given, frame), Digest.of(frame));
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.braid.replica.stage;
 
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
-import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.MemoryBudget;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
@@ -182,7 +181,7 @@ final class Run implements Input.Listener {
     }
 
     private long limit() {
-        return Math.min(end, Dataflow.limit(assignment.query()));
+        return Math.min(end, assignment.limit());
     }
 
     /** Raising the limit is free while a frame is being acknowledged. At other times it waits until it matters. */

@@ -54,7 +54,7 @@ final class SiteStage {
         this.code = code;
         this.idle = idle;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
-        limit = Dataflow.limit(query);
+        limit = Dataflow.limit(query, partition.stage());
         worker = new Worker(around.spareLane(), failed);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
         firstNeeded = Dataflow.firstNeeded(query, partition.stage());
@@ -68,7 +68,7 @@ final class SiteStage {
     }
 
     void update(Query query) {
-        limit = Dataflow.limit(query);
+        limit = Dataflow.limit(query, partition.stage());
     }
 
     /** What the live track should compute now, if anything. */

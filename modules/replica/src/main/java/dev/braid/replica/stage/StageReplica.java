@@ -173,7 +173,7 @@ public final class StageReplica {
 
     /** Consumers take up to two windows to notice that a replica has restarted, and until then its twin is alone. */
     private boolean isProven(Run live) {
-        boolean idle = live.next() > assignment.around.liveEdge() || live.next() >= Dataflow.limit(assignment.query());
+        boolean idle = live.next() > assignment.around.liveEdge() || live.next() >= assignment.limit();
         return idle || digests.size() >= PROVING_WINDOWS;
     }
 
@@ -203,7 +203,7 @@ public final class StageReplica {
             live.upkeep();
             if (!woken) live.seekStandIns();
             trimSpool(live.next());
-            calm &= live.next() >= Dataflow.limit(assignment.query())
+            calm &= live.next() >= assignment.limit()
                     || loop.wallMillis() < Windows.endMillis(live.next()) + EXPECTED_MILLIS;
         }
         spool.flush();
@@ -237,10 +237,8 @@ public final class StageReplica {
         Run live = front.live();
         boolean right = live != null && live.right();
         Run responsible = live != null && window < live.gives() ? backlist.rebuild() : live;
-        boolean moving = live != null
-                && right
-                && live.next() < Dataflow.limit(assignment.query())
-                && (front.onTime() || !live.stalled());
+        boolean moving =
+                live != null && right && live.next() < assignment.limit() && (front.onTime() || !live.stalled());
         return new Message.Status(
                 assignment.partition,
                 live != null && right ? live.next() : 0,
