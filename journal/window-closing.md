@@ -120,8 +120,10 @@ simulator's seeds and the test of vanishing requests showed the gap.
 | A mixed trio | I had removed the 50 ms of waiting after a pause as needless. Without it a source that started during the pause loses those windows, truthfully. | It is back. |
 | The simulator | A stray resend replaced the forwarding node that a member would ask after. | It asks all since the source was last punctual. |
 | The simulator | After a power cut, lost requests came back one by one as their timeouts ran out. That steady lag passed for a slow clock. | Only the newest batch's age counts, and a source from before a restart gets 10 s. |
+| Seed 204449 | A member that was behind marked a new source with its own old window, and forgot it at a restart. | It keeps the taker's mark if that is later. |
 
-After the third fix, 10,000, 6,000 and 15,000 fresh seeds passed on successive commits.
+After the third fix, sweeps of 10,000, 6,000, 15,000, 15,000 and 10,000 fresh seeds on successive commits had two late sources: seed 204449,
+and seed 301398 below. None had a wrong window or a lost batch.
 The outside checker's `probe-churn` passed once, with a worst window of 1,094 ms, but that run had no 429.
 
 The judgement travels as an answer to no poll, which the first release ignores. With each start drawing the old or the new
@@ -140,7 +142,8 @@ for each distinct pair of batch and node. I first allowed no more than when heal
   late by a node that accepted connections a second before it could answer. They are now waited for if three or more, and half of those
   that left, fall silent together. Waiting for each one would cover the rest, but then every probe that died while a member was down
   would hold its site for 10 s, and the failover grace is meant to end once a source has caught up elsewhere.
-- On paper: a member closes, its seconder loses power before syncing, and the first loses its disk between greeting the
-  restarted one and sending it the batches. No seed has shown it. The receipt would say "late" truthfully.
+- Seed 301398 of `RandomFaultsTest`, on the code before the last fix and after it. With one member dead, the other two judged a
+  window. One lost power before it had synced the last batch. The other's disk was then harmed, and it kept the close but not the batch, which had
+  no receipt yet. The resend was late, truthfully. Syncing before judging would mend it, and add a sync to every window.
 - The slow-clock rule is a heuristic. A brand-new source whose backlog drains at exactly real time, for reasons that no member
   sees, would be taken for one.

@@ -157,4 +157,9 @@ class FoundBugsTest {
         assertThat(SavingTest.late(site.save(1, backlog)))
                 .allMatch(window -> Windows.startMillis(window) < receipt.openFromMillis());
     }
+
+    @Test
+    void aMemberThatIsBehindRemembersWhichWindowANewSourceWasPromised() {
+        RandomFaultsTest.run(204_449);
+    }
 }

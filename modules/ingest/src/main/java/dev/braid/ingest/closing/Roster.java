@@ -162,7 +162,8 @@ public final class Roster {
     /** Stops awaiting the sources that never reached a window which this member skipped to. */
     public void skippedTo(long window) {
         for (Source source : List.copyOf(awaited))
-            if (source.newestUntil < Windows.startMillis(window) && !isOwedSince(source, source.awaitedFromWindow))
+            if (source.newestUntil < Windows.startMillis(window)
+                    && !isOwedSince(source, Math.max(source.awaitedFromWindow, source.markedFromWindow)))
                 lapse(source, window - 1);
     }
 
@@ -326,8 +327,14 @@ public final class Roster {
         long reach = Math.min(source.newestUntil, source.reach(judgedBefore()));
         source.excuse.hear(nowMillis - reach, nowMillis - source.newestUntil, source.stream, health);
         excuseIfOutOfTouch(source);
-        if (awaitedMarks.ownFrom() != open || awaitedMarks.awaitedFrom() != judgedBefore())
-            awaitedMarks = new Marks(open, open, judgedBefore());
+        // A member that is behind must remember the window that the taker will promise.
+        long from = taker == SELF
+                ? judgedBefore()
+                : Math.max(judgedBefore(), batch.marks().awaitedFrom());
+        source.markedFromWindow = Math.max(
+                source.markedFromWindow, taker == SELF ? from : batch.marks().awaitedFrom());
+        if (awaitedMarks.ownFrom() != open || awaitedMarks.awaitedFrom() != from)
+            awaitedMarks = new Marks(open, open, from);
         return batch.with(source.id, awaitedMarks);
     }
 

@@ -39,6 +39,9 @@ final class Source {
     boolean awaited;
     boolean wasGivenUpOn;
     long awaitedFromWindow;
+    /** The latest window in which any member is known to have awaited it. */
+    long markedFromWindow;
+
     long awaitedAt;
 
     /** It owes nothing before this time. */
