@@ -123,8 +123,11 @@ simulator's seeds and the test of vanishing requests showed the gap.
 | Seed 204449 | A member that was behind marked a new source with its own old window, and forgot it at a restart. | It keeps the taker's mark if that is later. |
 
 After the third fix, sweeps of 10,000, 6,000, 15,000, 15,000 and 10,000 fresh seeds on successive commits had two late sources: seed 204449,
-and seed 301398 below. None had a wrong window or a lost batch.
-The outside checker's `probe-churn` passed once, with a worst window of 1,094 ms, but that run had no 429.
+and seed 301398 below. None had a wrong window or a lost batch. The last 5,000, at `f2cc87d`, all passed.
+
+The outside checker ran once for each scenario, on a busy machine, and all passed: `probe-churn` at `5f10fa3`, and `pause`, `disk-loss`,
+`site-restart`, `site-isolated`, `naive-probes` and `chaos` at `1dbfe91`. The worst window of `probe-churn` took 1,094 ms, but that run had
+no 429, so only `BlameTest` shows the cure of its earlier failure.
 
 The judgement travels as an answer to no poll, which the first release ignores. With each start drawing the old or the new
 classes at random, 1,500 seeds gave no wrong window or lost batch, and two late sources, near the old rate.
