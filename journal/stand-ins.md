@@ -24,3 +24,6 @@ own timers run late. On a saturated machine everybody looks silent, and a replay
 
 The worst window of that fault was 2.3 s on a busy machine and 2.1 s on an idle one, one run each. Which nodes die is drawn
 afresh in each run, so the runs before and after did not lose the same replicas. About half of the 2 s is the two waits.
+
+At first both stand-ins went to the head of a consumer's senders. In about one of 2,500 simulator seeds they then served for ever:
+the overlay asks only the best two, so restarted replicas with empty disks got no want, and never knew where to start.

@@ -157,9 +157,10 @@ final class Input {
             if (!standIns.equals(before)) tellSenders();
         }
 
+        /** Only one stand-in goes first. With two racing, a restarted replica would get no want to tell it where to start. */
         private void tellSenders() {
             var senders = new ArrayList<>(standIns);
-            senders.addAll(producer.senders());
+            senders.addAll(Math.min(1, senders.size()), producer.senders());
             subscription.senders(senders);
         }
 
