@@ -10,4 +10,5 @@ queries: {generated: 47}
 steps:
   - {at: 10.3, do: impair, lasting: 40, paths: {between: ["europe,north_america", "asia,south_america,oceania"], per_region_pair: true, mbit: 4, queue_ms: 250}}
   - {at: 20.3, do: impair, lasting: 20, paths: {between: [europe, north_america], cut: true}}
+  - {at: 30, do: braid, run: routes, prints: "the direct path is silent"}
 expect: {seen: [dropped_packets]}

@@ -21,7 +21,9 @@ final class Spread {
     private int calmBursts;
     private boolean narrow;
 
-    Spread(long initialNanos, long now) {
+    /** @param narrow whether to take the cable for a narrow one before any queue has shown it */
+    Spread(long initialNanos, boolean narrow, long now) {
+        this.narrow = narrow;
         atBurstStart = initialNanos;
         burstStart = now - Nanos.SECOND;
         peakQueue = TARGET_QUEUE_NANOS;
