@@ -66,12 +66,59 @@ loop looks like one that waited in a cable, and each such sample closed a part o
 repeat did not help. The receiver knows how late its own timers run, so it now says so in each acknowledgement, and that
 much is not counted as queue. Inside a region delay counts only after an overflow. The two transfers take 1.0 and 3.1 s.
 
+Bulk had the same fault for longer. Its spread took the receiver's stalls for a queue, and its pacer lost the time for which
+its own timer was late. With stalls of up to 150 ms, large frames' p99 was 1,713 ms (one seed). With both counted it is 362 to 483.
+
+## When the protection is the flood
+
+A real run with the detours capped at 1.25 times their traffic, and the Atlantic cut, went from 6 to 29 Mbit/s offered and
+5.8 s late. The overlay's test job had hidden it, being nine tenths bulk. In Lanternet's traffic small frames are about half, and
+nothing paced them, their copies or their probes. A job with the traced sizes collapsed too, a little with the old code and
+badly with the new second copies, which were still on from a spell of loss.
+
+A flow of two packets a second can't see a jam, so a node's flows now pool what they meet. In a jam nothing is sent for
+safety's sake, timeouts allow for the queue, and bulk waits 150 ms for the small frames. At 0dc9914:
+
+| Tight caps and a cut, usually 3.2 Mbit/s | Small p99 | Large p99 | Mbit/s |
+| --- | --- | --- | --- |
+| Blind to jams | 447-1,030 | 2,269-4,563 | 5.0-5.6 |
+| **Aware** | 250-258 | 973-1,027 | 4.0 |
+| Blind, after a spell of loss | 1,585-1,778 | 9,413-11,269 | 8.1-8.9 |
+| **Aware**, after loss | 302-397 | 1,102-2,158 | 4.3-4.7 |
+
+The outside checker's `ocean-cut` then had every window on time under both its caps. The first version took a path that had
+merely grown longer for a jam, the same mistake as above, and the same test caught it.
+
+The next run was meant to measure the flood on real processes, with all ten cables at 1.3 times their traffic, 0.2 Mbit/s at least. It
+collapsed before any replica was behind: 63 s late, at 20 to 50 Mbit/s offered, with every answer exact. In the virtual world
+the first release did the same. Counting bytes by kind showed the cause. Every flow that lost a packet opened three detours, whose
+probes and answers came to 260 kB/s where all usual traffic was 400. And a backlog raised the rate, being taken for the burst.
+
+| Every cable at 1.3 times its traffic | Mbit/s in the first 40 s | Then |
+| --- | --- | --- |
+| The first release (usually 4.0) | 12.4-12.6 | No recovery |
+| 0dc9914 (usually 3.2) | 9.3-9.6 | No recovery |
+| A jammed path isn't suspected, and bulk keeps to one window a second | 6.7-7.1 | No recovery |
+| And flows with no bulk keep no detours | 4.5-4.9 | Large frames still 2 to 3 s late |
+| **And nobody asks for whole frames early, and a jammed path may be silent for 5 s** | 3.9-4.0 | On time after 15 to 45 s |
+
+Letting bulk go at 1.5 windows a second brought the collapse back in one seed of three. One window a second starved nodes that
+only stall, whose large frames fell 18 s behind, so that limit is off while either end reports stalls. These last changes were
+measured in the virtual world only.
+
+In that same real run, a site was cut off for 30 s, without caps. All 30 windows of `anomalies` reached the consoles within
+0.7 s of the heal, and those of `worst_prefixes` within 1.7 s.
+
 ## What is left
+
+The flood's limit of 25 ms has been shown in the virtual world only, for frames in the catch-up lane. It has not been shown for
+whole replicas under a cap of 1.3.
 
 In the outside checker's `lagging-replica`, one window took 602 ms, against about 300 around it, just as the frozen node
 woke. Our reading is that it first asks for its missed frames as needed, not yet knowing that its twin is ahead. Stretching
 a burst that is much larger than the last helped little in a trial (small frames' worst 589 to 410 ms, large ones worse),
-and was not kept.
+and was not kept. A node that has stood still for 3 s now asks for everything as catch-up for its first second. That was not
+measured alone.
 
 Another weak spot is a sender with no live bulk of its own to that region, such as one that only sends a snapshot. It falls
 back on the queues that it meets itself. With one of the two senders like that, large frames' p99 rose by 7 to 97 ms (one

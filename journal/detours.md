@@ -36,11 +36,22 @@ The naive choice also more than doubled the traffic, by resending. Where capacit
 the 40-stream job with capped detours its small frames' p99 was 183-194 against 211-221.
 
 No relay had to refuse anything in that run. The spreading did the work, and admission is a safeguard, tested apart with
-relays whose CPU is full. That is why relays don't grant budgets ahead, as the design suggested: reservations for standbys
-would be nearly all hypothetical. A relay admits a flow at its first bulk packet, and refuses the newest first.
+relays whose CPU is full. So at first relays granted no budgets ahead, as the design had suggested.
+
+That changed once [small frames](small-frames.md) drew their flows to the few quickest relays. A standby's packets now carry
+the flow's rate, in four bits that were free, and a relay grants half its budget to each pair of regions. Claims on different
+cables aren't added up, since they would be nearly all hypothetical. The same herd with a small stream on every flow, at a84cd5f:
+
+| Frames | Grants | p99 | Worst | Relays' own frames, worst | MB refused in the cut |
+| --- | --- | --- | --- | --- | --- |
+| 30 KB | None | 781-795 | 838-1,012 | 147 | 0 |
+| 30 KB | **Ahead** | 715-724 | 793-811 | 147 | 0 |
+| 75 KB | None | 1,673-1,760 | 2,146-3,041 | 183-226 | 36-45 |
+| 75 KB | **Ahead** | 1,071-1,110 | 1,304-1,775 | 176-185 | 2-3 |
 
 On real processes, the lab's `herd` scenario (33 nodes, 577 subscriptions across the cut, capped detours) had every answer
-exact, a fault p99 of 864 ms for `anomalies`, and all nine relays in use.
+exact, a fault p99 of 864 ms for `anomalies`, and all nine relays in use. At 0dc9914 its p99 was 338 ms, with all 4,500
+answers exact and all nine relays in use (one run). It had 2,354 subscriptions in all; those across the cut were not counted again.
 
 ## Flapping
 
@@ -94,4 +105,8 @@ Traffic between regions was 5.2 to 6.1 Mbit/s in all of them.
 - Every first contact used to nominate four detours, because an untried direct path counted as unwell. That was seven
   eighths of an idle node's traffic in a large cluster.
 - Under loss in runs of 8 packets a flow made up to 8 route changes in a minute. The virtual world counts a run in packets,
-  so for a quiet flow it is an outage of seconds, and leaving a dead path is never rationed.
+  so for a quiet flow it is an outage of seconds. Now a path's last chance is a train of eight probes, each recent change buys a
+  silent path another second, and a fifth change waits. Six seeds had 3 or 4 changes, and 11.8 to 12.8 Mbit/s instead of 13.1 to 15.0.
+  The count is of the route that a flow relies on. While that is silent its packets do take other paths, which `braid routes` shows.
+- Asking every standby after 1.5 s without a frame had been put off to 2.5 s, for fear of the storm, which made a stall of both
+  racers a second longer. Now one standby is asked after 1.5 s and the rest after 2.5 s, and the test has its limit of 1,200 ms again.
