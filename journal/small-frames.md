@@ -77,6 +77,7 @@ The outside checker with 45 processes on an idle machine with 32 cores, three ru
 The last row has one window that got much worse in every run, and the capped cut's worst hardly improved. The virtual world showed neither.
 In a traced `ocean-cut`, such windows fell on the bursts of routing changes, when that stream's frames grow from 700 bytes to 8 KB
 and travel as bulk. These runs had a burst in both spells. Our reading is that the sender with no copy also had no standby, and
-that a flow new to bulk went ahead of the small frames. 8336996 changes both, and came too late for these runs.
+that a flow new to bulk went ahead of the small frames. 8336996 changes both. It never ran on real processes, and was taken out again
+so that the code stays what was audited.
 
 With only Oceania left as a way round, the paths alone take about 270 ms.

@@ -42,7 +42,7 @@ final class Congestion {
         initialWindowBytes = reach == Reach.SITE ? 256 << 10 : 1 << 20;
         windowBytes = initialWindowBytes;
         // A detour's traffic comes on top of what its cables carried before, so it starts with care.
-        spread = new Spread(reach != Reach.WORLD ? 0 : (detour ? 350 : 100) * Nanos.MILLI, detour, now);
+        spread = new Spread(reach != Reach.WORLD ? 0 : (detour ? 350 : 100) * Nanos.MILLI, now);
         leftovers = new Leftovers(reach, live, random, now);
         bulkPacer = new Pacer(8 * Nanos.MILLI, now);
         overflowAt = overloadAt = now - Nanos.AGES;

@@ -39,6 +39,7 @@ final class Paths {
     private long nominatedAt;
     private long workedAt;
     private long racedAt;
+    private long guardedAt;
     private long bulkAt;
 
     Paths(Links links, Node peer, Reach reach, Outbox outbox, long now) {
@@ -50,7 +51,7 @@ final class Paths {
         direct = create(Route.DIRECT, Route.DIRECT, now);
         justDirect = List.of(direct);
         primary = new Primary(direct, now);
-        troubledAt = nominatedAt = racedAt = bulkAt = now - Nanos.AGES;
+        troubledAt = nominatedAt = racedAt = guardedAt = bulkAt = now - Nanos.AGES;
         workedAt = now;
         failingStandbys = new RecentPeak(3 * Nanos.SECOND, now);
     }
@@ -108,7 +109,9 @@ final class Paths {
         if (lead.congestion.wantsDoubles(now)) copies.add(lead);
         // A direct path that comes and goes is the fastest whenever it is there.
         if (lead != direct && direct.hasRoom(Lane.URGENT)) copies.add(direct);
-        if (guard != Chunk.Guard.CUTS || lead.congestion.jammed(now)) return copies;
+        if (guard != Chunk.Guard.CUTS) return copies;
+        guardedAt = now;
+        if (lead.congestion.jammed(now)) return copies;
         Path spare = null;
         for (Path path : all) {
             if (path == lead || path == direct || path.down() || !path.hasRoom(Lane.URGENT)) continue;
@@ -238,7 +241,7 @@ final class Paths {
     }
 
     private void keepStandbys(long now) {
-        int standbys = now - bulkAt < CALM_AFTER_NANOS ? BULK_STANDBYS : now - racedAt < CALM_AFTER_NANOS ? 1 : 0;
+        int standbys = now - bulkAt < CALM_AFTER_NANOS ? BULK_STANDBYS : now - guardedAt < CALM_AFTER_NANOS ? 1 : 0;
         // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
         if (standbys > 0 && !direct.congestion.jammed(now)) standbys += (int) failingStandbys.value();
         if (reach != Reach.WORLD) standbys = 0;

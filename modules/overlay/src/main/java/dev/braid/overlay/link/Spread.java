@@ -21,9 +21,7 @@ final class Spread {
     private int calmBursts;
     private boolean narrow;
 
-    /** @param narrow whether to take the cable for a narrow one before any queue has shown it */
-    Spread(long initialNanos, boolean narrow, long now) {
-        this.narrow = narrow;
+    Spread(long initialNanos, long now) {
         atBurstStart = initialNanos;
         burstStart = now - Nanos.SECOND;
         peakQueue = TARGET_QUEUE_NANOS;
