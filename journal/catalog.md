@@ -63,6 +63,13 @@ the mistake. It again counts every acknowledged row that a window doesn't name a
 | Name it as left out until it counts | Naming it takes a new version too, with the same minute |
 | Open the trio at the window where the last query begins to count it | Chosen. Receipts call earlier rows late, which is true. |
 
+## A drop waits for every console site
+
+A drop used to excuse console sites that were cut off, since with no successor there is no second answer to disagree with.
+The simulator found one: create the name again, or restore it. A cut-off node had run past the agreed end, and others then
+gave those windows under the new query. Now the windows stop at once, but the end is fixed only when every console site has
+answered or been suspended. The price is that the name stays taken during an isolation.
+
 ## Backups hold SQL, not bytes
 
 Every node has the catalog, so losing all copies means losing the cluster, and old placements and window numbers would be

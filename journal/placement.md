@@ -1,5 +1,7 @@
 # Placing and moving replicas
 
+[Pacing](pacing.md) is about when to move, and [operations on real processes](operations.md) has the lab's runs.
+
 ## The problem
 
 A window reaches a console when its slowest input has, by the quicker of two twins at each hop. Every hop costs at least
@@ -8,44 +10,75 @@ A window reaches a console when its slowest input has, by the quicker of two twi
 ## The cost
 
 Each partition's pair is chosen by trying all pairs of sites, with everything else as it stands, in two passes. The cost, in
-milliseconds, is 0.57 of the worst console's delay through the pair, 0.29 of that with the better twin lost, and 0.14 of
+milliseconds, is 0.8 of the worst console's delay through the pair, 0.17 of that with the better twin lost, and 0.03 of
 the mean, plus penalties for leaving the region, crowding a node and past failures.
 
 It is the delay *through this partition*, not the query's. With the query's own maximum, two regions that tie for slowest
 would each gain nothing by moving, and neither would.
 
-The final stage has a replica at every console site, so its output never crosses a wide-area link. Past 16 sites it has two
-in each region, since every final replica reads every last frame.
+## What the first placement costs
+
+A short run never sees a move, so the first placement is the one that counts. On the outside checker's maps, by
+[`FirstPlacement`](../experiments/placement), in ms of network above the floor, healthy / with the worst node lost:
+
+| Query | Sites | First placement | After moves | Search for the best healthy | Search for the best with one lost |
+| --- | --- | --- | --- | --- | --- |
+| `anomalies` | 15 | +23 / +70 | The same | +20 / +109 | +20 / +70 |
+| | 60 | +27 / +50 | The same | +16 / +137 | +27 / +41 |
+| `worst_prefixes` | 15 | +80 / +140 | The same | +57 / +164 | +65 / +91 |
+| | 60 | +66 / +125 | The same | +48 / +147 | +66 / +82 |
+
+So for `anomalies` there is at most 11 ms to win when healthy, and that costs 87 when a twin dies. The rest is geography:
+Asia's frames must meet at one site before they go to South America. The maps' delays follow the distance, which is also
+the placer's first guess, so moves gain nothing. For `worst_prefixes` the searches put regions' stages on other continents,
+which saves a hop and sends the sites' bulky frames over an ocean. We don't.
+
+**The worst failure was a final replica, not a twin.** With one at each console site and none elsewhere, its gateways fell
+back on another region's: +80 at 15 sites and +85 at 60, against +45 and +34 for a lost twin.
+
+| Cure | |
+| --- | --- |
+| A second final at the same site | Would cost nothing when one dies. It was written first, and dropped: a final [may not read](suspension.md) the twin at its own site, so when the other twin dies both would stall. |
+| A final at the nearest other site | Chosen. It makes 11 finals of 6 at 15 sites, and 17 of 12 at 60. Tokyo's nearest is 48 ms away at 15 sites, which is the +70. |
+
+That rule about its own site also made single points of failure, which the cost of one pair can't see: a final on the node
+of the twin that another final needs, or two zones' twins on one node. The search's arithmetic showed the first, in 9 of 20 maps.
+A penalty of 8 ms cured those, but the simulator found that it lost to the penalty for a crowded node. Now they share a node only
+if the site has no other, and `ok-to-stop` checks that some final keeps all its input.
 
 ## From a bad placement
 
 [experiments/placement](../experiments/placement) runs whole members in the virtual world, with empty windows. It starts from
 the worst placement that annealing finds, and compares the p99 after two minutes with that of the best one it finds.
-The search knows the true delays, may use any site, and cares only for the healthy delay.
+The search knows the true delays, may use any site, and cares only for the healthy delay. The aim is 10%.
 
-| Seed | Query | Bad | After 2 min | Offline best | |
-| --- | --- | --- | --- | --- | --- |
-| 1 | `anomalies` | 316 ms | 181 | 171 | +5.8% |
-| 1 | `worst_prefixes` | 438 | 250 | 237 | +5.5% |
-| 2 | `anomalies` | 316 | 191 | 169 | **+13.0%** |
-| 2 | `worst_prefixes` | 458 | 224 | 207 | +8.2% |
-| 3 | `anomalies` | 326 | 179 | 171 | +4.7% |
-| 3 | `worst_prefixes` | 472 | 206 | 205 | +0.5% |
-| 4 | `anomalies` | 342 | 175 | 173 | +1.2% |
-| 4 | `worst_prefixes` | 487 | 216 | 215 | +0.5% |
+| Seed | Query | Bad | After 2 min | Offline best | Above it | In the first release |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | `anomalies` | 322 ms | 181 | 182 | -0.5% | +5.8% |
+| 1 | `worst_prefixes` | 458 | 238 | 235 | +1.3% | +5.5% |
+| 2 | `anomalies` | 343 | 185 | 173 | +6.9% | **+13.0%** |
+| 2 | `worst_prefixes` | 457 | 225 | 207 | +8.7% | +8.2% |
+| 3 | `anomalies` | 338 | 172 | 171 | +0.6% | +4.7% |
+| 3 | `worst_prefixes` | 471 | 206 | 202 | +2.0% | +0.5% |
+| 4 | `anomalies` | 339 | 175 | 175 | 0.0% | +1.2% |
+| 4 | `worst_prefixes` | 493 | 233 | 216 | +7.9% | +0.5% |
 
-The last move was over after 60 to 83 s. The aim was 10%, and seed 2 misses it. The first guess was that keeping region stages
-in their region was to blame. It wasn't:
+The last move was over after 63 to 94 s. Not all of the change is the placer's: the search too is now bound by the rule that a
+final doesn't read its own site. Seed 2 is marginal, and gave +6.9% and +10.4% in two runs just before the weights changed.
 
-| Seed 2, `anomalies` | Healthy p99 | Longest path with the worst twin lost |
+Four seeds flatter it. By arithmetic on the paths alone, over 20 maps and three queries:
+
+| The search may | Placements over 10% above it | Worst | Mean |
+| --- | --- | --- | --- |
+| Use any site | **8 of 60** | +19% | +4.6% |
+| Keep a region's stage in its region, as the placer does | 0 of 60 | +9.2% | +1.2% |
+
+| Tried | Over 10% of the free search | |
 | --- | --- | --- |
-| As shipped | 191 ms | 188 ms |
-| Region stages free to leave | 191 | 188 |
-| Weights 0.78, 0.14, 0.08 | 186 | 214 |
-| Offline best | 169 | 291 |
-
-The search wins by sending twins far apart, each towards its own consoles, and pays 100 ms when one dies. Braid is judged
-under faults, so the weights stayed.
+| Weights 0.57, 0.29, 0.14, as first released | 10 | |
+| Weights 0.8, 0.17, 0.03 | 7 or 8 | Chosen. A lost twin costs up to 5 ms more on average. |
+| Judging a global stage's sites as if the regions would follow it | 10, and 7 with the new weights | We had guessed that the stages held each other in a poor place. They didn't. |
+| The new weights, and regions' stages free to leave | 5, all `worst_prefixes` | With empty windows that is free. At Lanternet's load it would put each such region's whole input on an ocean link. |
 
 ## Under a history of faults
 
@@ -57,7 +90,11 @@ One node at each of 20 sites is up for 30 to 150 s and down for 20 to 60 s, for 
 | 2 | 1,140 | 1,077 | 0 | 0 |
 | 3 | 0 | 0 | 0 | 0 |
 
-A fixed placement fails whenever both twins sit on flaky nodes and are down together. In seed 3 the placer only
+That was the first release. With today's placement, which differs, seed 1 has 48 windows over 500 ms when fixed and 12 with the
+placer, seed 2 has 12 and 1, and seed 3 has 12 and 0. On real processes, with two machines that are twice down together, 28% of 85 windows missed
+the deadline under a fixed placement, by up to 12 s. With the placer none did, and the worst took 145 ms.
+
+A fixed placement fails whenever both twins sit on flaky nodes and are down together. In the table's seed 3 the placer only
 shortened the p99, from 276 to 211 ms.
 
 One repair was dangerous. With both twins dead, a new replica served at once and the old ones left the catalog, which makes
@@ -85,6 +122,17 @@ overlay's place, and so had passed. With the recent round trip, and the paths of
 | 3 | 211 | 315 | 277 | 183 s |
 
 The site's own rows still have to cross its slow paths, so the delay can't always return.
+
+One seed was too little evidence, too. Run again under a new placement, the same trial moved a replica for a gain of 8 ms. A
+link's least delay is kept for up to 40 s, so a lucky sample outlasts the 20 s that a gain had to.
+
+| Rule | Versions in 30 noisy minutes, by seed |
+| --- | --- |
+| 6 ms for 20 s | 2 |
+| Smaller gains must last longer, up to 83 s | 0, 3 |
+| Also five times the mean step between a link's measurements | 0, 0, 0 |
+
+That step is 0.2 ms on the steady network and 8 ms on the noisy one, where a gain must therefore be about 40 ms.
 
 ## Dead, or cut off?
 

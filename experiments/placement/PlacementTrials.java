@@ -115,8 +115,9 @@ public final class PlacementTrials {
         }
         for (Query query : founded.catalog().queries()) {
             Search search = searchOf(query);
-            System.out.printf("seed %d %-15s healthy %.0f ms against %.0f; with the worst node lost %.0f against %.0f%n", seed, query.name(),
-                    search.healthy(draft.replicas), search.healthy(best), search.withOneLost(draft.replicas), search.withOneLost(best));
+            System.out.printf("seed %d %-15s healthy %.0f ms against %.0f; with the worst node lost %.0f against %.0f; best with regions kept at home %.0f%n", seed, query.name(),
+                    search.healthy(draft.replicas), search.healthy(best), search.withOneLost(draft.replicas), search.withOneLost(best),
+                    search.healthy(search.anneal(founded.catalog().replicas(), search::healthyAtHome, 20_000, random)));
         }
     }
 

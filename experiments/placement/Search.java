@@ -11,6 +11,7 @@ import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -46,7 +47,7 @@ final class Search {
                         first = Math.min(first, twin.getValue() + delays.millis(twin.getKey().name(), here.name()));
                 latest = Math.max(latest, first);
             }
-            ready.computeIfAbsent(replica.partition(), _ -> new java.util.IdentityHashMap<>()).put(here, latest);
+            ready.computeIfAbsent(replica.partition(), _ -> new IdentityHashMap<>()).put(here, latest);
         }
         Map<Site, Double> finals = ready.get(own.getLast().partition());
         double worst = 0;
@@ -63,6 +64,13 @@ final class Search {
 
     double healthy(List<Replica> all) {
         return delay(all, null);
+    }
+
+    /** The healthy delay, with a great price on every replica of a region's stage that is outside its region. */
+    double healthyAtHome(List<Replica> all) {
+        return healthy(all) + 1000 * own(all).stream()
+                .filter(replica -> !replica.partition().zone().isEmpty() && !topology.siteOf(replica.node()).region().equals(replica.partition().zone()))
+                .count();
     }
 
     double withOneLost(List<Replica> all) {
