@@ -3,6 +3,48 @@
 The targets are 270,000 measurements per CPU-second in JSON batches of 25, a million in batches of 1,000 and 3 million in
 binary, for `anomalies` on a trio with two replicas that syncs every batch. 1efb5bc missed all three.
 
+## Where it stands
+
+`experiments/cost/formats` on an otherwise idle virtual machine with 32 AMD EPYC cores, the two commits alternately. The three formats ran at
+once and shared a disk. Both commits had the same lab and a fixed heap of 2 GiB, so 1efb5bc looks better than in its own figures.
+Thousands of rows per CPU-second at the last step before saturation; in every run that step's 8 windows equalled DuckDB's.
+
+| Input | 1efb5bc | At, rows/s | c984057 | At, rows/s | Target |
+| --- | --- | --- | --- | --- | --- |
+| JSON, 25 rows | 243, 231, 228 | 630,000 | 274, 277, 299 | 819,000 | 270: met, narrowly |
+| JSON, 1,000 rows | 866, 867, 904 | 5.5 million | 1,207, 1,426, 1,370 | 5.5, 9.2 and 5.5 million | 1,000: met |
+| Binary | 1,880, 1,901, 1,853 | 6.4 million | 1,837, 1,894, 2,089 | 6.4 million | 3,000: missed |
+
+**The binary path gained nothing that these runs can show.** We did not find out what saturates it at 8.3 million rows/s; the shared disk may be.
+Small batches meet their target only at the last step: at 630,000 rows/s they gave 246 to 265. Past saturation, with 30 s to drain,
+1efb5bc once left batches without receipts and windows undelivered. c984057 didn't.
+
+The peers and the engine ran on that machine just before, **all at once**, which slowed them: the same peers did better when they were first measured.
+
+| Program | Million rows per CPU-second |
+| --- | --- |
+| Kafka, three copies, no sync: 25 rows; 1,000 rows | 0.111 to 0.114; 0.52 |
+| Kafka with sync: 25 rows; 1,000 rows | 0.029 to 0.031, reaching only 43,000 to 66,000 rows/s; 0.29 to 0.32 |
+| Flink: binary; JSON | 8.3, once; 2.5 and 2.8 |
+| Jet's Pipeline API: binary; JSON | 1.5 to 1.6; 1.1 |
+| Jet's Core API | Our time limit ended the run before it. Earlier, on a like machine: 18.3; 3.7 |
+| The engine, unreplicated, batches of 25, warm rounds: 1efb5bc; c984057 | 8.5 to 11.8 in three runs; 9.1 to 13.0 in two |
+| The same in batches of 1,000; with ten times the keys and rows | 10.2 to 12.2; 11.5 to 12.9, one run each |
+| The engine with a cluster's frames and 60 sites: 1efb5bc; c984057 | 3.9 to 5.5; 5.0 to 5.9, two runs each |
+
+So the engine misses its 15 million, and its gain is within the noise. Kafka without sync plus Jet's earlier 3.7 comes to 110,000 and 450,000,
+which Braid exceeds 2.5 and 2.7 times in its worst runs.
+
+In the same crowded spell, one run each, nanoseconds a row for 1efb5bc and c984057:
+
+| Rows in a batch | 1 | 25 | 1,000 | 100,000 |
+| --- | --- | --- | --- | --- |
+| Parsing JSON, with the digest | 2,044; 1,330 | 630; 312 | 451; 195 | 484; 332 |
+| Checking binary | 410; 363 | 108; 71 | 22; 22 | 27; 22 |
+| Export, which was not changed | 4,304; 5,622 | 447; 766 | 473; 447 | 2,092; 1,925 |
+
+Exporting huge batches is the odd figure. On another machine it took 220 ns, like the others, and we did not look into the difference.
+
 ## Where the time went
 
 `perf` on the three nodes of 1efb5bc, on a machine with a load average of about 100. Shares of all their CPU:
@@ -10,7 +52,7 @@ binary, for `anomalies` on a trio with two replicas that syncs every batch. 1efb
 | | JSON of 25, 300,000 rows/s | JSON of 1,000, 1.5 million | Binary, 3 million |
 | --- | --- | --- | --- |
 | Parsing and checking | 9% | 29% | 5% |
-| The engine, both replicas | 4% | about 14% | 22% |
+| The engine, both replicas | 4% | 8% or more | 22% |
 | The collector | 18% | 9% | 10% |
 | Sync threads | 8% | 8% | 10% |
 | The rest of the loop: HTTP, copies, encryption, the log | 59% | 36% | 51% |
@@ -31,7 +73,8 @@ skipping white space only when it is there, made no difference that showed throu
 Peers called each other silent, and sources got 503. Inside a site the overlay's window was a fixed 256 KB. With a round trip through two
 resting loops of about 12 ms, which is an estimate, that is the 20 MB/s that each link carried. On a busier machine it collapsed at
 2.5 million, while two trios beside it with a window of 2 MB held (they had other heap options too). The window now grows with
-use to 2 MB, and any loss takes it back, since a full socket shows no queue first.
+use to 2 MB, and any loss takes it back, since a full socket shows no queue first. On the idle machine the old window carried
+6.4 million rows a second, so the change matters only where the loops are slow.
 
 **The heap.** With `-Xmx1500m`, G1 kept the heap at 1.7 times what was live and marked without pause. Side by side, one run each:
 
