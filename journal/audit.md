@@ -1,64 +1,38 @@
 # The audit
 
-The promises of `docs/`, the brief and the outside interface, the evidence for each, and every run. The README came
-last: its two commands and its comparisons with other systems were not checked here. The audit had no part in writing the code. Its runs shared one 32-core machine with other work, often at 100% CPU, so
-each run gives its load average. Seeds were fresh, no scenario of the outside checker was changed, and a run was repeated
-on one commit only for a new seed of `chaos`, or after the machine had starved it.
+The promises of the README, `docs/`, the brief and the outside interface, the evidence for each, and every run. The auditor, a model,
+wrote none of the product's code. Seeds were fresh. No scenario of the outside checker was changed, and no failed run was repeated
+on its commit in the hope of a pass. All runs shared one machine with 32 cores, and each says how busy that was.
 
 ## Verdict
 
-The final commit is a65d4bd, on which `crash`, `disk-loss` and `smoke` passed. Its nodes differ from 562e458's by one fix to
-ingest's recovery and two input guards.
-
-- **No run listed here gave a wrong or repeated window, or lost an acknowledged batch.** Windows were missing in one invalid
-  run of the early baseline at full size, and in one lab run whose queries were never created.
-- **"A retrying source is never late" is not established under CPU starvation.** It broke in four valid runs. After the fix
-  it held in every valid run, but those are few, and it broke again in two runs whose checker was starved too.
-- **`probe-churn` fails its deadline on 562e458**, and nothing was changed for that.
-- **The audit is incomplete.** On 562e458, `smoke`, `healthy`, `site-restart` and one `chaos` passed, as did the lab's
-  `suspend`, `queries`, `rolling-restart`, `suspend-faults` and `queries-faults`. The other scenarios have only earlier commits' results. `chaos` has
-  nine valid runs over four commits, seven of them passes, where ten passes were wanted. `lanternet` has no valid run.
-
-### Delay targets
-
-For `anomalies`, in milliseconds, with a floor of 146. Each figure is the newest valid run's, and all are from a busy machine.
-
-| Scenario | Target p99 / worst | Measured | Commit | |
-| --- | --- | --- | --- | --- |
-| `healthy` | 216 / 296 | 353 / 404 | 562e458 | Missed |
-| `lossy` | 246 / 496 | 3,695 / 3,814 | ab0f6a7 | Missed. The two late windows were the end of a backlog from warm-up; the worst after that took 881. |
-| `crash` | 296 / 496 | 612 / 656 | a65d4bd | Missed; 116dc97 had 358 / 406 |
-| `pause` | 296 / 496 | 386 / 425 | 116dc97 | p99 missed |
-| `lagging-replica` | 296 / 496 | 559 / 602 | ab0f6a7 | Missed |
-| `ocean-cut` | 496 / 1,000 | 394 / 406 | ab0f6a7 | Met |
-| `dead-detour`, whole run | 496 / 1,000 | 417 / 522 | 51e93b4 | Met; the run before had 683 / 738 |
-| `flapping` | 496 / 1,000 | 325 / 338 | ab0f6a7 | Met |
-| `harsh` | 99% within 2 s | 100% | ab0f6a7 | Met |
-
-The phases that are only reported were not all on time: killing a node at every site at once held windows for 15 s at
-116dc97. Over whole runs, the worst query had 95% on time in the last `crash`, and 93% in `pause`.
+The final code is ba60e33. Its runs are still being added to this record.
 
 ## Promises and their evidence
 
-Codes such as R1 are the outside checker's. It judges all of them in every run, from what clients sent and got back.
-"By hand" is a cluster of three nodes from `braid init` at 315a885, tried once. "Tests only" means that the audit has no
-record of real processes for it; [guarantees](../docs/guarantees.md) names the tests.
+Codes such as R1 are the outside checker's. It judges all of them in every run, from what clients sent and got back. Other names are
+[the audit's own runs](#the-audits-own-runs), or scenarios of [the lab](lab.md). "By hand" is three nodes at 315a885, before the first
+release, tried once. "Tests only" means that the audit has no record of real processes; [guarantees](../docs/guarantees.md) names the
+tests, and every test that `docs/` names exists.
 
 ### Results
 
 | Promise | Evidence |
 | --- | --- |
-| Every window equals a fault-free run's | R1. The lab, against DuckDB. By hand, 12 windows equalled `braid run` over the export. |
+| Every window equals a fault-free run's | R1. The lab, against DuckDB. `hardship`, against the receipts. |
 | In order, once, with no gap, across resumes; delayed windows arrive | R2, R3, R4 |
 | `late` and `stale` are true; a status comes each second | R5, R6, R7 |
 | `missing_sources` is true | R8 |
-| `from=W` replays; an expired window gets 410 | R9. By hand, with a retention of 60 s. The default of 24 hours was not waited for. |
+| `from=W` replays; an expired window gets 410 | R9, `hardship`. Expiry by hand, after 60 s: the default of 24 hours was not waited for. |
 | An unreachable input delays results, and nothing is invented | `site-isolated`, `site-restart` |
-| `waiting_for` names the site | By hand, at one site. In the lab, `why-stale` named an isolated site. |
-| All consoles agree on where a query or its sites change; windows name the sites left out | The lab's runs below. A console at a suspended site that is cut off can disagree, as the docs state. |
-| All nodes can die at once, and a disk be lost, without a gap | By hand: all three killed and one disk emptied. That node was ready in 5 s, and served the earlier windows and all 6,000 rows. |
-| A query that passes a limit is stopped, and no other | The lab's `queries` |
-| Any order or split gives the same bytes; no row stops a query | R1 for Lanternet's queries, with values at the filter's edges. Otherwise tests only. |
+| `waiting_for` names the site | By hand. In `suspend-faults`, `why-stale` does. |
+| All consoles agree on where a query or its sites change; windows name the sites left out | `queries-faults`, `suspend-forced`, `blackout`, `upgrade-stop` |
+| So do the consoles of a site that is cut off and then suspended | `suspend-doubt`, with a one-way cut |
+| A suspension that can't be proved safe is refused | `suspend-doubt`, `suspend-faults` |
+| A drop goes through while a console site is out of reach | `suspend-doubt` |
+| All nodes can die at once, and a disk of each trio be lost, without a gap | `blackout` |
+| A query that passes a limit is stopped, and no other | `queries-faults` |
+| Any order or split gives the same bytes; no row stops a query | R1 for Lanternet's queries, with values at the filter's edges. `braid run` gave null for a zero divisor and an overflow. Otherwise tests only. |
 | Replicas that disagree stop their query | Tests only |
 
 ### Batches
@@ -66,190 +40,205 @@ record of real processes for it; [guarantees](../docs/guarantees.md) names the t
 | Promise | Evidence |
 | --- | --- |
 | A valid batch is saved, and a repeat gets the same receipt | S1, S2 |
-| A source that tries another node within 5 s is never late | S3. See the failures below. |
-| A receipt means two synced copies | S4. By hand, `strace` showed a write and `fdatasync` at each node before the 200. Power loss of a node, a site and all nine nodes, and a destroyed node, lost nothing [on separate machines](scale.md) at 6e5077a. |
-| Nothing acknowledged is lost; the export has each batch once | S5, S6, with kept, empty and old disks |
+| A source that tries another node within 5 s is never late | S3, for sources that hedge or that move on for good. `hardship`, for those that return to their first node. See [the failures](#what-the-failures-led-to). |
+| A receipt means two synced copies | S4. By hand, `strace` showed `fdatasync` before the 200. Real power loss: [on separate machines](scale.md). |
+| Nothing acknowledged is lost; the export has each batch once | S5 and S6, with kept, empty and old disks. `hardship` compares every row. |
 | Bad rows are listed; 400, 409, 413 and 422 save nothing | S7. By hand also 404, 415, and JSON nested 100,000 deep. |
-| A site waits `grace`, `failover_grace` and `outage_grace`, and no longer | By hand, set to 0.5, 4 and 8 s: the window came after 0.57, 4.24 and 8.34 s, and counted the missing sources. |
-| A probe's wrong clock hurts nobody else | S7, and `probe-churn` at 315a885. It probably did hurt at 562e458: see below. |
-| A node's wrong clock changes no result; a full disk; torn and damaged logs | Tests only |
-| Overload gets 429; 4,000 probes reconnect at once | Tests only |
-| `ingest` lists, several trios at a site, and borrowed nodes | Tests only |
+| A site waits `grace`, `failover_grace` and `outage_grace`, and no longer | By hand, set to 0.5, 4 and 8 s: the window came after 0.57, 4.24 and 8.34 s. Not repeated since the rules for closing changed. |
+| A probe's wrong clock hurts nobody else | S7, `probe-churn` |
+| One node's wrong clock changes no result | `hardship`, an hour ahead and an hour behind |
+| Torn and damaged files are mended from peers | `hardship`. A node whose file `owner` is damaged refuses to start, and says why. |
+| A full disk refuses batches, and recovers unaided | `hardship` |
+| 4,000 probes connect at once; overload gets 429 with `Retry-After` | `hardship` |
+| Garbage datagrams are dropped | `hardship`. Forged and replayed ones: tests only. |
+| Several trios at a site; a trio member can be replaced | `trio-faults` |
+| `ingest` lists written by an operator, and borrowed nodes | Tests only |
 
 ### Time and size
 
 | Promise | Evidence |
 | --- | --- |
-| With one cut or one crash for each operator, 99% of windows arrive within 2 s | T1, and the targets below |
-| A dead replica is replaced within 15 s; results flow without a catalog majority | The lab's `repair` and `no-quorum`, on earlier commits: see [the lab](lab.md) |
-| A cut doesn't overload the detours | The lab's `herd`, with 577 streams, on an earlier commit |
-| Catching up doesn't hurt the healthy path | `lagging-replica`. The limit of 25 ms is below this machine's noise. |
+| With one cut or one crash for each operator, 99% of windows arrive within 2 s | T1 |
+| Site mates stand in for a stage's dead replicas within about 2 s | The last phases of `crash` and `pause`, if they hit both replicas. The checker can't aim at them. |
+| A move or a rolling restart makes no window late | `migration-hedging`, `rolling-faults` |
+| A dead replica is replaced within 15 s; results flow without a catalog majority; a cut doesn't overload the detours; a split makes no window late | The lab's `repair`, `no-quorum`, `herd` and `split`, run by their authors and not by the audit |
+| Catching up doesn't hurt the healthy path | `lagging-replica` |
 | At most four route changes a minute | `flapping` shows the delays. The changes are counted in tests only. |
-| Memory doesn't grow with a replica's lag | Only the largest resident size of each run. The live heap was not measured here. |
-| 60 sites and 400,000 measurements a second | **Not shown.** All six runs of `lanternet` were invalid and far behind. [On separate machines](scale.md), ten sites carried that load on time, and 60 did not. |
+| Memory doesn't grow with a replica's lag | The largest resident size of each run. For the live heap, see [the author's runs](frames-and-duplicates.md). |
+| 60 sites and 400,000 measurements a second | [Full size](#full-size), and [separate machines](scale.md) |
+| A console that stops reading holds up nobody | Two consoles of `healthy` read for 1 s in 15 |
 
-### Access, operations and the manual
+### Upgrades, access and the manual
 
 | Promise | Evidence |
 | --- | --- |
+| The first release's data opens whole | `upgrade-stop`. In `hardship`, every node then replayed the old windows and exported the old batches, and a revocation survived. |
+| Nodes can be upgraded one at a time, and old and new ones share a trio | `upgrade-rolling` |
 | Requests need a token of the right role; errors are JSON | A1, A2. By hand, all four roles at six calls, and `--site`. |
-| Revoking ends a stream and refuses the token | By hand: an `end` event before the command returned, then 401 |
-| TLS, and a new certificate without a restart | By hand |
-| The secret changes in three steps without a stop | By hand: old tokens worked until the third |
 | One command starts a node on any disk | N1 |
-| `ok-to-stop`, `status`, `site release`, `nodes add`, `replace` and `remove`, `catalog retention`, `backup` | By hand. `ok-to-stop` said no while another member was down. |
-| The examples in `docs/sql.md` and `examples/` | By hand, a running cluster accepted them; their answers were not checked. The Java function was not tried, and `regional-anomalies.sql` was refused, rightly, for want of its regions. |
-| The `curl` examples; the agent's `csv`, `atlas`, `fping` and `bgpdump`; `braid run` | By hand. The last three formats only with `--print`. |
-| The metrics that the docs name | By hand, but for `braid_warning` and `braid_alert_rows_skipped_total`, which a healthy node without Alertmanager doesn't show |
-| The web console, cookies, proxies, Alertmanager, the Java client, RIS Live, token expiry, forged datagrams, `catalog recover` | Tests only, or nothing that the audit saw |
+| Revoking ends a stream; TLS and a new certificate; the secret changes without a stop | By hand |
+| The operator's commands | `status`, `why-stale`, `ok-to-stop`, `query`, `site suspend` and `resume`, and `nodes add`, `drain`, `replace` and `remove` in the audit's runs. `site release` and `catalog retention` and `backup` by hand. |
+| The changelog's changes to SQL and `braid run` | Eleven of them were tried with `braid run` at 8b53b0d, and were as described. |
+| The README's two commands, and the manual's examples | [The second reading](assumptions.md#the-docs) |
+| The README's comparisons with other systems; the web console, cookies, proxies, Alertmanager, the Java client, RIS Live, token expiry, `catalog recover` | Tests only, or nothing that the audit saw |
 
 ## Runs of the outside checker
 
-15 sites, 45 nodes and 100,000 measurements a second, except in `smoke` and `short-cuts`. *Bad* counts wrong, missing and repeated windows and
-lost batches. Delays are in milliseconds, for `anomalies`, over the whole run; many scenarios hold windows up on purpose.
-*Fault* is p99 and the worst over the timed windows from a fault's start to 10 s after its end. Load is the five-minute average.
+15 sites, 45 nodes and 100,000 measurements a second, except in `smoke`. Those on ba60e33 ran three at a time, beside the simulator and a small lab run. *Bad* counts wrong, missing and repeated
+windows and lost batches. Delays are in milliseconds, for `anomalies`, with a floor of 146. The first four figures cover the whole run,
+and many scenarios hold windows up on purpose. *Fault* is p99 and the worst over the timed windows from a fault's start to 10 s after its
+end. *Busy* is the whole machine's mean CPU use while the input ran.
 
-| Commit | Scenario | Seed | Result | Bad | On time, % | p50 | p99 | Worst | Fault | Load |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| defc459 | `healthy` | 918282121 | pass | 0 | 100.0 | 783 | 1570 | 1611 | 1570 / 1611 |  |
-| e47da02 | `dead-detour` | 100521789 | pass | 0 | 100.0 | 277 | 459 | 483 | 344 / 344 | 35 |
-| unrecorded | `ocean-cut` | 905580589 | **invalid**: R7, T1, V1 | 0 | 52.22 | 498 | 17656 | 18135 | 15889 / 16731 |  |
-| unrecorded | `lagging-replica` | 576781166 | **invalid**: R6, R7, T1, V1 | 0 | 72.38 | 373 | 14730 | 15170 | 3342 / 4166 |  |
-| 51e93b4 | `short-cuts` | 849709185 | **fail**: R7 | 0 | 13.33 | 14980 | 26355 | 26412 | 24627 / 24637 |  |
-| 116dc97 | `crash` | 145441113 | **invalid**: R7, S1, S3, N1, T1, V1, V2 | 0 | 0.0 | 87449 | 108993 | 109846 | 109827 / 109846 | 180 |
-| 116dc97 | `crash` | 517065709 | pass | 0 | 88.18 | 285 | 13782 | 14774 | 358 / 406 | 156 |
-| ab0f6a7 | `harsh` | 191914170 | pass | 0 | 100.0 | 416 | 556 | 586 | 560 / 586 | 156 |
-| 116dc97 | `pause` | 167333144 | pass | 0 | 100.0 | 278 | 397 | 432 | 386 / 425 | 145 |
-| ab0f6a7 | `ocean-cut` | 305117395 | pass | 0 | 100.0 | 294 | 629 | 744 | 394 / 406 | 140 |
-| 116dc97 | `disk-loss` | 811732938 | pass | 0 | 100.0 | 283 | 380 | 400 | 400 / 400 | 109 |
-| ab0f6a7 | `flapping` | 680933448 | pass | 0 | 100.0 | 245 | 325 | 338 | 325 / 338 | 106 |
-| 315a885 | `site-isolated` | 631733887 | pass | 0 | 45.71 | 3417 | 29812 | 29936 |  | 117 |
-| 116dc97 | `site-restart` | 71606542 | **fail**: R8, S3 | 0 | 44.37 | 3810 | 19640 | 19690 |  | 116 |
-| ab0f6a7 | `lossy` | 601617620 | pass | 0 | 96.66 | 300 | 3695 | 3814 | 3695 / 3814 | 133 |
-| 315a885 | `naive-probes` | 769978141 | pass | 0 | 86.66 | 307 | 7043 | 7199 |  | 134 |
-| 315a885 | `probe-churn` | 475829467 | pass | 0 | 100.0 | 682 | 791 | 828 | 791 / 828 | 136 |
-| ab0f6a7 | `lagging-replica` | 369678579 | pass | 0 | 100.0 | 279 | 550 | 631 | 559 / 602 | 133 |
-| ab0f6a7 | `dead-detour` | 945372051 | **fail**: R8, S3 | 0 | 100.0 | 296 | 683 | 738 | 337 / 337 | 124 |
-| 315a885 | `chaos` | 487277687 | pass | 0 | 38.68 | 4029 | 20622 | 20797 | 20622 / 20797 | 123 |
-| 51e93b4 | `site-restart` | 611793339 | pass | 0 | 51.84 | 1433 | 18819 | 18879 |  | 111 |
-| 51e93b4 | `dead-detour` | 914634176 | pass | 0 | 100.0 | 281 | 417 | 522 | 279 / 279 | 114 |
-| 51e93b4 | `chaos` | 266096690 | **fail**: R8, S3 | 0 | 50.76 | 1896 | 22044 | 22147 | 22044 / 22147 | 114 |
-| 51e93b4 | `chaos` | 6429126 | pass | 0 | 42.22 | 4122 | 16978 | 20325 | 16978 / 20325 | 117 |
-| 51e93b4 | `chaos` | 690475437 | **fail**: S3 | 0 | 47.22 | 2453 | 20337 | 20423 | 20337 / 20423 | 126 |
-| 51e93b4 | `chaos` | 797444424 | **invalid**: R8, S3, V1 | 0 | 20.5 | 7454 | 15542 | 17743 | 15542 / 17743 | 126 |
-| 51e93b4 | `chaos` | 935489991 | **invalid**: V1 | 0 | 21.85 | 9065 | 23638 | 26831 | 23638 / 26831 | 116 |
-| 51e93b4 | `chaos` | 795802842 | pass | 0 | 58.33 | 941 | 24262 | 24388 | 24262 / 24388 | 102 |
-| 51e93b4 | `chaos` | 683619157 | pass | 0 | 38.7 | 5592 | 16051 | 16303 | 16051 / 16303 | 122 |
-| 51e93b4 | `chaos` | 113633128 | pass | 0 | 76.29 | 305 | 7361 | 10117 | 7361 / 10117 | 101 |
-| 51e93b4 | `healthy` | 98613623 | pass | 0 | 100.0 | 236 | 375 | 398 | 375 / 398 | 80 |
-| 562e458 | `site-restart` | 655938921 | pass | 0 | 33.02 | 6846 | 19797 | 19845 |  | 95 |
-| 562e458 | `chaos` | 404302321 | pass | 0 | 35.9 | 4754 | 18679 | 18854 | 18679 / 18854 | 89 |
-| 562e458 | `healthy` | 623325364 | pass | 0 | 100.0 | 246 | 353 | 404 | 353 / 404 | 87 |
-| 1d44751 | `probe-churn` | 821419208 | **fail**: T1 | 0 | 63.33 | 709 | 10293 | 10337 | 10293 / 10337 | 77 |
-| 1d44751 | `healthy` | 751543212 | pass | 0 | 100.0 | 236 | 320 | 363 | 320 / 363 | 81 |
-| 562e458 | `probe-churn` | 216870651 | **fail**: T1 | 0 | 86.66 | 692 | 2939 | 2996 | 2939 / 2996 | 94 |
-| 1d44751 | `chaos` | 290598810 | pass | 0 | 13.86 | 8934 | 21222 | 24326 | 21222 / 24326 | 94 |
-| 562e458 | `chaos` | 844305486 | **invalid**: R8, S3, V1 | 0 | 4.44 | 29115 | 64934 | 65035 | 64934 / 65035 | 110 |
-| 562e458 | `crash` | 14816355 | **invalid**: R8, S3, T1, V1 | 0 | 17.27 | 23480 | 57207 | 57303 | 56081 / 56109 | 109 |
-| 562e458 | `lagging-replica` | 911812636 | stopped by hand: N1 | | | | | | | |
-| 562e458 | `lossy` | | stopped by hand | | | | | | | 106 |
-| 562e458 | `smoke` | 263791784 | pass | 0 | 100.0 | 176 | 199 | 199 | 196 / 196 | 97 |
-| a65d4bd | `disk-loss` | 817586445 | pass | 0 | 100.0 | 278 | 461 | 536 | 398 / 398 | 72 |
-| a65d4bd | `crash` | 99708760 | pass | 0 | 100.0 | 287 | 624 | 1364 | 612 / 656 | 69 |
-| a65d4bd | `smoke` | 971048895 | pass | 0 | 100.0 | 178 | 209 | 209 | 209 / 209 | 68 |
+| Commit | Scenario | Seed | Result | Bad | On time, % | p50 | p99 | Worst | Fault | Receipts, p99 | Busy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 8b53b0d | `chaos` | 421738032 | pass | 0 | 39.07 | 3747 | 16666 | 16786 | 16666 / 16786 | 1750 | 98% |
+| 8b53b0d | `site-restart` | 740521632 | pass | 0 | 34.68 | 6439 | 21108 | 21164 |  | 688 | 98% |
+| 8b53b0d | `disk-loss` | 962160434 | pass | 0 | 100.0 | 223 | 287 | 299 | 288 / 291 | 63 | 90% |
+| f985248 | `ocean-cut` | 37671240 | pass | 0 | 100.0 | 224 | 1340 | 1747 | 359 / 378 | 51 | 81% |
+| ba60e33 | `chaos` | 675322932 | pass | 0 | 32.03 | 4807 | 18709 | 20473 | 18709 / 20473 | 3045 | 89% |
+| ba60e33 | `pause` | 99281630 | pass | 0 | 98.88 | 269 | 2477 | 2598 | 320 / 338 | 107 | 91% |
+| ba60e33 | `chaos` | 868058816 | pass | 0 | 34.25 | 3552 | 23652 | 27646 | 23652 / 27646 | 1635 | 94% |
+| ba60e33 | `disk-loss` | 614916523 | pass | 0 | 100.0 | 244 | 344 | 364 | 348 / 364 | 99 | 86% |
+| ba60e33 | `site-restart` | 171046554 | pass | 0 | 45.27 | 3148 | 20896 | 20960 |  | 256 | 92% |
+| ba60e33 | `site-isolated` | 927534376 | pass | 0 | 45.95 | 3131 | 29814 | 29862 |  | 72 | 86% |
+| ba60e33 | `naive-probes` | 380823135 | pass | 0 | 93.33 | 232 | 3272 | 3311 |  | 78 | 89% |
+| ba60e33 | `probe-churn` | 80686142 | pass | 0 | 100.0 | 659 | 759 | 774 | 759 / 774 | 56 | 86% |
 
-`lanternet` (180 nodes, 400,000 measurements a second) ran three times each at 541ce9c and bfa4466, on a 32-core machine
-with no other work. All six were invalid, with no window on time and medians of 78 to 131 s and 21 to 72 s. All broke S3. Nothing was
-wrong or lost, and the first missed 11,806 windows. Seeds: 868772693, 856286357, 895066564; 357055143, 849560390, 185550717.
+### Full size
 
-Runs during development that gave no verdict are not listed, and [the lab's earlier runs](lab.md) have their own record.
+Not yet run on the final code.
 
-## Faults amid changes, in the lab
+### Runs by the authors
 
-20,000 measurements a second. These scenarios were written for the audit, on four sites; other names are those in `scenarios/`.
-The share on time leaves out spans that a scenario excuses.
+These were made during development, on a busy machine. A plus marks uncommitted changes, and names that the checker doesn't have are the
+authors' own scenarios.
+
+| Commit | Scenario, seed, result, and p99 and the worst under faults |
+| --- | --- |
+| 1efb5bc+trace | `mix` 172531479: pass, 347 / 357 |
+| 1efb5bc | `crash` 369499559: pass, 308 / 322; `lagging-replica` 136381850: pass, 270 / 282 |
+| 1efb5bc+ | `faults` 226909747: pass, 358 / 368 |
+| 9d5b9c4+ | `healthy` 245021886: pass, 272 / 290 |
+| 73082e8+ | `crash` 398632982: pass, 299 / 310 |
+| 5f10fa3+ | `probe-churn` 307045759: pass, 1051 / 1094 |
+| 68e44e6+trace | `mix2` 529175071: pass, 5465 / 5845 |
+| cf7285b+ | `ab` 53042093: pass, 359 / 404 |
+| 1dbfe91 | `naive-probes` 116654068: pass; `pause` 830839349: pass, 278 / 312; `chaos` 853880515: pass, 28426 / 28478; `disk-loss` 30961496: pass, 300 / 305; `site-restart` 396498424: pass; `site-isolated` 279024220: pass |
+| 0dc9914+trace | `ocean-cut` 885083724: pass, 409 / 430; `flood` 580011562: pass, 62034 / 63035; `dead` 872816994: pass, 330 / 349 |
+
+## The audit's own runs
+
+The files are in [experiments/audit](../experiments/audit/README.md). The first six scenarios have 12 nodes and 20,000 measurements a second, and
+demand 99% of windows on time or more. The others have 7 to 9 nodes and 9,000 a second, and only note slowness. Most of those ran at idle priority. The share on time leaves out spans that a scenario excuses.
 
 | Scenario | What happens |
 | --- | --- |
-| `suspend-faults` | A site is cut off. The placer is killed as the suspension is asked for, and a console node loses its disk just after the resume. |
-| `queries-faults` | `queries`, with a kill after a creation, an emptied disk after a start in the past, the placer killed after a replacement, and a cut across the drop |
-| `rolling-faults` | `rolling-restart`, with one ocean link cut for 60 s and another losing 5% for 120 s |
 | `migration-faults` | A draining node is killed and emptied. Then another is drained while its twin is frozen. |
-| `new-site-4` | `new-site`, with two console nodes killed in turn while the queries take the site in |
-| `adapt-4` | `adapt` |
+| `queries-faults` | A kill after a query's creation, an emptied disk after a start in the past, the placer killed after a replacement, and a cut across the drop |
+| `suspend-faults` | A site is cut off. The placer is killed as the suspension is asked for, and a console node loses its disk just after the resume. |
+| `rolling-faults` | Every node restarts in turn, with one ocean link cut for 60 s and another losing 5% for 120 s |
+| `migration-hedging`, `suspend-forced` | `migration-faults` with no naive probes, and `suspend-faults` with `--force` |
+| `suspend-doubt` | A console site is cut off and another's node loses its disk, so a suspension is refused. Then a one-way cut, a suspension and a drop. |
+| `blackout` | Every node is killed just after a query is replaced. One disk at each site comes back empty or old. |
+| `trio-faults` | At a site with two trios, a member is replaced, and its successor killed and emptied at once |
+| `upgrade-stop` | Nodes of 1efb5bc are all killed, with a site suspended, and start as the new code |
+| `upgrade-rolling` | They are upgraded one at a time, and a query is replaced while the cluster is mixed |
 
-| Commit | Scenario | Seed | Result | Answers checked | Bad | On time, % | p99 | The lab's lag | Load |
+| Commit | Scenario | Seed | Result | Answers checked | Bad | On time, % | p99 | The lab's lag | Load average |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 315a885 | `suspend-faults` | 1203334232 | **invalid** | 315 | 0 | 58.31 | 17215 | 2151 | 112 |
-| 315a885 | `queries-faults` | 332228491 | **fail** | 388 | 0 | 17.14 | 24207 | 3944 | 135 |
-| 315a885 | `rolling-faults` | 1835696054 | **fail** | 435 | 0 | 75.08 | 8895 | 1160 | 134 |
-| 315a885 | `migration-faults` | 259523203 | **fail** | 270 | 0 | 91.47 | 3839 | 486 | 119 |
-| 315a885 | `new-site-4` | 1813504930 | **invalid** | 375 | 0 | 72.45 | 8823 | 1997 | 117 |
-| 315a885 | `adapt-4` | 993362227 | **fail** | 495 | 0 | 28.00 | 28671 | 3053 | 128 |
-| 562e458 | `rolling-faults` | 1023958769 | **invalid** | 435 | 0 | 70.23 | 7471 | 2879 | 93 |
-| 562e458 | `queries-faults` | 1098522004 | **fail** | 255 | 2260 | 79.14 | 5947 | 1499 | 80 |
-| 1d44751 | `migration-faults` | 1501430161 | **invalid** | 270 | 0 | 54.27 | 23119 | 12735 | 94 |
-| 1d44751 | `suspend-faults` | 197828202 | **fail** | 315 | 0 | 42.37 | 54207 | 3374 | 103 |
-| 562e458 | `suspend` | 2032108881 | pass | 315 | 0 | 100.00 | 11967 | 22 | 68 |
-| 562e458 | `queries` | 115268646 | pass | 309 | 0 | 100.00 | 215 | 29 | 53 |
-| 562e458 | `suspend-faults` | 283093982 | pass | 315 | 0 | 100.00 | 15591 | 52 | 50 |
-| 562e458 | `queries-faults` | 730424403 | pass | 373 | 0 | 100.00 | 913 | 103 | 43 |
-| 562e458 | `rolling-restart` | 2098513696 | pass | 495 | 0 | 100.00 | 600 | 38 | 41 |
-| 562e458 | `migration-faults` | 41023852 | **invalid** | 270 | 0 | 68.00 | 10463 | 2288 | 71 |
+| 8b53b0d | `suspend-doubt` | 30870604 | pass | 345 | 0 | 39.00 | 29039 | 578 | 135 |
+| 8b53b0d | `upgrade-rolling` | 1327965616 | **fail** | 714 | 0 | 34.12 | 26495 | 2814 | 117 |
+| 8b53b0d | `blackout` | 639896835 | pass | 314 | 0 | 57.14 | 26639 | 170 | 115 |
+| 8b53b0d | `upgrade-stop` | 1421985874 | pass | 354 | 0 | 75.00 | 16815 | 221 | 111 |
+| 8b53b0d | `trio-faults` | 332142001 | pass | 255 | 0 | 100.00 | 1087 | 541 | 111 |
+| 091b5a4 | `suspend-doubt` | 819011834 | pass | 345 | 0 | 58.10 | 27231 | 85 | 96 |
+| 091b5a4 | `upgrade-rolling` | 1314085495 | **fail** | 714 | 0 | 89.76 | 11999 | 542 | 93 |
+| f985248 | `migration-faults` | 563473202 | **fail** | 270 | 0 | 98.67 | 2587 | 31 | 70 |
+| f985248 | `suspend-faults` | 2032194212 | **fail** | 315 | 0 | 84.75 | 40031 | 49 | 70 |
+| f985248 | `queries-faults` | 1211919850 | pass | 373 | 0 | 100.00 | 684 | 35 | 69 |
+| f985248 | `rolling-faults` | 966685241 | pass | 435 | 0 | 100.00 | 1297 | 35 | 69 |
+| ba60e33 | `upgrade-stop` | 500419793 | pass | 354 | 0 | 61.25 | 27903 | 8586 | 81 |
+| ba60e33 | `blackout` | 835666779 | **fail** | 314 | 0 | 55.71 | 13471 | 1746 | 106 |
+| ba60e33 | `migration-faults` | 682535464 | **fail** | 270 | 0 | 98.40 | 2813 | 33 | 104 |
+| ba60e33 | `suspend-faults` | 1597667739 | **fail** | 315 | 0 | 85.93 | 39839 | 39 | 103 |
+| ba60e33 | `queries-faults` | 1208633611 | pass | 374 | 0 | 100.00 | 656 | 34 | 102 |
+| ba60e33 | `rolling-faults` | 1710969692 | pass | 435 | 0 | 100.00 | 1394 | 62 | 98 |
+| ba60e33 | `suspend-doubt` | 1367795928 | pass | 345 | 0 | 58.60 | 27311 | 528 | 103 |
+| ba60e33 | `migration-hedging` | 1162219546 | pass | 270 | 0 | 100.00 | 197 | 27 | 100 |
+| ba60e33 | `suspend-forced` | 44330070 | pass | 315 | 0 | 100.00 | 16543 | 27 | 95 |
+| ba60e33 | `upgrade-rolling` | 1979412378 | pass | 714 | 0 | 100.00 | 354 | 32 | 85 |
+
+`hardship` is a script with its own probes and consoles. It takes one trio from 1efb5bc through an upgrade, then every file of a node torn and
+damaged, a full disk, wrong clocks, crowds of probes and garbage datagrams.
+
+| Commit | Seed | Result |
+| --- | --- | --- |
+| 8b53b0d | 682471071 | Stopped by us, after the upgrade had held |
+| 8b53b0d | 398629004 | **Failed:** retrying sources were late in four windows. All else held, with 11,301 batches. |
+| f985248 | 811754481 | All held |
 
 ## What the failures led to
 
 | Run | Cause | Outcome |
 | --- | --- | --- |
-| `crash` at 116dc97, invalid | The machine: the checker lagged by 7 s. But starved sites also gave up on live sources that were waiting in their own queues, which is the product's fault. | cbc7655 waits for such sources. |
-| `site-restart` at 116dc97, `dead-detour` at ab0f6a7, and `chaos` 266096690 and 690475437 at 51e93b4: S3 | The product, under load. Sites gave up on sources that were retrying: see below. | 562e458 accepts a burst of connections at once. The audit also suggested `failover_grace` for every source after strain, which was a mistake: see 1d44751 below. |
-| `chaos` 797444424 and 935489991 at 51e93b4, invalid | The machine: the checker lagged by 1.5 and 0.7 s. The first also broke S3. | Nothing was wrong, missing or lost. |
-| `ocean-cut` and `lagging-replica` on an unrecorded commit, invalid | The machine: the checker lagged by 2.2 and 0.4 s. | Both passed at ab0f6a7. |
-| `rolling-faults` at 315a885 | Load set it off, but the product kept it going. Snapshots took 21 to 35 s or were abandoned, against 0.8 s later on. Two replicas began a replay of 59 windows afresh every 3 s, for 80 s. `ok-to-stop` rightly said no, so the restart stalled. | cb3e2e5 lets a slow replay finish, and moves a starved replacement to the live lane. 1f21a1a keeps a receiver's own stalls from looking like a queue. |
-| `suspend-faults` and `queries-faults` at 315a885 | The machine: the lab lagged by 2 and 4 s, and a command took up to 13 s, so the second ran out of input before its last steps. | Every answer was exact. |
-| `migration-faults` at 315a885 | Our scenario was wrong: its pattern wanted two replicas on adjacent lines, so the second half never ran. | The pattern was corrected. |
-| `new-site-4` and `adapt-4` at 315a885 | The machine: the lab lagged by 2 and 3 s. In `adapt-4` the replica did move, but only after the 120 s that are allowed. | Every answer was exact. |
-| `short-cuts` at 51e93b4: R7 | Our own scenario, on three sites: cuts of 0.2 to 0.7 s between a node and its naive sources. Its nodes were starved and stood still, so statuses had gaps of 1.5 s. | No source was late, but the sites were far behind, so it shows little. |
-| `probe-churn` at 1d44751: T1 | The product. That commit gave every source 10 s after the site was strained. With no fault, no refusal and no receipt over 196 ms, it still took the site for strained, and single silent probes held all windows up for 8 to 10 s, three times. | 1d44751 was taken back in df8044d. |
-| `probe-churn` at 562e458: T1 | Probably the product, set off by load (95% CPU, ten 429s). One site held eight windows for 2.7 s each, which is by how much some probes' clocks are slow, so it seems to have excused one as catching up. | **Not fixed.** The scenario had passed at 315a885. |
-| `rolling-faults` at 562e458, invalid | The machine: the lab lagged by 2.9 s. | All twelve nodes restarted within 80 s, and every answer was exact. Without the extra faults, `rolling-restart` then passed with no window late. |
-| The first `queries-faults` at 562e458, and `suspend-faults` at 1d44751 | The machine: the starved cluster was stale before the first change, so the first step failed and no other ran. The strain grace may have added to the second. | The 2,260 missing windows are those of queries that were never created. Both passed at 562e458 once the machine was quieter. |
-| `migration-faults` at 1d44751 and 562e458, invalid | The machine: the lab lagged by 13 and 2 s. | The moves finished, and every answer was exact. No valid run shows their timing. |
-| `chaos` 844305486 and `crash` at 562e458, invalid | The machine: a test suite ran beside them, and the checker lagged by 3.6 and 5.1 s. Both also broke S3, with the accept fix in place. A checker that late may have caused that itself. | Nothing was wrong, missing or lost. |
-| `lossy` and `lagging-replica` at 562e458 | We stopped them in their first seconds, to free the machine. N1 is the nodes' being killed. | |
+| `hardship` 682471071 | Our script damaged the file `owner` too. The node refused to start, which is right, and we stopped the run. | The script spares that file. |
+| `hardship` 398629004 at 8b53b0d: late sources | **The product**, at all three restarts of a node. Its probes offer every batch to their own node first, and to the next after 1 s. While their node was dead they caught up elsewhere, which ended their `failover_grace`. Then it listened again, answered nothing for about a second, and the site gave up on all four. The outside checker's probes never go back, so it can't see this. | a0db185 waits for sources that go back together. **A single source that does so can still be late**, as `docs/guarantees.md` now says. |
+| `suspend-faults` at f985248 and ba60e33 | The product, by design. The placer that was killed was also a console node, so the suspension was refused for as long as the cut lasted, and windows waited 40 s. The first release let it through, and passed. | **Not changed.** It is the documented price of [the safe cut](suspension.md). `suspend-forced` is the same with `--force`, and all its consoles agreed. |
+| `migration-faults` at f985248 and ba60e33 | A window or two missed the deadline when a node froze, by under 1.1 s. A tenth of the probes wait 3 s on one node, and their site waits for them: a documented limit, and nothing to do with the move. | `migration-hedging` is the same without those probes, and its worst window took 199 ms. |
+| `upgrade-rolling` at 8b53b0d and 091b5a4 | The machine. At idle priority the input ended after four and eight of the nine restarts. Both clusters were over 12 s behind before the first. | Every answer was exact. At normal priority, on ba60e33, it finished. |
+| `blackout` at ba60e33 | Probably the machine. The cluster was on time again 13 s after the kill. Later, at idle priority and a load of 150, it fell 13 s behind, and the last step's `status` said so. The lab lagged by 1.7 s too. | Every answer was exact. Not repeated. |
+| `suspend-doubt` at 8b53b0d, which passed | Our mistake: the drop came first and waited for the cut to heal, so the suspension tested nothing. | The two steps changed places. |
 
-### Connections that waited to be accepted
-
-Four runs failed in one way. A few seconds after a site had worked off a backlog, some of its sources got no receipt for up
-to 3 s, and the site took that for their own silence. We first suspected the 30 s limit on idle connections, then the
-checker's running out of ports. Neither held up: those connections had shown a token, and at most 18,000 ports were waiting.
-
-The fourth run gave it away. Each batch hung at two nodes for the whole timeout, with no 503, and got its receipt from the
-third in 10 ms. Those two were alive, so only new connections were stuck. Probes that hedge drop the slower connection, so a
-backlog brings a flood of new ones. In a warm-up with no fault, we then saw 1,400 to 2,400 connections in a live node's
-accept queue, and in another run a queue overflowed 3,506 times.
+Two more starts of the upgrade scenarios ended at once, because our launcher lacked `examples/`.
 
 ### Tests that their authors changed
 
-| Commit | Change | Verdict |
-| --- | --- | --- |
-| 51e93b4 | The simulator's clients resend after 200 and 600 ms, where a cut used to lose a request for good. | Fair. No check or limit changed, and past 600 ms it is harsher than TCP. But the promise to sources now rests on TCP's retransmission for shorter cuts. Simulator seed 19, with a cut of 267 ms, still makes a source late: a real miss of that promise, which docs/ingest.md states. |
-| a3fd7db | A test of expiry leaves a new file, which holds no window, out of its count. | As strict as before. |
-| 994b3af | `SimulationTest` is new, and lets about one seed in twenty end at one of two named limits. | **Less strict than the promises.** Both are real violations: a retrying source is late after a brief cut, and a console at a suspended site sees another answer than the rest. Naming them is honest, and any other violation fails the test. But such a seed stops there, unchecked from then on, and the allowance is several times the rate seen (0.25 to 1%), so a regression of the same kind could hide in it. |
+These were read, not run, between 1efb5bc and ba60e33. [The second reading](assumptions.md#fault-tests-that-changed) judges others.
 
-## Found by hand
+| Change | Verdict |
+| --- | --- |
+| `bad-placement` first asked for 163 ms, failed at 169, and now allows 179. | **A limit that was raised after a failure, with a real reason.** The rule is still 10% over the best, but the best grew from 149 to 163 when final replicas stopped reading their own site. Against the first release's best, the 173 ms since measured is 16% over. It also judges the placer's own estimate, not a measured p99. |
+| `InputBudgetTest` no longer wants 64 windows ahead for a background run. | **As strict.** A hurried run must still get 64, and a new test holds the background to between 3 and 4 MiB. |
+| `RandomFaultsTest` in `results` puts twins at different sites. | **Narrower, and fair,** since the placer does so too. Twins that share a site are no longer drawn; `trio-faults` ran a cluster of one site. |
+| `wantsFollowTheSubscribersAndEndWithThem` has frames of 5,000 bytes, not 500. | **Weaker.** The workload moved off the path that changed: small frames now report late, and this test no longer holds their wants or their end. It should run with both sizes. |
+| `trafficSettlesWhenEveryCableIsNarrow` measures only after 50 s. | **New, so nothing was loosened,** but it shows only that a jam ends. It allows any delay for 50 s, so it is no evidence for the deadline or for catching up under a cap of 1.3 times the traffic. |
+| `aStarvedTrioAddsNothingToItsSourcesRepeats` allows 10% more bytes for each handing of a batch. | **Mixed.** Its new measure can't be diluted by cheap repeats, and a new test holds sources that don't hedge to twice the bytes. But the margin was chosen after 0% had failed at 1.6%, and the cap of three times the total is gone. 3% would have done. |
 
-- A one-off row with no `ts` and a field that is no column was rejected, although `docs/sending.md` allows each.
-- A new source whose only batch had ended 75 s earlier was awaited from then on. As the site's only source, it made every
-  query stale until `braid site release`. 5112714 changes that.
-- `docs/guarantees.md` named a test that did not exist yet, and three links in `docs/` led nowhere. All have since been added.
+## The first audit, in short
 
-## The last two runs
+It ended at a65d4bd, just before the first release, on a machine that other work often saturated. The full record is this file at 1efb5bc.
+No run gave a wrong or repeated window, or lost an acknowledged batch. Windows were missing in one invalid run at full size, and in one lab
+run whose queries were never created.
 
-These came after the rest of this record, at a65d4bd, with the machine nearly free of other work. Both passed, with nothing wrong,
-missing, repeated or lost, and every window on time.
-
-| Scenario | Seed | p50, p99, worst | Receipts, p99 |
+| Scenario | Passed | Failed | Invalid or stopped |
 | --- | --- | --- | --- |
-| `healthy` | 442923943 | 202, 242, 256 ms | 28 ms |
-| `lossy` | 369362189 | 206, 268, 276 ms | 27 ms |
+| `chaos` | 7 | 51e93b4 (R8, S3), 51e93b4 (S3) | 3 |
+| `crash` | 2 |  | 2 |
+| `dead-detour` | 2 | ab0f6a7 (R8, S3) |  |
+| `disk-loss` | 2 |  |  |
+| `flapping` | 1 |  |  |
+| `harsh` | 1 |  |  |
+| `healthy` | 5 |  |  |
+| `lagging-replica` | 1 |  | 2 |
+| `lossy` | 2 |  | 1 |
+| `naive-probes` | 1 |  |  |
+| `ocean-cut` | 1 |  | 1 |
+| `pause` | 1 |  |  |
+| `probe-churn` | 1 | 1d44751 (T1), 562e458 (T1) |  |
+| `short-cuts` | 0 | 51e93b4 (R7) |  |
+| `site-isolated` | 1 |  |  |
+| `site-restart` | 2 | 116dc97 (R8, S3) |  |
+| `smoke` | 2 |  |  |
+
+`lanternet` ran six times, at 541ce9c and bfa4466. All were invalid, with no window on time, and all broke S3. Of 16 lab runs with faults amid
+operations, five passed, five were invalid and six failed. One of those was a wrong pattern in the scenario, and four were the starved machine.
+
+| Finding | Outcome |
+| --- | --- |
+| Starved sites gave up on live sources that were waiting in their own queues. | cbc7655 waits for them. |
+| Four valid runs broke S3 just after a backlog. We suspected the limit on idle connections, then a lack of ports, and were wrong. Batches hung at two live nodes and were saved by the third in 10 ms: hedging probes drop the slower connection, and 1,400 to 2,400 new ones stood in a node's accept queue. | 562e458 accepts a burst at once. |
+| The audit suggested `failover_grace` for every source after strain. With that, single silent probes held all windows for 8 to 10 s. | A mistake: 1d44751 was taken back. |
+| Two starved replicas began a replay afresh every 3 s, for 80 s, which stalled a rolling restart. | cb3e2e5 lets a slow replay finish. |
+| In `probe-churn`, a probe with a slow clock was excused as catching up, and held eight windows. | Fixed after the release. |
+| A new source whose only batch had ended 75 s earlier was awaited from then on. | 5112714 |
+| `SimulationTest` excused two real violations, and the simulator's clients began to resend after a brief cut. | [The second reading](assumptions.md#fault-tests-that-changed) has what became of them. |

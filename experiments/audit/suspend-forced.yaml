@@ -1,0 +1,13 @@
+about: The scenario suspend-faults, whose suspension is refused because the placer was a console node. Here it is forced.
+duration: 90
+cluster: {cities: [ams, nyc, sin, syd]}
+steps:
+  - {at: 2, do: braid, run: status, prints: 'the placer is (?<placer>\S+)'}
+  - {at: 5.3, do: impair, lasting: 40, paths: {between: [syd, "*"], cut: true}}
+  - {at: 10, do: braid, run: why-stale, status: 1, prints: syd, within: 5}
+  - {at: 13, do: kill, nodes: "${placer}", lasting: 15}
+  - {at: 13, do: braid, run: site suspend syd --force, within: 25}
+  - {at: 50, do: braid, run: site resume syd, within: 10}
+  - {at: 50, do: kill, nodes: nyc-2, lasting: 5, disk: empty}
+  - {at: 65, do: braid, run: status, within: 25}
+expect: {on_time_except: [[4, 35]], may_leave_out: [syd], seen: [stale, late_window, left_out]}
