@@ -165,7 +165,20 @@ class UnrulyClientsTest {
         node = new TestNode(directory);
         assumeTrue(HttpLimits.forThisProcess().connections() > 8200, "too few descriptors");
         for (int i = 0; i < 4000; i++) connect().request("POST", BATCHES, INGEST, batch(25));
-        for (Wire wire : open) assertThat(wire.reply().status()).isEqualTo(200);
+        // How many wait too long to be parsed depends on the machine's speed.
+        var refused = new ArrayList<Wire>();
+        for (Wire wire : open) {
+            Wire.Reply reply = wire.reply();
+            if (reply.status() == 200) continue;
+            assertThat(reply.status()).isEqualTo(429);
+            assertThat(reply.headers()).containsKey("retry-after");
+            refused.add(wire);
+        }
+        node.onLoop(() -> assertThat(node.member.saved).hasSize(4000 - refused.size()));
+        for (Wire wire : refused)
+            assertThat(wire.request("POST", BATCHES, INGEST, batch(25)).reply().status())
+                    .isEqualTo(200);
+        node.onLoop(() -> assertThat(node.member.saved).hasSize(4000));
     }
 
     private Wire connect() throws IOException {
