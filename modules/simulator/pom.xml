@@ -30,4 +30,15 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Each core holds a whole cluster with its disks, so the heap must grow with the machine. -->
+          <argLine>-XX:MaxRAMPercentage=40 -XX:ErgoHeapSizeLimit=16g -XX:+UseParallelGC</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
