@@ -20,6 +20,29 @@ from a table of 4,096 quantiles made with `StrictMath`.
 
 The generator takes 130 to 160 ns a row for JSON and 50 to 70 for binary, encoding included.
 
+## A generator for one core
+
+The first runs on separate machines blamed the generator: ten of them saturated at about 2,000 requests a second each. But
+those runs started cold nodes under full load, so probes hedged and retried, and the load multiplied. We expected to need a
+hand-written HTTP client, and didn't. Three smaller changes were made together, so we can't say what each gave:
+
+- Probes join over the warm-up, and a ramp can raise their rows while their number stays.
+- All of a host's probes send in the same millisecond, so each batch is now encoded half a period early.
+- Most receipts of a second are the same bytes, and are parsed once.
+
+With 250 probes (1,000 requests and 125,000 binary rows a second), the generator then took 0.08 of a core, and 30 consoles 0.02.
+On a one-core virtual machine, with the kernel and its tunnel, both together took 10 to 25%.
+
+Records were lost once because a generator wrote its record only after reading the export. It now writes it before as well.
+The export is read as a stream, and other hosts' lines are not parsed: a busy site's two windows are about 100 MB. For 5,000
+consoles and 310 s, all records and logs of the largest region came to under 7 MB.
+
+Two of a console's streams could resume at one node, and then both waited 3 s when that machine vanished. That looked like
+a slow failover in ingest. Each now skips its twin's node, unless it has found no other for about 15 s.
+
+The lab can still lag when a site comes back: its probes encode their whole backlog on one thread, and fell 1.1 s behind
+after an outage of 25 s. That makes such a run's verdict "invalid", though the other phases are sound, so each phase shows its own lag.
+
 ## The oracle
 
 DuckDB gets one window's raw rows at a time, and keeps sums by region and prefix for the 30 before. On two cores:
@@ -29,7 +52,8 @@ DuckDB gets one window's raw rows at a time, and keeps sums by region and prefix
 | 400,000 | 0.15 to 0.3 s | 0.2 s with a full baseline |
 | 20 million | 7 s | 1.4 s with only two windows of baseline; a full one was not timed |
 
-So a large run compares a stretch of windows with DuckDB, and every window between consoles.
+A whole check of 50 queries in one window, at 2 million rows a second and with a full baseline, took 86 CPU-seconds, most
+of it in DuckDB's appender. So a large run compares a stretch of windows with DuckDB, and every window between consoles.
 
 **The first data hid errors.** One odd round trip in eight was 10 s, the longest that is kept. At 400,000 rows a second
 that is 100 a window, and each gets the highest `slow`. With lossy episodes of up to 100%, the top score was exactly 20,000

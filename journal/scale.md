@@ -1,98 +1,155 @@
 # Scale: what held on separate machines, and what did not
 
-The aim was 200 machines at Lanternet's load and ten times it, and then 1,000. **Neither was reached.** Requests for 50, 26
-and 12 machines were refused for lack of capacity. A request for 4 was granted, and that cluster grew to 51, for about
-half an hour. So every run below was made once, and the 1,000-node figures are the simulator's.
+The aim was 200 machines at Lanternet's load and ten times it, and then 1,000 at 20 million rows a second. **The first two
+were reached, and the third was not.** The most machines that we could get was 576. On them, 6.6 million rows a second held once
+the stages had been split, and 11.5 million, which is the target's load for each machine, held for one minute.
 
-The machines were virtual, with one AMD EPYC core and 4 GiB each, and 1,500-byte packets. Their traffic went through
-tunnels that use the same core: a saturated one showed 10 to 30% of its time as stolen, and as much in the kernel.
-Regions were 40 to 150 ms apart one way, so the floor is 150 ms. Sites of one region had no delay between them. Nodes
-ran without the ahead-of-time cache, and took about 12 s to get ready. Plans came from `lab plan`, and verdicts from
-`lab check`.
+Each run was made once. The machines were virtual, with one AMD EPYC core and 4 GiB each, and 1,500-byte packets. Processors can
+differ by a factor of two. Traffic went through tunnels that use the same core: a saturated one showed 15 to 30% of its time as
+stolen, and 35 to 45% in the kernel. Five regions were 40 to 150 ms apart one way, so the floor is 150 ms. Sites of one region
+had no delay between them. Nodes had the ahead-of-time cache. Plans came from `lab plan`, and figures from `lab check --phase`.
+Delays are those of `anomalies`, in ms, unless a query is named. CPU is the nodes' own, without the tunnels'.
 
-## Three sites, nine nodes
+| Run | Commit | Nodes | Rows/s | Answers compared with DuckDB's | Exported batches compared |
+| --- | --- | --- | --- | --- | --- |
+| Rehearsal | ce9f427 | 9 | up to 375,000 | 9 | 18,072 |
+| Lanternet, with faults | 928d377 | 180 | 400,000 | 720, which is all | 401,592 |
+| Ten times, ramp | 21c56d2 | 132 | up to 4 million | 15 | 96,120 |
+| Ten times, with faults | 21c56d2 | 132 | 4 million | 45 | 192,240 |
+| Fifty queries | 091b5a4 | 159 | up to 3.9 million | 200 | 187,320 |
+| Largest, quick ramp | 8336996 | 462 | up to 20 million | 27 | 548,328 |
+| Largest, slow ramp and faults | ba60e33 | 462 | up to 20 million | 15 | 535,480 |
+| Last, with faults | ba60e33 | 27 | 660,000 | 42 | 31,752 |
 
-At 6e5077a, with 200 probes and 20,000 rows/s in JSON, which is Lanternet's mean for a site.
+No compared answer or batch was wrong, no window came twice, and all consoles agreed on every window that they got. The three
+overloaded runs ended with windows undelivered. Two of them also had batches that never got a receipt, and in the slow ramp two
+requests for an export went unanswered until the lab gave up. Four load machines
+of the two largest runs had not finished reading the export. We didn't wait to see those clusters recover.
 
-Healthy, over 60 s, `anomalies` had p50 188 ms and p99 243 ms: the floor plus 93. `worst_prefixes`, with one more stage,
-had p99 290 ms. A node used 81 ms of CPU a second, still falling, and at most 266 MiB. Receipts had p50 16 ms and p99 32 ms,
-which misses 15. A sync took 1.1 ms on average, so the disk isn't the cause. Probably it is that all of a site's probes send in
-the same millisecond, from one core to one core; we did not test that. One node shared its core with a load generator.
+## Lanternet
 
-Then one run of 245 s had these faults, in this order:
+`scenarios/lanternet.yaml`: 60 sites, 4,000 probes, JSON, 200 consoles and 384 MiB heaps. The 180 nodes had 174 machines, so six
+held two. Twenty more played the probes and consoles.
 
-| Fault | Worst window of `anomalies` | Of any query |
-| --- | --- | --- |
-| Power loss of a node, which drops its unsynced writes | 295 ms | 691 ms |
-| 5% loss each way between two regions | 274 ms | 311 ms |
-| A cap of 1 Mbit/s between them | 250 ms | 333 ms |
-| An ocean cut of 18 s | 444 ms | 1,088 ms |
-| Power loss of a site's three nodes within 1.5 s, restarted 5 s later | 21 s | 22 s |
-| Power loss of all nine nodes, restarted 3 s later | 28 s | 28 s |
-| A node destroyed, and replaced by an empty one 63 s later | 2,411 ms | 2,413 ms |
+| Spell | p50 | p99 | Worst | p99 of `worst_prefixes` | Mbit/s between regions |
+| --- | --- | --- | --- | --- | --- |
+| Healthy, 35 s | 208 | 285 | 307 | 297 | 11.6 |
+| An ocean cut of 20 s, with 5 Mbit/s on each of Europe's other links | 223 | 320 | 328 | 1,308 | 15.0 |
+| Power loss of a region replica's node | 209 | 274 | 293 | 426 | 12.5 |
+| A region replica paused for 30 s | 205 | 276 | 285 | 578 | 12.0 |
+| Its return, capped at 8 Mbit/s, with 10 across the ocean | 207 | 277 | 287 | 684 | 12.0 |
+| 5% loss across one ocean, and 1% across another | 204 | 278 | 293 | 570 | 13.0 |
 
-All 825 answers equalled DuckDB's, and the export had all 666,600 copies of acknowledged batches: none wrong, missing,
-repeated or lost. The verdict was "broken" all the same, with 84% on time: the plan excused the wrong span for the outage
-of all nodes.
+Healthy, the nodes used 9.5 cores in all (target 12) and at most 275 MiB (400). The p99 misses floor + 100 by 35 ms. Receipts had
+p50 18 ms and p99 39, which misses 15. `worst_prefixes` misses 1 s under the cut.
 
-The 2.4 s looked like a slow failover in ingest, and was first reported as one. The consoles' records said otherwise. After
-the outage two of the lab's consoles had resumed **both** streams at the node that was then destroyed. A vanished machine
-sends no reset, so they waited. Every stream at a live node had that window within 230 ms. A console's two streams should
-keep off each other's node when they resume; the lab's don't.
+**Then a site lost power for 5 s, and never caught up.** Windows stayed 18 to 24 s late for the 40 s that were left. Its nodes were
+at 100% CPU, hadn't finished warming up, and refused thousands of requests. A few commits earlier, the optimising compiler had been
+given a low priority, which helps when 180 nodes share a machine. On one saturated core it hardly ran, so the node stayed slow and
+the core stayed saturated. f985248 dropped that, and warms up only on a new data directory. The last run shows the result.
 
-## Ten sites, thirty nodes
+## Ten times that
 
-At 1d44751, with a node to a machine, five regions, 1,000 probes on 21 more machines, and 200 consoles.
+`scenarios/tenfold.yaml` with 41 sites, since only 166 machines had started: binary batches, 2 million prefixes, 5,000 routing
+changes a second and 1,000 consoles.
 
-**400,000 rows/s in JSON, Lanternet's whole load, was the highest that stayed on time.** The nodes used about 3.7 cores in
-all, and at most 288 MiB each.
+| Rows/s | p50 | p99 | p99 of `worst_prefixes` | Receipts, p99 | Cores | Largest node, MiB | Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 500,000 | 217 | 330 | under 330 | 47 | 8.6 | 392 | 20 |
+| 1 million | 220 | 331 | 425 | 45 | 8.8 | 513 | 29 |
+| 2 million | 245 | 309 | 536 | 50 | 10.6 | 613 | 45 |
+| 4 million | 301 | 439 | 965 | 66 | 14.0 | 793 | 72 |
 
-| Spell | `anomalies`: p50, p99, worst | `worst_prefixes`: worst |
-| --- | --- | --- |
-| Healthy, 82 s | 247, 333, 365 ms | 450 ms |
-| An ocean cut of 36 s, and in it a power loss of a region replica's node | 246, 568, 618 ms | 651 ms |
-| A region replica paused for 30 s, with 5 Mbit/s to each other region | 245, 357, 389 ms | 635 ms |
-| The 10 s after it resumed, under the same caps | 246, 477, 480 ms | 905 ms |
+A second run at 4 million had a healthy p99 of 360, and these worst windows:
 
-The healthy p99 is the floor plus 183 ms, which misses the target of plus 100. These figures come from the consoles' records,
-in which every copy of a window was the same. They were **not compared with DuckDB**: we stopped four load generators while
-they were still reading the export, and lost their records. The other 17 found nothing wrong.
-
-**1.2 million rows/s in binary over 2 million prefixes did not hold, because of the placer.** Once warm, the median was 300 to
-390 ms, the nodes used 8.6 cores and up to 1.2 GiB, and the machines we sampled were half idle. But about 70 s into both runs, the
-placer split the region stage of `anomalies` in four regions within the same millisecond or two, at 118 to 140 MiB of state. Sixteen new
-replicas each replayed 59 windows, on nodes that also take ingest, and those nodes stood still for up to 0.9 s.
-
-| Run | Result |
+| Fault | Worst |
 | --- | --- |
-| No fault | The split made windows up to 4.0 s late. One generator's record was lost as above, so no comparison with DuckDB. |
-| An ocean cut | p50 315 ms. The split began just after the cut had healed. |
-| Then a power loss, 5 s into the split, in the busiest trio | Up to **28 s** late, and about 45 s to catch up. That trio's seals fell behind, and it refused 14,000 requests. |
-| Then a node paused for 30 s, 20 Mbit/s caps and 1% loss | Began while still behind. After the pause, at worst 664 ms. |
+| An ocean cut, with 30 Mbit/s on the other links (p99 of `worst_prefixes`: 1,688) | 434 |
+| Power loss of a region replica's node | **3,953** |
+| A region replica paused for 30 s | 1,907 |
+| Its return, capped at 40 Mbit/s | 410 |
+| 5% loss | 431 |
+| Power loss of a site for 5 s; caught up 38 s later, and the lab itself lagged 1.1 s | 25,103 |
 
-The run with faults had 64% of windows on time. All 375 answers equalled DuckDB's, and none of 136,248 exported batches was lost.
+**The repair hurt, not the crash.** Windows were on time for the first seconds after it. Then the replacement asked its twin for a
+snapshot of 230 MB, and the only live replica stood still while it made one. We knew because the other two queries stayed on time,
+and the log put the request just before the stall. Since 5dff50b a twin with over 32 MiB offers no snapshot. That fix was not
+measured on a healthy cluster at this load.
 
-So at this load one crash broke the deadline. This is not fixed. The placer should split one zone at a time, and a replay should
-yield the core to ingest and to live windows. On one core, a lower priority for its traffic isn't enough.
+## Fifty queries
 
-## What did not hold
+49 sites, 7,800 probes and 975 consoles, which is the target's share for 195 machines. Three machines held two nodes. Ten queries were distinct aggregates by prefix.
+Nodes had `-Xms1g`, here and below, since a heap that grows touches its new pages inside a pause.
 
-**Fifty queries on nine nodes** (6e5077a; 240,000 rows/s in binary over 2 million prefixes, 112,000 of them at one trio, about
-the target's share for a node). Windows ran 12 to 19 s late throughout, and caught up when the input ended. The 150 answers
-compared were exact and nothing was lost. The busiest trio's node that also ran the placer saturated: it was found limping,
-and lost all its replicas to nodes that were nearly as busy, in a run with 85 catalog versions. That trio's load generator
-fell 2.7 s behind too, so the lab called the timing invalid. We took no profile.
+| Rows/s | p50 | p99 | Slowest query's p99 | Cores | Mbit/s |
+| --- | --- | --- | --- | --- | --- |
+| 490,000 | 247 | 477 | 753 | 20 | 156 |
+| 975,000 | 255 | 376 | 769 | 22 | 242 |
+| 1.95 million | 319 | 1,051 | 1,488 | 29 | 392 |
+| 3.9 million | 43 s | 56 s | 57 s | 38 | 316 |
 
-**Lanternet's 180 nodes on 41 cores** (f13327d), four or five cold JVMs to a core. With 4,000 probes, ten load machines
-saturated at about 2,000 requests a second each, and no window reached a console in 95 s. With 1,000 probes the busiest node
-machines saturated, and the first windows came 79 s late. We stopped both runs unchecked. In the second, two trios had sealed
-nothing after 69 s while they answered thousands of batches, so a few sources were starved. The gateway's queue of new
-connections was mended in a later commit and may be why; that is unproven. A cold start under full load needs spare CPU, and
-probes that hedge multiply the load when there is none.
+So they met the deadline at half of the target's load for each machine, and collapsed at all of it. About ten nodes were saturated,
+most of them in the busiest trios, while the median node was 45% busy. Site stages run on the trio, so the placer can't move that
+work. The first 40 s of input, 30 of them warm-up, were up to 13 s late too, after the placer had taken cold nodes for limping ones.
+
+## 576 machines
+
+139 sites on 462 nodes, with five trios at the busiest. The other 114 machines played 23,000 probes, all 20,000 routing changes a
+second with bursts of 300,000, and all 5,000 consoles. There were three queries, since fifty had not held.
+
+**With a step every 70 s, `anomalies` was stopped.** At 3.8 million rows/s the p50 was 333, and at 6.6 million 396, with spells of
+up to 4.7 and 1.8 s. Five seconds into 11.5 million, a region stage passed the engine's limit of 512 MiB for past windows. We first
+blamed the placer's threshold, a quarter of a 3 GiB heap, which lies above that limit. But its log showed that it was already
+splitting for work, at about 30 s a zone, and had finished two of five. A query that could be split shouldn't be stopped for its
+size. This is not fixed. The other two queries went on: up to 10 s late at 11.5 million before they caught up, and 46 s at 20 million.
+
+The second run gave the placer 270 s at 6.6 million.
+
+| Seconds | Rows/s | What went on | p50 | p99 | On time | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 to 100 | 6.6 million | The first splits; two were called off | 9,855 | 15,743 | 10% | 70 |
+| 100 to 270 | 6.6 million | The other splits, and then calm | 391 | 1,690 | 99.6% | 51 |
+| 190 to 270 | 6.6 million | Calm | **342** | **620** | 100% | 46 |
+| 270 to 328 | 11.5 million | Two more splits began at 311 | 425 | 1,665 | 100% | 65 |
+| 328 to 356 | 11.5 million | No fault yet | 5,171 | 6,663 | 4% | 79 |
+| 356 to 506 | 11.5 million | Loss, an ocean cut under caps, a power loss, a pause, a site's power loss | 50 s | 152 s | 0% | 76 |
+
+In the calm spell, receipts had p99 55 ms, the largest node 1.9 GiB, and regions exchanged 144 Mbit/s. The faults came to a cluster
+that was already behind, so they say nothing about a healthy one. The step to 20 million, at 540 s, gave no window.
+
+**What limits it** is a few busy sites, not the cluster: the median machine was 23 to 35% busy in the spells that we looked at. Each time that windows
+fell behind for long, nearly all the nodes of one site with several trios were saturated: `nyc` at 30 s, and `sao` at 330.
+
+- Both times a split of that region had just begun. Its replay runs the site stages again, on the nodes that take ingest.
+- A source belongs to one trio by a hash that probes don't know. So at a site with five trios, four batches in five are forwarded.
+- Once receipts take over 150 ms, probes send each batch to more nodes, which keeps a saturated site saturated.
+
+The first rests on the times in the logs, and the others on the design: we took no profile. We also ran `query explain` and `status`
+just before 330 s, and can't rule that out. The next things to try are to tell a probe its trio in the receipt, to pace a replay by
+the ingest node's spare time, and to let an operator give a stage its slices before the load comes.
+
+## The last run
+
+At ba60e33, on nine sites in three regions (floor 90 ms), with 1,320 probes: the target's load for each of 33 machines. Every promise held.
+
+| Spell | p50 | p99 | Worst |
+| --- | --- | --- | --- |
+| Healthy, 15 s, soon after a cold start | 304 | 505 | 520 |
+| 5% loss | 279 | 494 | 501 |
+| An ocean cut, with 30 Mbit/s on the detour | 272 | 502 | 525 |
+| Power loss of a node in the busiest trio | 301 | 466 | 492 |
+| Power loss of a site for 2 s, excused from the deadline; caught up 26 s later | 6,795 | 16,959 | 17,023 |
+
+## Earlier runs, on up to 51 machines
+
+They found what had to change first. At 1d44751, 30 nodes held 400,000 rows/s with p99 333. At 1.2 million, the placer split four zones in
+the same millisecond, and a crash during that made windows 28 s late: hence today's pacing. Fifty queries on nine nodes ran 12 to 19 s
+late. A cold start of 180 nodes on 41 cores, under full load, gave no window in 95 s. At 6e5077a, nine nodes kept every acknowledged
+batch through power loss of all nine. A delay of 2.4 s that we first blamed on ingest was [the lab's own consoles](lab.md).
 
 ## The simulator, up to 1,000 nodes
 
-By [experiments/cluster-size](../experiments/cluster-size/README.md), one seed each. With Lanternet's three queries and
+These runs are older than all but the last section above. By [experiments/cluster-size](../experiments/cluster-size/README.md), one seed each. With Lanternet's three queries and
 next to no rows (541ce9c), traffic is almost all overhead. Each run went through an ocean cut and kept every promise.
 
 | Sites | 15 | 60 | 250 (1,000 nodes) |
@@ -114,5 +171,7 @@ Two more runs at 60 sites (116dc97) were stopped before their final comparison o
 - At Lanternet's 400,000 rows/s, with 20 Mbit/s between each pair of regions, regions exchanged 10.9 Mbit/s, and 13.1 in an
   ocean cut. The p99 was 265 ms healthy, 328 in the cut, 341 with the busiest replica paused for 30 s, and 265 after it.
 - **With 50 queries and next to no rows, the median node sent 319 packets a second, against 20 with three**, and regions
-  exchanged 34 Mbit/s. Overhead is paid for each query and stream. With the run of 50 queries above, that makes the number of
-  queries the first thing to work on for the target, ahead of rows or machines.
+  exchanged 34 Mbit/s. Overhead is paid for each query and stream.
+
+A newer run of 1,000 nodes at 400,000 rows/s (ce9f427) gave no figures. Its seed drew an extra query that returns most rows, and a
+console was told that a window was no longer kept. We didn't look further. Fifty queries have not been simulated at 1,000 nodes.
