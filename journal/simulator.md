@@ -1,29 +1,141 @@
 # What the simulator finds, and what it doesn't
 
+## The storms did less than we thought
+
+The first 3,400 seeds never split a stage, emptied a limping machine, released a site, restored a backup or restarted
+nodes in turn, and hit the placer only by chance. Nothing said so, since a run counted only its faults and requests.
+
+| Gap | Why | Now |
+| --- | --- | --- |
+| No split and no limping | Offloaded work took no time by its own clock, and the placer needs 30 calm seconds | Work can time itself. Some seeds toil until the placer acts, and the storm breaks at that moment. |
+| Release was left out | It makes sources late, which the check forbade | A source is pardoned from the order until it has caught up |
+| A source that ever fell silent could always be late | One flag for the whole run | The same pardon. A window may miss only sources that were late for it. |
+| Small frames, aligned batches, one trio a site, no `LATEST` | Cheapness | Each is varied in a share of the seeds |
+| Two kinds of failure were allowed in 1 seed of 20 | They were thought unfixable | Both were fixed ([closing](window-closing.md), [suspension](suspension.md)), and the allowance is gone |
+
+`--census` now counts what took effect: in the world, in the catalog and in the nodes' own metrics. `SimulationTest` fails
+if its seeds miss an effect or one of the main operations. From 1,277 default seeds at `c6c8e40`:
+
+| Effect | Times | Effect | Times |
+| --- | --- | --- | --- |
+| Datagrams lost, repeated, reordered | 292,181; 185,222; 186,336 | Queries created, replaced, dropped, restored | 448; 379; 677; 168 |
+| Files that lost unsynced writes | 97,557 | Replicas moved | 5,917 |
+| Bits flipped | 12,944 | Hot stages split or moved; limping machines acted on | 108; 56 |
+| Writes refused by a full disk | 7,111 | Nodes added, removed; sites added | 610; 610; 667 |
+| The placer killed, powered off or paused | 3,075 | Query versions for a suspension, a resume | 1,914; 1,194 |
+| A replica that was catching up, likewise | 1,071 | Releases that let a source go; restarts in turn | 426; 946 |
+
+Still not run: `catalog recover`, a restore into a new cluster, `stop-waiting`, a query that passes a limit, merging a split
+stage, and expiry. A clock's drift affects only the wall clock.
+
+## What a seed costs
+
+We hoped for a hot spot, and there is none. The old figure of 5 CPU-seconds a seed included the JIT's warm-up, about a
+minute for each JVM. A warm default seed took about 3 s, in a profile where no method had over 6%:
+
+| Part | Share of CPU |
+| --- | --- |
+| Operators and frames | 15% |
+| AES-GCM, mostly in `Cipher.init` for each datagram (also 22% of all allocation) | 13% |
+| The event queue | 6% |
+| The reference run and the export check | 4% |
+
+| Tried | Result |
+| --- | --- |
+| Huge pages, compact headers, a young generation of 200 MB or 1 GB (60 seeds, 2 threads) | 173 to 188 CPU-s, against 176 |
+| A young generation of 5 GB for 14 threads | Pauses of about 0.12 s. With 10 threads and 1.5 GB they were 0.16 to 0.36 s, about one a second. |
+| One copy of a datagram instead of two, no copy of sectors past a file's end, paths found by address | About 8% of the allocation. Not timed on its own. |
+| A cheaper cipher, or sharing frames between twins | Not done: the run would no longer be the shipped code's |
+
+A default seed now takes 2.0 to 2.5 CPU-seconds although it does more, so the aim of "several times cheaper" was missed.
+The volume comes from the **small** shape, `--sites 2 --storms 1`, at 0.6 s. It found bugs that the default did not, since
+two sites leave fewer paths; it can't show what needs a third site from the start.
+
+## Sweeps
+
+All on fresh seeds, but for the 320 that CI runs. The simulator's checks changed along the way, too.
+
+| Commit | Shape | First seed | Seeds | Faults | CPU-s a seed | Failures |
+| --- | --- | --- | --- | --- | --- | --- |
+| `1efb5bc` | Small | 100,001 | 1,500 | 39,130 | | 2 `late-after-brief-cut`, 1 `suspended-console-overran` |
+| `c6c8e40` | Default | 1,000,001 | 1,277 | 64,475 | 2.0 | 4 `late-after-brief-cut`, 1 `late-in-rolling-restart` |
+| `73082e8` | Default | 1,100,001 | 1,137 | 55,991 | 2.0 | 7 `late-after-brief-cut`, 2 `late-in-rolling-restart`, 1 `late-through-no-fault`, 1 `no-progress` |
+| `5f10fa3` | Default | 1,200,001 | 1,432 | 71,847 | 2.1 | 1 `late-after-brief-cut`, 1 `no-progress`, 1 `window-gone` |
+| `ee017b1` | Small | 1,300,001 | 2,022 | 50,610 | 0.7 | 1 `window-gone` |
+| `21c56d2` | Default | 1,400,001 | 564 | 27,477 | 2.5 | 2 `late-in-rolling-restart`, 1 `late-through-no-fault` |
+| `f05e99c` | Small | 1,500,001 | 5,012 | 125,035 | 0.6 | 3 `invented-window`, 3 `late-in-rolling-restart`, 1 `late-through-no-fault`, 1 `window-gone` |
+| `0dc9914` | Default | 1,600,001 | 1,146 | 57,881 | 2.4 | 1 `invented-window`, 1 `late-in-rolling-restart`, 1 `late-through-no-fault`, 1 `no-remedy` |
+| `928d377` | Small | 1,700,001 | 4,971 | 122,596 | 0.6 | 2 `late-in-rolling-restart`, 2 `late-through-no-fault`, 1 `no-remedy` |
+| `331b170` | Default | 1,800,001 | 633 | 31,987 | 2.4 | None |
+| `091b5a4` | Small | 1,900,001 | 2,199 | 55,173 | 0.6 | 1 `consoles-disagree`, 1 `operation-stuck` |
+| `ad4d317` | Default | 2,000,001 | 831 | 42,737 | 2.3 | None |
+| `f985248` | Small | 2,100,001 | 5,836 | 147,543 | 0.5 | 2 `consoles-disagree`, 1 `late-through-no-fault` |
+| `8336996` | Default | 1 | 320 | 15,436 | 2.6 | None |
+| `8336996` | Small | 2,200,001 | 2,206 | 54,980 | 0.6 | 1 `late-through-no-fault` |
+| `ba60e33` | Default | 1 | 320 | 15,962 | 2.2 | None |
+| `ba60e33` | Small | 2,300,001 | 17,168 | 428,181 | 0.5 | 3 `late-through-no-fault` |
+
+That is 48,574 seeds. Trial runs of uncommitted code are left out; two of them found the first two bugs below.
+`8336996` was an overlay change that was taken back.
+
+**The final code, `ba60e33`, ran 17,488 seeds, short of the 20,000 aimed at, and 3 failed.** None had a wrong window, consoles
+that disagree, a lost batch or a stall. In all three (2309060, 2313047, 2314410), and in 2200342, a whole trio was cut from
+its clients for 0.38 to 0.47 s just as a window ended, and a hedging source got a truthful late receipt. That is the
+[guarantees'](../docs/guarantees.md) limit for a fault on the source's own path. The simulator allows it only for a source that uses one node at a
+time (seed 1400458), and we did not widen that to make the count clean. Seed 2101093 met another stated limit: a disk was lost while it
+seems to have held the only copy of an unacknowledged batch, and the resend was late.
+
+## Bugs that these sweeps found
+
+| Seed | What | Kept in |
+| --- | --- | --- |
+| 300181 | **A wrong window.** A placer lost its power just after proposing a planned end for a query. Its successor published that 8 s later, when consoles had passed the end, and a power loss made them forget. A planned end now always lies ahead. | `SuspensionTest` |
+| 200066, 1501108 | A console had windows past a dropped query's end, when it was cut off or had lost its power | `OperationsTest`, `SuspensionTest` |
+| 1900475, 2102504, 2103866 | **Consoles disagreed.** A query that reads only earlier windows needed no frame that a hold forbade, so a suspended site that had missed the news finished the window at the end. With that fix alone, the last two seeds take the same cut and pass. | `ChangeTest` |
+| 1400138, 1500461 | Stopping one node stalled a query. The new rule that a final replica reads only other sites had left it one path, and `ok-to-stop` said yes. About 1 rolling restart in 30 had a late window. | `PlacerTest` for the placement; no test for `ok-to-stop` |
+| 1000023 | A replica that was still replaying called itself caught up, so its twin was stopped | No named test |
+| 1501775 | At a site with two trios, a source was late when the node that forwarded for it was cut off | `MembershipTest` |
+| 1600433 | Requests that timed out one after another looked like a slow clock. The first guess, an excuse that ended too early, was wrong. | `BlameTest` |
+| 1901894 | Two stand-ins served for ever, and the restarted replicas never began, so a drain hung | No named test: two scripted attempts passed without the fix. With the fix alone, the seed passes. |
+
+Other failures were the simulator's own. Consoles of a restored query took a stale node's "dropped" for final
+(`no-progress`), or expected the windows of its dropped namesake (`window-gone`). And a probe that often falls silent makes
+its trio seal late, which puts a split off for as long as it goes on (`no-remedy`); the placer means that, so such seeds now
+have steady probes. Seed 1100513 came before closing was reworked. Seeds 1100674, 1100997, 1400295, 1500767, 1502507, 1600075, 1700125, 1700939, 1703359, 1704165 and 1704576 were put down to
+causes above from their traces or their kind, and not replayed with the fix.
+
+## One storm at 1,000 nodes
+
+`--sites 250 --storms 1 --seed 2`, just before commit `9ec05d0` and so not on the final code, passed: 140 faults and 22
+confirmed operations in 15 s, among them 9 empty disks, 7 power losses of whole trios, a new site, a replaced node and a
+dropped query. It took 45 million events, 9.5 CPU-minutes and about 11 GB. The delay was 643 ms at the median and 8.3 s
+at worst. The placer was not hit, and no suspension took effect. Seed 1 had passed too, but had drawn only network and clock
+faults, so a large cluster now gets every kind in each storm.
+
 ## Planted bugs
 
 A simulator that passes proves little until it has been seen to fail. Each patch in
-[experiments/planted-bugs](../experiments/planted-bugs) breaks one rule. Each ran on seeds 1 to 50, with two sites and one
-storm of 15 s. Without a patch, all 50 passed.
+[experiments/planted-bugs](../experiments/planted-bugs) breaks one rule. Each ran on small seeds from 1 on, at `21c56d2`.
+Without a patch, all 100 passed.
 
 | Bug | First seed | Seeds that fail | As |
 | --- | --- | --- | --- |
-| A stalled stage skips one input | 1 | 50 | Consoles disagree |
-| A replay starts one window late | 1 | 44 | Twins differ, consoles disagree, or a wrong window |
-| A receipt on one copy | 1 | 6 | A lost batch, an export that differs, consoles disagree |
-| No wait for a sync | 11 | 5 | A lost batch |
-| No merge after a restart | 6 | 4 | A good batch refused |
-| A query version ends before its gateways confirm | 12 | 2 | A window that belongs to no version |
-| Paxos ignores an earlier vote | 40 | 1 | A crash |
+| A stalled stage skips one input | 1 | 100 of 100 | Consoles disagree |
+| A replay starts one window late | 1 | 92 of 100 | Twins differ, consoles disagree, a wrong window or no progress |
+| No wait for a sync | 2 | 6 of 100 | A lost batch |
+| A receipt on one copy | 25 | 5 of 100 | A lost batch |
+| No merge after a restart | 13 | 4 of 59 | A good batch refused, or late |
+| A query version ends before its gateways confirm | 98 | 1 of 100 | A window that belongs to no version |
+| Paxos ignores an earlier vote | 14 | 1 of 100 | A change of machines that never finishes |
 
-The last three are weak catches. Skipping the merge showed only as refusals, the first of them by a node's wrong clock, and
-never as lost data. The Paxos bug showed as a crash and not as two seals, probably because two proposers nearly always
-propose the same union. The exhaustive model in [ingest-agreement.md](ingest-agreement.md) is the evidence for those rules.
+The last three are weak catches. Skipping the merge never showed as lost data. The Paxos bug did not show as two seals,
+probably because two proposers nearly always propose the same union. The exhaustive model in
+[ingest-agreement.md](ingest-agreement.md) is the evidence for those rules.
 
 **One bug was missed at first.** The late replay passed 40 seeds unnoticed. A run lasts about half a minute and `anomalies`
 looks back 30 s, so every replay began at the query's first window. Every run now has a query that looks back 3 s.
 
-## Real bugs
+## Bugs that the first 3,400 seeds found
 
 | Where | What |
 | --- | --- |
@@ -41,23 +153,3 @@ bent to agree, and [link delays that never rose](placement.md), because it doesn
 
 It had faults of its own. Two overlapping "full disk" faults could leave a disk full for good. And a client lost its request
 in a cut of 60 ms, and waited 3 s; it now resends after 200 and 600 ms, as TCP does.
-
-## What still fails
-
-The aim was 20,000 seeds. The finished sweeps come to 2,720, the first two at commit `51e93b4` and the last at `994b3af`:
-
-| Shape | Seeds | Faults | Operations | Late window | Suspended console | Other |
-| --- | --- | --- | --- | --- | --- | --- |
-| Two to five sites, two storms | 320 | 15,797 | 2,305 | 3 | 0 | 1, the placer's clock, since fixed |
-| Two sites, one storm | 2,000 | 49,538 | 7,134 | 7 | 2 | 0 |
-| The same, after the fixes | 400 | 10,089 | 1,588 | 0 | 1 | 0 |
-
-With the fix for stale greetings, seeds 1 to 320 gave one failure, a late window after a brief cut. That fix changes each seed's
-traffic, so its evidence is its case in `FoundBugsTest`, which fails without it.
-
-`SimulationTest` allows these two kinds in about one seed in twenty, the first only after a client's cut of under half a second.
-
-- **A late window for a source that kept the rules.** In the seed that was traced, the client's own link was cut for a
-  quarter of a second, which no node can notice, and the second resend came after the grace. Not every such seed has been traced.
-- **A console at a suspended site that is cut off** sees a window with its own site's rows, while the rest see it without.
-  No protocol can [prevent that](suspension.md) without slowing every window. `braid simulate` counts both as failures.
