@@ -6,7 +6,37 @@ on its commit in the hope of a pass. All runs shared one machine with 32 cores, 
 
 ## Verdict
 
-The final code is ba60e33. Its runs are still being added to this record.
+The final code is ba60e33. Later commits changed only tests and documents.
+
+- **The outside checker passed `chaos` on ten seeds of ten, and its 15 other scenarios of up to 45 nodes.** None was invalid, although the machine was 70 to 97% busy
+  in all but `smoke`.
+- **No run of this second audit gave a wrong, missing or repeated window, or lost an acknowledged batch.**
+- **The first release's data opens whole**, and a rolling upgrade under load made no window late.
+- **"A retrying source is never late" has exceptions.** The audit found one, which is only partly fixed. [Guarantees](../docs/guarantees.md) states them.
+- **Three of the audit's eleven lab scenarios failed on it**, with exact answers: two at documented limits, and one probably for lack of CPU.
+  One of those limits is new: after a console node has restarted during an isolation, a suspension has to be forced.
+- **A small cluster got slower.** `smoke`, with three distant sites, had a median of 302 ms, against 178 just before the first release. That is
+  probably the price of [passing a site's rows through another site](suspension.md).
+- **`lanternet-faults` passed at full size**, once, with a p99 of 383 ms through single cuts and crashes. Restarting a node at all 60 sites at once then
+  saturated the machine, and windows were up to 26 s late.
+
+### Delay targets
+
+For `anomalies`, in milliseconds, from a fault's start to 10 s after its end. Each is one run on ba60e33, on that busy machine.
+
+| Scenario | Target p99 / worst | Measured | | The first audit |
+| --- | --- | --- | --- | --- |
+| `healthy` | 216 / 296 | 272 / 291 | p99 missed | 242 / 256, on a quiet machine |
+| `lossy` | 246 / 496 | 304 / 336 | p99 missed | 268 / 276, on a quiet machine |
+| `crash` | 296 / 496 | 289 / 299 | Met | 612 / 656 |
+| `pause` | 296 / 496 | 320 / 338 | p99 missed | 386 / 425 |
+| `lagging-replica` | 296 / 496 | 317 / 329 | p99 missed | 559 / 602 |
+| `ocean-cut` | 496 / 1,000 | 410 / 448 | Met | 394 / 406 |
+| `dead-detour`, whole run | 496 / 1,000 | 362 / 381 | Met | 417 / 522 |
+| `flapping` | 496 / 1,000 | 309 / 338 | Met | 325 / 338 |
+| `harsh` | 99% within 2 s | 100% | Met | 100% |
+
+In the phases that are only reported, the worst window took 2.6 s in `pause`, 1.7 s in `ocean-cut` and 1.2 s in `lagging-replica`.
 
 ## Promises and their evidence
 
@@ -103,10 +133,38 @@ end. *Busy* is the whole machine's mean CPU use while the input ran.
 | ba60e33 | `site-isolated` | 927534376 | pass | 0 | 45.95 | 3131 | 29814 | 29862 |  | 72 | 86% |
 | ba60e33 | `naive-probes` | 380823135 | pass | 0 | 93.33 | 232 | 3272 | 3311 |  | 78 | 89% |
 | ba60e33 | `probe-churn` | 80686142 | pass | 0 | 100.0 | 659 | 759 | 774 | 759 / 774 | 56 | 86% |
+| ba60e33 | `crash` | 302145282 | pass | 0 | 100.0 | 231 | 669 | 931 | 289 / 299 | 95 | 88% |
+| ba60e33 | `lagging-replica` | 787505056 | pass | 0 | 100.0 | 246 | 410 | 1185 | 317 / 329 | 85 | 96% |
+| ba60e33 | `chaos` | 222980518 | pass | 0 | 28.12 | 8107 | 29420 | 31449 | 29420 / 31449 | 316 | 97% |
+| ba60e33 | `ocean-cut` | 265732714 | pass | 0 | 100.0 | 249 | 1294 | 1697 | 410 / 448 | 78 | 93% |
+| ba60e33 | `dead-detour` | 656954231 | pass | 0 | 100.0 | 242 | 362 | 381 | 241 / 241 | 77 | 93% |
+| ba60e33 | `chaos` | 538893627 | pass | 0 | 41.85 | 3547 | 17650 | 17794 | 17650 / 17794 | 6569 | 94% |
+| ba60e33 | `flapping` | 649874680 | pass | 0 | 100.0 | 236 | 313 | 338 | 309 / 338 | 80 | 91% |
+| ba60e33 | `harsh` | 198408097 | pass | 0 | 100.0 | 377 | 447 | 499 | 416 / 428 | 64 | 89% |
+| ba60e33 | `chaos` | 459182680 | pass | 0 | 63.33 | 898 | 12627 | 12682 | 12627 / 12682 | 123 | 85% |
+| ba60e33 | `lossy` | 77256203 | pass | 0 | 100.0 | 240 | 304 | 336 | 304 / 336 | 81 | 73% |
+| ba60e33 | `healthy` | 276126007 | pass | 0 | 100.0 | 213 | 272 | 291 | 272 / 291 | 54 | 70% |
+| ba60e33 | `smoke` | 60192189 | pass | 0 | 100.0 | 302 | 335 | 335 | 335 / 335 | 24 | 52% |
+| ba60e33 | `chaos` | 131508171 | pass | 0 | 60.53 | 333 | 13172 | 13306 | 13172 / 13306 | 2131 | 70% |
+| ba60e33 | `chaos` | 195711451 | pass | 0 | 55.55 | 1158 | 16425 | 22414 | 16425 / 22414 | 1227 | 90% |
+| ba60e33 | `chaos` | 832839365 | pass | 0 | 58.88 | 1237 | 14614 | 15693 | 14614 / 15693 | 372 | 89% |
+| ba60e33 | `chaos` | 989314688 | pass | 0 | 38.51 | 5703 | 26368 | 26442 | 26368 / 26442 | 1053 | 87% |
+| ba60e33 | `chaos` | 147282904 | pass | 0 | 74.09 | 267 | 7227 | 7330 | 7227 / 7330 | 74 | 72% |
 
 ### Full size
 
-Not yet run on the final code.
+`lanternet-faults` has 60 sites, 180 nodes, 400,000 measurements a second and 200 consoles, with a floor of 149 ms. It ran once, on ba60e33 with seed
+491517745, with the machine's background work paused. **It passed**, with nothing wrong, missing, repeated or lost in 281,301 windows and 3.5 million
+receipts, and no retrying source late. The checker lagged by at most 238 ms.
+
+| Seconds | What happened | Delay of `anomalies` | Busy |
+| --- | --- | --- | --- |
+| 0 to 80, timed | Two ocean cuts and two crashes, one at a time | 383 ms at p99 under faults, and 440 at worst | 36 to 73% |
+| 82 to 92 | A node killed at every site | Up to 3.0 s | 57 to 96% |
+| 92 to 130 | Those 60 restart together, and then a site is isolated for 10 s | Up to 26 s, and still 8 s when the input ended | 96 to 100% |
+
+Over the whole run, 71% of windows were on time, and receipts took 1,189 ms at p99. The nodes used 14.1 cores and at most 326 MiB each, and regions
+exchanged 16 Mbit/s. The audit did not run `lanternet` itself: [performance](../docs/performance.md) has its runs on another machine.
 
 ### Runs by the authors
 
@@ -167,6 +225,7 @@ demand 99% of windows on time or more. The others have 7 to 9 nodes and 9,000 a 
 | ba60e33 | `migration-hedging` | 1162219546 | pass | 270 | 0 | 100.00 | 197 | 27 | 100 |
 | ba60e33 | `suspend-forced` | 44330070 | pass | 315 | 0 | 100.00 | 16543 | 27 | 95 |
 | ba60e33 | `upgrade-rolling` | 1979412378 | pass | 714 | 0 | 100.00 | 354 | 32 | 85 |
+| ba60e33 | `trio-faults` | 1624544599 | pass | 255 | 0 | 100.00 | 1179 | 392 | 90 |
 
 `hardship` is a script with its own probes and consoles. It takes one trio from 1efb5bc through an upgrade, then every file of a node torn and
 damaged, a full disk, wrong clocks, crowds of probes and garbage datagrams.
@@ -176,6 +235,7 @@ damaged, a full disk, wrong clocks, crowds of probes and garbage datagrams.
 | 8b53b0d | 682471071 | Stopped by us, after the upgrade had held |
 | 8b53b0d | 398629004 | **Failed:** retrying sources were late in four windows. All else held, with 11,301 batches. |
 | f985248 | 811754481 | All held |
+| ba60e33 | 20503517 | All held, with 10,948 batches. Of 4,000 probes that came at once, 1,694 got 429, as did 24 of 40 batches of 3 MB. All were saved when sent again. |
 
 ## What the failures led to
 
@@ -193,7 +253,7 @@ Two more starts of the upgrade scenarios ended at once, because our launcher lac
 
 ### Tests that their authors changed
 
-These were read, not run, between 1efb5bc and ba60e33. [The second reading](assumptions.md#fault-tests-that-changed) judges others.
+These changed after 1efb5bc, and were read, not run. [The second reading](assumptions.md#fault-tests-that-changed) judges others.
 
 | Change | Verdict |
 | --- | --- |
@@ -203,6 +263,7 @@ These were read, not run, between 1efb5bc and ba60e33. [The second reading](assu
 | `wantsFollowTheSubscribersAndEndWithThem` has frames of 5,000 bytes, not 500. | **Weaker.** The workload moved off the path that changed: small frames now report late, and this test no longer holds their wants or their end. It should run with both sizes. |
 | `trafficSettlesWhenEveryCableIsNarrow` measures only after 50 s. | **New, so nothing was loosened,** but it shows only that a jam ends. It allows any delay for 50 s, so it is no evidence for the deadline or for catching up under a cap of 1.3 times the traffic. |
 | `aStarvedTrioAddsNothingToItsSourcesRepeats` allows 10% more bytes for each handing of a batch. | **Mixed.** Its new measure can't be diluted by cheap repeats, and a new test holds sources that don't hedge to twice the bytes. But the margin was chosen after 0% had failed at 1.6%, and the cap of three times the total is gone. 3% would have done. |
+| `fourThousandProbesCanConnectAtOnce` wanted 200 for all, got a 429 on a starved machine, and now accepts that. | **Fair, and stricter about safety.** The promise is "served, or 429 with `Retry-After`", and it now also checks that a refusal saved nothing and that every resend is saved. It would pass if all were refused at first. |
 
 ## The first audit, in short
 
