@@ -18,7 +18,7 @@ Delays are those of `anomalies`, in ms, unless a query is named. CPU is the node
 | Ten times, with faults | 21c56d2 | 132 | 4 million | 45 | 192,240 |
 | Fifty queries | 091b5a4 | 159 | up to 3.9 million | 200 | 187,320 |
 | Largest, quick ramp | 8336996 | 462 | up to 20 million | 27 | 548,328 |
-| Largest, slow ramp and faults | ba60e33 | 462 | up to 20 million | 15 | 535,480 |
+| Largest, slow ramp and faults | ba60e33 | 462 | up to 20 million | 27 | 535,480 |
 | Last, with faults | ba60e33 | 27 | 660,000 | 42 | 31,752 |
 
 No compared answer or batch was wrong, no window came twice, and all consoles agreed on every window that they got. The three
