@@ -150,11 +150,11 @@ class RecoveryTest {
         site.addProbes(30, false).forEach(probe -> probe.rows = 200);
         long healthyBytes = site.run(60_000).wires.bytes;
         long healthyHandovers = site.handovers.size();
-        // Each member that is handed a batch copies it to both peers. A tenth more is for new sessions and second
+        // Each member that is handed a batch copies it to both peers. Another 3% is for new sessions and second
         // receipts.
         long bytes = starveForAMinute().wires.bytes - healthyBytes;
         assertThat(bytes / (site.handovers.size() - healthyHandovers))
-                .isLessThan(healthyBytes / healthyHandovers * 11 / 10);
+                .isLessThan(healthyBytes / healthyHandovers * 103 / 100);
         Promises.check(site);
     }
 

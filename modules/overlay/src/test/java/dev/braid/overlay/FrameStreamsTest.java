@@ -107,6 +107,21 @@ class FrameStreamsTest {
         assertThat(traffic.taps.get("lon-1")).isEmpty();
     }
 
+    /** Subscribers to small frames report their place only every 2 s. */
+    @Test
+    void wantsForSmallFramesFollowWithinTwoWindowsAndEndToo() {
+        var first = traffic.stream(500, "ams-1", "lon-1");
+        traffic.read(first.key, 1, "ams-2", "lon-1");
+        globe.run(9.5);
+        assertThat(traffic.taps.get("lon-1").getFirst().wanted)
+                .contains(9L, 10L, 11L, 12L)
+                .allMatch(window -> window >= 7 && window <= 14);
+        globe.on("ams-1", _ -> first.subscription.close());
+        globe.machine("ams-2").kill();
+        globe.run(7);
+        assertThat(traffic.taps.get("lon-1")).isEmpty();
+    }
+
     @Test
     void aRestartedReceiverGetsNothingThatWasMeantForItsFormerSelf() {
         var former = traffic.stream(50_000, "ams-1", "nyc-1");
