@@ -6,7 +6,8 @@ on its commit in the hope of a pass. All runs shared one machine with 32 cores, 
 
 ## Verdict
 
-The final code is ba60e33. Later commits changed only tests and documents.
+The audited code is ba60e33. One later change to the product affects only clusters of a single site: their final stages had been left with one
+replica, which `AdminOverTlsTest` found. It changes nothing with two sites or more.
 
 - **The outside checker passed `chaos` on ten seeds of ten, and its 15 other scenarios of up to 45 nodes.** None was invalid, although the machine was 70 to 97% busy
   in all but `smoke`.

@@ -74,16 +74,19 @@ All on fresh seeds, but for the 320 that CI runs. The simulator's checks changed
 | `8336996` | Small | 2,200,001 | 2,206 | 54,980 | 0.6 | 1 `late-through-no-fault` |
 | `ba60e33` | Default | 1 | 320 | 15,962 | 2.2 | None |
 | `ba60e33` | Small | 2,300,001 | 17,168 | 428,181 | 0.5 | 3 `late-through-no-fault` |
+| `ba60e33` | Small | 5,000,001 | 2,200 | 55,464 | | None |
+| `ba60e33` | Default | 6,000,001 | 400 | 20,024 | | 1 `late-through-no-fault` |
 
-That is 48,574 seeds. Trial runs of uncommitted code are left out; two of them found the first two bugs below.
+That is 51,174 seeds. Trial runs of uncommitted code are left out; two of them found the first two bugs below.
 `8336996` was an overlay change that was taken back.
 
-**The final code, `ba60e33`, ran 17,488 seeds, short of the 20,000 aimed at, and 3 failed.** None had a wrong window, consoles
-that disagree, a lost batch or a stall. In all three (2309060, 2313047, 2314410), and in 2200342, a whole trio was cut from
+**The final code, `ba60e33`, ran 20,088 seeds, of which only 720 had the default shape, and 4 failed.** None had a wrong window, consoles
+that disagree, a lost batch or a stall. In three (2309060, 2313047, 2314410), and in 2200342, a whole trio was cut from
 its clients for 0.38 to 0.47 s just as a window ended, and a hedging source got a truthful late receipt. That is the
 [guarantees'](../docs/guarantees.md) limit for a fault on the source's own path. The simulator allows it only for a source that uses one node at a
 time (seed 1400458), and we did not widen that to make the count clean. Seed 2101093 met another stated limit: a disk was lost while it
 seems to have held the only copy of an unacknowledged batch, and the resend was late.
+The fourth failure, 6000372, is **not explained**: a hedging source got a truthful late receipt a second after a member of its trio had been replaced.
 
 ## Bugs that these sweeps found
 

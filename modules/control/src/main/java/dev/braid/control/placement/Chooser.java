@@ -99,8 +99,11 @@ final class Chooser {
             var usable = new ArrayList<NodeId>();
             for (Node node : layout.delays().sites().get(index).nodes())
                 if (layout.isUsable(node.id()) && allowed.test(node.id())) usable.add(node.id());
-            if (!neighbours.containsAll(usable)) usable.removeAll(neighbours);
-            if (!otherInputs.containsAll(usable)) usable.removeAll(otherInputs);
+            // A lone site has to hold both twins, so it can't spare any node.
+            if (layout.delays().sites().size() > 1) {
+                if (!neighbours.containsAll(usable)) usable.removeAll(neighbours);
+                if (!otherInputs.containsAll(usable)) usable.removeAll(otherInputs);
+            }
             if (!usable.isEmpty()) usableBySite.add(usable);
         }
         usableBySite = atHome(usableBySite);
