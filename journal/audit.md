@@ -152,6 +152,20 @@ end. *Busy* is the whole machine's mean CPU use while the input ran.
 | ba60e33 | `chaos` | 989314688 | pass | 0 | 38.51 | 5703 | 26368 | 26442 | 26368 / 26442 | 1053 | 87% |
 | ba60e33 | `chaos` | 147282904 | pass | 0 | 74.09 | 267 | 7227 | 7330 | 7227 / 7330 | 74 | 72% |
 
+### Further runs on ba60e33
+
+An author made these after the audit, two at a time, to see the delays on a less busy machine. All passed, with nothing wrong, missing, repeated or lost.
+
+| Scenario | Seed | Fault p99 / worst | Busy |
+| --- | --- | --- | --- |
+| `crash` | 263345699 | 275 / 292 | 37% |
+| `pause` | 996428483 | 241 / 266 | 37% |
+| `healthy` | 432456278 | 249 / 259 | 39% |
+| `lossy` | 602808898 | 272 / 277 | 46% |
+| `lagging-replica` | 863011706 | 225 / 244 | 28% |
+| Our own: cuts, then every cable at 1.3 times its traffic for 70 s, with no timing demanded | 239639073 | 22,907 / 23,480 | 18 to 71% |
+| `lanternet`, three times on an idle machine | 270214821, 489396847, 964574172 | 455 / 476, 423 / 442, 451 / 483 | |
+
 ### Full size
 
 `lanternet-faults` has 60 sites, 180 nodes, 400,000 measurements a second and 200 consoles, with a floor of 149 ms. It ran once, on ba60e33 with seed

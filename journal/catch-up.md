@@ -123,3 +123,6 @@ measured alone.
 Another weak spot is a sender with no live bulk of its own to that region, such as one that only sends a snapshot. It falls
 back on the queues that it meets itself. With one of the two senders like that, large frames' p99 rose by 7 to 97 ms (one
 seed).
+
+On real processes at ba60e33, with every cable at 1.3 times its traffic for 70 s, the jam was smaller but still there. Regions offered 10 to 18 Mbit/s
+against the usual 4, `anomalies` ran up to 23 s late, and it had not recovered when the caps ended. So catching up under that cap remains unmeasured.
