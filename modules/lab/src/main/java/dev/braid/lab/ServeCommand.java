@@ -19,8 +19,6 @@ import picocli.CommandLine.Option;
         description = "Runs this host's nodes until it is stopped, with a record of their CPU, memory and traffic.")
 final class ServeCommand implements Callable<Integer> {
     private static final int RECORD_EVERY_MILLIS = 5000;
-    /** How far into a second a node is least busy: its last window is done, and its next batches have not come. */
-    private static final int QUIET_MILLIS = 650;
 
     @Mixin
     private HostOptions host;
@@ -40,7 +38,7 @@ final class ServeCommand implements Callable<Integer> {
         try (var nodes = new Nodes(plan, host.name, setup)) {
             nodes.start();
             while (!interrupt.requested()) {
-                Thread.sleep(RECORD_EVERY_MILLIS - (System.currentTimeMillis() - QUIET_MILLIS) % RECORD_EVERY_MILLIS);
+                Thread.sleep(Nodes.millisUntilQuiet(RECORD_EVERY_MILLIS));
                 nodes.measureTraffic(token);
                 new Records(List.of(), List.of(), List.of(nodes.record(List.of(), new TreeMap<>()))).write(host.out);
             }

@@ -33,6 +33,7 @@ routes: {feeds: 2, rows_per_second: 50, burst_rows_per_second: 750, burst_every:
 consoles: {count: 10, sites: 3, queries_each: 3}
 queries: {lanternet: [anomalies, region_health, worst_prefixes], generated: 0, run_time: [], scripts: {}}
 steps: []
+phases: {}
 expect:
   timed: true
   on_time_pct: 99

@@ -4,6 +4,7 @@ import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Following;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.Lag;
@@ -40,7 +41,7 @@ public final class Check {
 
     /** Asks for the figures of some seconds on their own. */
     public void addPhase(String name, Span seconds) {
-        evidence.phases.put(name, seconds);
+        evidence.phases.put(name, new Scenario.Phase(seconds.from(), seconds.until(), null, null, Map.of(), Map.of()));
     }
 
     /** The seconds whose windows the scenario wants compared with the oracle's: the last ones. */
@@ -82,8 +83,8 @@ public final class Check {
 
     /** What each step of a rising load cost, with no answer checked. */
     public List<Ramp.Level> levels() throws IOException {
-        String main = Query.standing(evidence.scenario).getFirst().name();
-        return Ramp.levels(evidence, Objects.requireNonNull(checkStreams().get(main)), Costs.of(evidence));
+        return Ramp.levels(
+                evidence, Objects.requireNonNull(checkStreams().get(evidence.mainQuery())), Costs.of(evidence));
     }
 
     private Map<String, Report.Delays> checkStreams() {
@@ -115,6 +116,10 @@ public final class Check {
     }
 
     private Report report(long comparedAnswers, long exported, Map<String, Report.Delays> delays, Report.Usage usage) {
+        List<Phase> phases = evidence.phases.keySet().stream()
+                .map(name -> Phase.of(name, evidence, timings, usage))
+                .toList();
+        Limits.check(phases, evidence);
         Clock clock = evidence.clock;
         int lag = Lag.worst(evidence.lag, clock.millisAt(0), evidence.endMillis);
         boolean timed = evidence.scenario.expect().timed();
@@ -139,11 +144,9 @@ public final class Check {
                                         clock.secondsAt(fault.untilMillis())))
                         .toList(),
                 lag,
-                Query.standing(evidence.scenario).getFirst().name(),
+                evidence.mainQuery(),
                 delays,
                 usage,
-                evidence.phases.keySet().stream()
-                        .map(name -> Phase.of(name, evidence, timings, usage))
-                        .toList());
+                phases);
     }
 }

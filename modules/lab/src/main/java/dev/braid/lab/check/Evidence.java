@@ -2,6 +2,7 @@ package dev.braid.lab.check;
 
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
+import dev.braid.lab.plan.Query;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
@@ -36,7 +37,7 @@ final class Evidence {
     final long endMillis;
     final Input input;
     final List<ClusterRecord.Fault> faults = new ArrayList<>();
-    final Map<String, Span> phases = new LinkedHashMap<>();
+    final Map<String, Scenario.Phase> phases = new LinkedHashMap<>();
     final SortedMap<Long, Integer> lag = new TreeMap<>();
     final ReceiptTimes receipts = new ReceiptTimes();
     final Findings findings = new Findings();
@@ -59,6 +60,7 @@ final class Evidence {
         clock = Clock.of(scenario, firstWindow);
         endMillis =
                 records.loads().stream().mapToLong(LoadRecord::endMillis).min().orElseThrow();
+        phases.putAll(scenario.phases());
         input = new Input(plan, clock, records.loads());
         plan.nodes().forEach(node -> nodes.put(node.name(), node));
         records.loads().forEach(load -> absorb(load.lag(), load.findings()));
@@ -76,6 +78,14 @@ final class Evidence {
         findings.addAll(found);
     }
 
+    Scenario.Phase phase(String name) {
+        return Objects.requireNonNull(phases.get(name), name);
+    }
+
+    String mainQuery() {
+        return Query.standing(scenario).getFirst().name();
+    }
+
     long lastWindow() {
         return endMillis / 1000 - 1;
     }
@@ -85,8 +95,12 @@ final class Evidence {
         return fromMillis < clock.millisAt(0) || Lag.worst(lag, fromMillis, untilMillis) > NOTABLE_LAG_MILLIS;
     }
 
+    Plan.Node node(String name) {
+        return Objects.requireNonNull(nodes.get(name), name);
+    }
+
     boolean nodeWasHit(String name, long fromMillis, long untilMillis) {
-        Plan.Node node = Objects.requireNonNull(nodes.get(name), name);
+        Plan.Node node = node(name);
         return faults.stream()
                 .anyMatch(fault -> node.isIn(fault.places())
                         && fault.fromMillis() <= untilMillis

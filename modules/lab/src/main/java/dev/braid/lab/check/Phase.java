@@ -1,26 +1,28 @@
 package dev.braid.lab.check;
 
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Lag;
-import java.io.PrintStream;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
-/** The figures of some seconds of a run. Delays are the main query's, but for the slowest query's p99. */
+/** The figures of some seconds of a run. Delays are one query's, but for the slowest query's p99. */
 public record Phase(
         String name,
         Span seconds,
         long rowsPerSecond,
+        String query,
         long p50Ms,
         long p99Ms,
+        long p99RiseMs,
         long maxMs,
+        long nextWorstMs,
         double onTimePct,
         String slowestQuery,
         long slowestP99Ms,
@@ -31,30 +33,37 @@ public record Phase(
         double busiestCores,
         long mostResidentMib,
         double regionMbit,
-        int labLagMs) {
+        double trafficRatio,
+        int labLagMs,
+        @Nullable OverlayFigures overlay) {
 
     static Phase of(String name, Evidence evidence, Map<String, Timing> timings, Report.Usage usage) {
-        Span span = Objects.requireNonNull(evidence.phases.get(name));
+        Scenario.Phase wanted = evidence.phase(name);
+        Span span = Span.of(wanted);
+        Span against = Span.of(
+                wanted.against() == null
+                        ? evidence.phases.values().iterator().next()
+                        : evidence.phase(wanted.against()));
+        String query = Objects.requireNonNullElse(wanted.query(), evidence.mainQuery());
         long length = Math.max(1, span.until() - span.from());
         long zero = evidence.clock.firstMeasuredWindow();
         var cpuMillis = new TreeMap<String, Long>(Map.of("none", 0L));
         long resident = 0;
-        long bytes = 0;
         for (ClusterRecord cluster : evidence.records.clusters())
             for (ClusterRecord.Use use : cluster.use()
                     .subMap(zero + span.from(), zero + span.until())
                     .values()) {
                 cpuMillis.merge(cluster.host(), use.cpuMillis(), Long::sum);
                 resident = Math.max(resident, use.residentMib());
-                bytes += use.regionBytes();
             }
         var busiest = Collections.max(cpuMillis.entrySet(), Map.Entry.comparingByValue());
         var slowest = Collections.max(
                 timings.entrySet(),
-                Comparator.comparing(query -> query.getValue().during(span).getValueAtPercentile(99)));
-        Histogram main = Objects.requireNonNull(
-                        timings.get(Query.standing(evidence.scenario).getFirst().name()))
-                .during(span);
+                Comparator.comparing(each -> each.getValue().during(span).getValueAtPercentile(99)));
+        Timing timing = Objects.requireNonNull(timings.get(query));
+        Histogram main = timing.during(span);
+        double mbit = regionMbit(evidence, span);
+        double otherMbit = regionMbit(evidence, against);
         Histogram receipts = evidence.receipts.between(span.from(), span.until());
         return new Phase(
                 name,
@@ -63,9 +72,12 @@ public record Phase(
                                 .subMap(span.from(), span.until())
                                 .values())
                         / length,
+                query,
                 main.getValueAtPercentile(50),
                 main.getValueAtPercentile(99),
+                main.getValueAtPercentile(99) - timing.during(against).getValueAtPercentile(99),
                 main.getMaxValue(),
+                timing.nextWorstMillis(span),
                 main.getTotalCount() == 0 ? 0 : main.getPercentileAtOrBelowValue(Clock.DEADLINE_MILLIS),
                 slowest.getKey(),
                 slowest.getValue().during(span).getValueAtPercentile(99),
@@ -75,31 +87,23 @@ public record Phase(
                 busiest.getKey(),
                 busiest.getValue() / 1000.0 / length,
                 resident,
-                8e-6 * bytes / length,
-                Lag.worst(evidence.lag, 1000 * (zero + span.from()), 1000 * (zero + span.until()) - 1));
+                mbit,
+                otherMbit == 0 ? 0 : mbit / otherMbit,
+                Lag.worst(evidence.lag, 1000 * (zero + span.from()), 1000 * (zero + span.until()) - 1),
+                OverlayFigures.of(evidence, span));
     }
 
-    static void print(List<Phase> phases, PrintStream out) {
-        out.println(
-                "Phase            Rows/s    p50    p99  Worst  On time  Receipts, ms   Cores    MiB  Mbit/s    Lag  Busiest host, slowest query's p99");
-        for (Phase phase : phases)
-            out.printf(
-                    "%-12s %,10d %6d %6d %6d %7.2f%% %6.1f %6.1f %7.2f %6d %7.1f %6d  %s %.2f, %s %d%n",
-                    phase.name,
-                    phase.rowsPerSecond,
-                    phase.p50Ms,
-                    phase.p99Ms,
-                    phase.maxMs,
-                    phase.onTimePct,
-                    phase.receiptP50Ms,
-                    phase.receiptP99Ms,
-                    phase.cpuCores,
-                    phase.mostResidentMib,
-                    phase.regionMbit,
-                    phase.labLagMs,
-                    phase.busiestHost,
-                    phase.busiestCores,
-                    phase.slowestQuery,
-                    phase.slowestP99Ms);
+    /** The emulator counts the bytes, and where there is none the nodes do. */
+    private static double regionMbit(Evidence evidence, Span span) {
+        long from = evidence.clock.firstMeasuredWindow() + span.from();
+        long until = evidence.clock.firstMeasuredWindow() + span.until();
+        long bytes = 0;
+        for (ClusterRecord cluster : evidence.records.clusters()) {
+            for (ClusterRecord.Use use : cluster.use().subMap(from, until).values()) bytes += use.regionBytes();
+            for (ClusterRecord.Traffic traffic :
+                    cluster.traffic().subMap(from, until).values())
+                bytes += Costs.total(traffic.bytes().values());
+        }
+        return 8e-6 * bytes / Math.max(1, until - from);
     }
 }

@@ -128,7 +128,34 @@ public record Report(
                 usage.meteredNodes(),
                 usage.mostResidentMib(),
                 usage.mbitByRegions().isEmpty() ? "" : ", %.1f Mbit/s between regions".formatted(usage.wanMbit()));
-        if (!phases.isEmpty()) Phase.print(phases, out);
+        if (!phases.isEmpty()) printPhases(out);
         out.println(verdict.sentence);
+    }
+
+    private void printPhases(PrintStream out) {
+        out.println(
+                "Phase            Rows/s    p50    p99  Worst  On time  Receipts, ms   Cores    MiB  Mbit/s    Lag  Busiest host, slowest query's p99");
+        for (Phase phase : phases)
+            out.printf(
+                    "%-12s %,10d %6d %6d %6d %7.2f%% %6.1f %6.1f %7.2f %6d %7.1f %6d  %s %.2f, %s %d%n",
+                    phase.name(),
+                    phase.rowsPerSecond(),
+                    phase.p50Ms(),
+                    phase.p99Ms(),
+                    phase.maxMs(),
+                    phase.onTimePct(),
+                    phase.receiptP50Ms(),
+                    phase.receiptP99Ms(),
+                    phase.cpuCores(),
+                    phase.mostResidentMib(),
+                    phase.regionMbit(),
+                    phase.labLagMs(),
+                    phase.busiestHost(),
+                    phase.busiestCores(),
+                    phase.slowestQuery(),
+                    phase.slowestP99Ms());
+        for (Phase phase : phases)
+            if (phase.overlay() != null)
+                out.printf("%-12s %s%n", phase.name(), phase.overlay().describe());
     }
 }

@@ -1,5 +1,7 @@
 package dev.braid.lab.check;
 
+import dev.braid.lab.plan.Scenario;
+
 /** Seconds of a scenario, from one up to another. */
 public record Span(long from, long until) {
     /** Reads {@code FROM:UNTIL}. */
@@ -7,6 +9,10 @@ public record Span(long from, long until) {
         String[] ends = text.split(":");
         if (ends.length != 2) throw new IllegalArgumentException("expected FROM:UNTIL");
         return new Span(Long.parseLong(ends[0]), Long.parseLong(ends[1]));
+    }
+
+    static Span of(Scenario.Phase phase) {
+        return new Span(phase.from(), phase.until());
     }
 
     boolean contains(long second) {

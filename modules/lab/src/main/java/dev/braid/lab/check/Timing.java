@@ -4,6 +4,7 @@ import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Following;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.WatchRecord;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +29,7 @@ final class Timing {
 
     Timing(Evidence evidence) {
         this.evidence = evidence;
-        for (Span phase : evidence.phases.values()) byPhase.put(phase, new Histogram(3));
+        evidence.phases.values().forEach(phase -> byPhase.put(Span.of(phase), new Histogram(3)));
     }
 
     void add(int console, Following following, List<WatchRecord.Subscription> copies) {
@@ -61,6 +62,15 @@ final class Timing {
 
     Histogram during(Span phase) {
         return Objects.requireNonNull(byPhase.get(phase));
+    }
+
+    /** The delay of the second slowest window, at its slowest console. */
+    int nextWorstMillis(Span phase) {
+        return worstBySecond.subMap(phase.from(), phase.until()).values().stream()
+                .sorted(Comparator.reverseOrder())
+                .skip(1)
+                .findFirst()
+                .orElse(0);
     }
 
     Report.Delays summary() {

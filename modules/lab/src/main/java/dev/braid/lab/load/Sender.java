@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * slow. A naive one sends a batch at a time to one node, and moves on only when that node fails.
  */
 final class Sender {
+    private static final Set<Integer> WORTH_RETRYING = Set.of(NodeClient.NO_REPLY, 408, 421, 429, 503);
     private static final int MOST_IN_FLIGHT = 4;
     private static final int RETRY_MILLIS = 50;
     private static final int MOST_RETRY_MILLIS = 400;
@@ -138,7 +139,7 @@ final class Sender {
                 } catch (IOException e) {
                     giveUp(status, reply);
                 }
-            } else if (status != NodeClient.NO_REPLY && status != 421 && status != 429 && status != 503) {
+            } else if (!WORTH_RETRYING.contains(status)) {
                 giveUp(status, reply);
             } else if (inFlight.contains(batch)) {
                 failures++;

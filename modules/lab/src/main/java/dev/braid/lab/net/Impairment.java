@@ -7,12 +7,14 @@ import java.util.random.RandomGenerator;
 final class Impairment {
     private final Condition condition;
     private final RandomGenerator random;
+    private final double mbit;
     private long busyUntil = Long.MIN_VALUE;
     private long spellEnds = Long.MIN_VALUE;
     private boolean inBurst = true;
 
-    Impairment(Condition condition, RandomGenerator random) {
+    Impairment(Condition condition, double usualMbit, RandomGenerator random) {
         this.condition = condition;
+        mbit = Math.max(condition.mbit(), condition.timesUsual() * usualMbit);
         this.random = random;
     }
 
@@ -20,10 +22,10 @@ final class Impairment {
     long pass(int bytes, long nowNanos) {
         boolean tooLarge = condition.largestPacket() > 0 && bytes > condition.largestPacket();
         if (condition.cut() || tooLarge || loses(nowNanos)) return Wan.DROPPED;
-        if (condition.mbit() == 0) return nowNanos;
+        if (mbit == 0) return nowNanos;
         long starts = Math.max(nowNanos, busyUntil);
         if (starts - nowNanos > 1e6 * condition.queueMs()) return Wan.DROPPED;
-        busyUntil = starts + Math.round(8000.0 * bytes / condition.mbit());
+        busyUntil = starts + Math.round(8000.0 * bytes / mbit);
         return busyUntil;
     }
 

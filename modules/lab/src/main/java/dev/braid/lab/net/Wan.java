@@ -3,12 +3,14 @@ package dev.braid.lab.net;
 import dev.braid.lab.plan.Condition;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Wan {
     static final long DROPPED = Long.MIN_VALUE;
     private static final int HEADER_BYTES = 28;
+    private static final int USUAL_SECONDS = 10;
     private static final double FARTHEST_RADIANS = 2.9;
 
     private final Scenario.Network network;
@@ -26,6 +29,7 @@ final class Wan {
     private final Map<String, Plan.Site> sites = new HashMap<>();
     private final RandomGenerator random;
     private final Map<String, long[]> bytesByRegions = new TreeMap<>();
+    private final Queue<Map<String, Long>> recentTraffic = new ArrayDeque<>();
     private final Map<Lane, Impairment> impairments = new HashMap<>();
     private final @Nullable Path[] paths;
     private List<Condition> conditions;
@@ -74,14 +78,23 @@ final class Wan {
         return path.lastArrival;
     }
 
-    /** The bytes offered between regions since the last call. */
+    /** The bytes offered between regions since the last call, which must come each second. */
     Map<String, Long> takeTraffic() {
         var traffic = new TreeMap<String, Long>();
         bytesByRegions.forEach((regions, bytes) -> {
             traffic.put(regions, bytes[0]);
             bytes[0] = 0;
         });
+        recentTraffic.add(traffic);
+        if (recentTraffic.size() > USUAL_SECONDS) recentTraffic.remove();
         return traffic;
+    }
+
+    private double usualMbit(String regions) {
+        return recentTraffic.stream()
+                .mapToDouble(second -> 8e-6 * second.getOrDefault(regions, 0L))
+                .average()
+                .orElse(0);
     }
 
     private Path resolve(Plan.Node from, Plan.Node to) {
@@ -97,7 +110,8 @@ final class Wan {
             if (!forward && (condition.oneWay() || !joins(condition.between(), to, from))) continue;
             if (condition.perRegionPair() && !betweenRegions) continue;
             var lane = new Lane(condition, condition.perRegionPair() ? regions : String.valueOf(forward));
-            path.impairments.add(impairments.computeIfAbsent(lane, _ -> new Impairment(condition, random)));
+            path.impairments.add(
+                    impairments.computeIfAbsent(lane, _ -> new Impairment(condition, usualMbit(regions), random)));
             delayMs += condition.delayMs();
             jitterMs += condition.jitterMs();
         }

@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * Something wrong with the paths between two places. A cap is one queue each way, which all those paths share, or one
- * for each pair of regions. Loss comes in bursts of {@code burstMs} on average, or packet by packet if that is 0.
+ * for each pair of regions. With {@code timesUsual}, each pair's cap is so many times its recent traffic, and at least
+ * {@code mbit}. Loss comes in bursts of {@code burstMs} on average, or packet by packet if that is 0.
  */
 public record Condition(
         List<String> between,
@@ -15,6 +16,7 @@ public record Condition(
         double delayMs,
         double jitterMs,
         double mbit,
+        double timesUsual,
         boolean perRegionPair,
         double queueMs,
         int largestPacket) {
@@ -22,10 +24,11 @@ public record Condition(
 
     public Condition {
         if (between == null || between.size() != 2) throw new IllegalArgumentException("between takes two places");
+        perRegionPair |= timesUsual > 0;
         if (queueMs == 0) queueMs = USUAL_QUEUE_MS;
     }
 
     public static Condition cutBetween(List<String> places) {
-        return new Condition(places, false, true, 0, 0, 0, 0, 0, false, 0, 0);
+        return new Condition(places, false, true, 0, 0, 0, 0, 0, 0, false, 0, 0);
     }
 }

@@ -2,6 +2,8 @@ package dev.braid.lab.plan;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What a run does. Times are seconds after the warm-up. The defaults are in the resource {@code defaults.yaml}. */
 public record Scenario(
@@ -18,7 +20,12 @@ public record Scenario(
         Consoles consoles,
         Queries queries,
         List<Step> steps,
+        Map<String, Phase> phases,
         Expect expect) {
+
+    public Scenario {
+        phases = Objects.requireNonNullElse(phases, Map.of());
+    }
 
     /** Spare nodes, and the nodes of spare sites, are left out of the cluster file until a step adds them. */
     public record Cluster(
@@ -84,6 +91,23 @@ public record Scenario(
      * follow it from the time {@code at}, asking for the windows from {@code from} up to {@code until}.
      */
     public record RunTimeQuery(String name, List<String> versions, double at, int from, int until) {}
+
+    /**
+     * Some seconds that get figures of their own, and limits on those, by their names in the report. Delays are the main
+     * query's unless it names another, and it is compared {@code against} the first phase unless it names another.
+     */
+    public record Phase(
+            long from,
+            long until,
+            @Nullable String query,
+            @Nullable String against,
+            Map<String, Double> atMost,
+            Map<String, Double> atLeast) {
+        public Phase {
+            atMost = Objects.requireNonNullElse(atMost, Map.of());
+            atLeast = Objects.requireNonNullElse(atLeast, Map.of());
+        }
+    }
 
     /** Unless a run is {@code timed}, nothing that a slow machine could cause counts against it. */
     public record Expect(

@@ -5,11 +5,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Lays a scenario over the one it extends, and over the defaults. Objects merge, and lists replace. */
@@ -35,11 +38,33 @@ public final class ScenarioFile {
         ObjectNode all = merge(tree(Json.resource("defaults.yaml")), own);
         for (String setting : settings) merge(all, asTree(setting));
         if (!all.has("seed")) all.put("seed", new SecureRandom().nextInt(Integer.MAX_VALUE));
+        all.set("steps", unrolled(all.path("steps")));
         try {
             return checked(READER.treeToValue(all, Scenario.class));
         } catch (JsonProcessingException e) {
             throw new IOException("bad scenario: " + e.getOriginalMessage(), e);
         }
+    }
+
+    /** A step with {@code every} stands for one each so many seconds, from its time up to {@code until}. */
+    private static ArrayNode unrolled(JsonNode written) throws IOException {
+        var steps = new ArrayList<JsonNode>();
+        var repeats = new ArrayList<JsonNode>();
+        for (JsonNode step : written) {
+            if (!(step instanceof ObjectNode model && model.has("every"))) {
+                steps.add(step);
+                continue;
+            }
+            double every = model.remove("every").asDouble();
+            require(every > 0 && model.has("until"), "a step that repeats needs every and until");
+            double until = model.remove("until").asDouble();
+            for (double at = model.path("at").asDouble(); at < until; at += every)
+                repeats.add(model.deepCopy().put("at", at));
+        }
+        steps.addAll(repeats);
+        if (!repeats.isEmpty())
+            steps.sort(Comparator.comparingDouble(step -> step.path("at").asDouble()));
+        return Json.YAML.createArrayNode().addAll(steps);
     }
 
     private static Scenario checked(Scenario scenario) throws IOException {
@@ -54,6 +79,17 @@ public final class ScenarioFile {
         require(scenario.cluster().nodesPerSite() > 0, "cluster.nodes_per_site must be above 0");
         require(scenario.cluster().probesPerTrio() > 0, "cluster.probes_per_trio must be above 0");
         require(scenario.probes().ramp().steps() > 0, "probes.ramp.steps must be above 0");
+        for (Scenario.Phase phase : scenario.phases().values()) {
+            require(phase.from() < phase.until(), "a phase must end after it starts");
+            require(
+                    phase.against() == null || scenario.phases().containsKey(phase.against()),
+                    "no phase is named " + phase.against());
+            require(
+                    phase.query() == null
+                            || Query.standing(scenario).stream()
+                                    .anyMatch(query -> query.name().equals(phase.query())),
+                    "no query is named " + phase.query());
+        }
         return scenario;
     }
 

@@ -2,6 +2,7 @@ package dev.braid.lab.record;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 
 /** What was done to one host's nodes, and what they used. The maps are by epoch second. */
@@ -11,7 +12,12 @@ public record ClusterRecord(
         SortedMap<Long, Use> use,
         List<Map<String, Long>> liveHeaps,
         SortedMap<Long, Traffic> traffic,
+        List<OverlaySample> overlay,
         List<Finding> findings) {
+
+    public ClusterRecord {
+        overlay = Objects.requireNonNullElse(overlay, List.of());
+    }
 
     /** One second of all the host's nodes. The memory is the largest node's. Bytes are what they say they sent to other regions. */
     public record Use(long cpuMillis, long residentMib, long regionBytes) {}

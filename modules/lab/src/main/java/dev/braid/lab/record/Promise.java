@@ -14,7 +14,8 @@ public enum Promise {
     EVIDENCE("the run saw enough to judge", false),
     PROMPT_FLAGS("late and stale are shown when due, with a status each second", true),
     NO_LATE_ROWS("a source that keeps sending is never given up on", true),
-    ON_TIME("enough windows meet the deadline", true);
+    ON_TIME("enough windows meet the deadline", true),
+    LIMITS("each phase's figures are within its limits", true);
 
     private final String wording;
     private final boolean dependsOnSpeed;

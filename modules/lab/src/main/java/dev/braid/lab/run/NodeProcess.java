@@ -1,8 +1,11 @@
 package dev.braid.lab.run;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import dev.braid.lab.plan.Json;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Step;
 import dev.braid.lab.record.Findings;
+import dev.braid.lab.record.OverlaySample;
 import dev.braid.lab.record.Promise;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -13,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -21,11 +25,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** One node, through all its lives. The lab knows it only by its command, its signals and {@code /ready}. */
+/** One node, through all its lives. The lab knows it only by its command, its signals and its HTTP interface. */
 final class NodeProcess {
     private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s+(\\d+) kB");
     private static final Pattern HEAP_TOTAL = Pattern.compile("Total\\s+\\d+\\s+(\\d+)");
-    private static final Pattern REGION_BYTES = Pattern.compile("(?m)^braid_overlay_region_bytes_total\\S* (\\S+)");
+    private static final Pattern OVERLAY_METRIC = Pattern.compile("(?m)^braid_overlay_(\\S+) (\\S+)");
     private static final int STOP_SECONDS = 30;
 
     final Plan.Node node;
@@ -126,7 +130,7 @@ final class NodeProcess {
         return get("/ready", "").isPresent();
     }
 
-    /** Keeps the node's own counters beside its log, for whoever looks into the run. No check relies on them. */
+    /** Keeps the node's own counters beside its log, for whoever looks into the run. */
     void saveMetrics(String token) throws IOException {
         Optional<byte[]> metrics = isRunning() && !paused ? get("/metrics", token) : Optional.empty();
         if (metrics.isPresent()) Files.write(logs.resolve(node.name() + ".metrics"), metrics.get());
@@ -162,12 +166,35 @@ final class NodeProcess {
 
     /** The bytes sent to other regions since the node last answered this call. */
     long takeRegionBytes(String token) {
-        Matcher line =
-                REGION_BYTES.matcher(new String(get("/metrics", token).orElse(new byte[0]), StandardCharsets.UTF_8));
-        if (!line.find()) return 0;
         long before = countedRegionBytes;
-        countedRegionBytes = (long) Double.parseDouble(line.group(1));
+        countedRegionBytes = overlayMetrics(token).getOrDefault("region_bytes_total", before);
         return Math.max(0, countedRegionBytes - before);
+    }
+
+    /** Empty if the node does not answer. */
+    Optional<OverlaySample> sampleOverlay(String token) {
+        long second = System.currentTimeMillis() / 1000;
+        Map<String, Long> metrics = overlayMetrics(token);
+        Optional<byte[]> routes = get("/v1/nodes/" + node.name() + "/routes", token);
+        if (metrics.isEmpty() || routes.isEmpty()) return Optional.empty();
+        try {
+            List<OverlaySample.Flow> flows = Json.MAPPER
+                    .readerForListOf(OverlaySample.Flow.class)
+                    .at("/flows")
+                    .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .readValue(routes.get());
+            return Optional.of(new OverlaySample(second, node.name(), metrics, flows));
+        } catch (IOException e) {
+            findings.add(Promise.EVIDENCE, "the routes of " + node.name() + " can't be read: " + e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    private Map<String, Long> overlayMetrics(String token) {
+        return OVERLAY_METRIC
+                .matcher(new String(get("/metrics", token).orElse(new byte[0]), StandardCharsets.UTF_8))
+                .results()
+                .collect(Collectors.toMap(line -> line.group(1), line -> (long) Double.parseDouble(line.group(2))));
     }
 
     /** 0 where the system has no {@code /proc}. */

@@ -3,6 +3,7 @@ package dev.braid.lab.run;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Findings;
+import dev.braid.lab.record.OverlaySample;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +24,9 @@ import java.util.concurrent.TimeUnit;
 public final class Nodes implements AutoCloseable {
     /** The wrapper is a command that runs each node, such as {@code nice}. */
     public record Setup(Launcher launcher, Path data, Path logs, List<String> wrapper, String javaOptions) {}
+
+    /** How far into a second a node is least busy: its last window is done, and its next batches have not come. */
+    private static final int QUIET_MILLIS = 650;
 
     final Findings findings = new Findings();
     final Reaper reaper = new Reaper();
@@ -32,6 +38,7 @@ public final class Nodes implements AutoCloseable {
     private final ScheduledExecutorService meter = Executors.newSingleThreadScheduledExecutor();
     private final SortedMap<Long, ClusterRecord.Use> use = new TreeMap<>();
     private final List<Map<String, Long>> liveHeaps = new ArrayList<>();
+    private final Queue<OverlaySample> overlay = new ConcurrentLinkedQueue<>();
     private long regionBytes;
 
     public Nodes(Plan plan, String host, Setup setup) throws IOException {
@@ -93,6 +100,20 @@ public final class Nodes implements AutoCloseable {
         regionBytes = 0;
     }
 
+    /** The wait for the next of the quiet moments that come once a period, which is whole seconds. */
+    public static long millisUntilQuiet(long periodMillis) {
+        return periodMillis - (System.currentTimeMillis() - QUIET_MILLIS) % periodMillis;
+    }
+
+    /** Samples every node's routes each second, on a thread each so that a paused node keeps no other waiting. */
+    void watchOverlay(String token) {
+        for (NodeProcess process : processes.values()) {
+            Runnable sample = () -> process.sampleOverlay(token).ifPresent(overlay::add);
+            meter.scheduleAtFixedRate(
+                    () -> Thread.startVirtualThread(sample), millisUntilQuiet(1000), 1000, TimeUnit.MILLISECONDS);
+        }
+    }
+
     /** Asks the nodes what they have sent to other regions, for runs with no emulator to count it. */
     public void measureTraffic(String token) {
         long bytes = 0;
@@ -104,7 +125,14 @@ public final class Nodes implements AutoCloseable {
 
     public synchronized ClusterRecord record(
             List<ClusterRecord.Fault> faults, SortedMap<Long, ClusterRecord.Traffic> traffic) {
-        return new ClusterRecord(host, faults, new TreeMap<>(use), List.copyOf(liveHeaps), traffic, findings.list());
+        return new ClusterRecord(
+                host,
+                faults,
+                new TreeMap<>(use),
+                List.copyOf(liveHeaps),
+                traffic,
+                List.copyOf(overlay),
+                findings.list());
     }
 
     void saveMetrics(String token) throws IOException {

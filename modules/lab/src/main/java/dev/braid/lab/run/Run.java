@@ -74,6 +74,7 @@ public final class Run implements AutoCloseable {
             nodes.close();
             throw e;
         }
+        if (!scenario.phases().isEmpty()) nodes.watchOverlay(tokens.read());
         Clock times = Clock.of(scenario, System.currentTimeMillis() / 1000 + LEAD_SECONDS);
         clock = times;
         Consumer<String> sayTimed =

@@ -13,6 +13,7 @@ import dev.braid.lab.plan.Source;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.LoadRecord;
+import dev.braid.lab.record.OverlaySample;
 import dev.braid.lab.record.Promise;
 import dev.braid.lab.record.ReceiptTimes;
 import dev.braid.lab.record.Records;
@@ -49,17 +50,22 @@ class CheckTest {
     private final List<WatchRecord.Silence> silences = new ArrayList<>();
     private final SortedMap<Long, Integer> lag = new TreeMap<>();
     private final List<Map<String, Long>> heaps = new ArrayList<>();
+    private final List<OverlaySample> overlay = new ArrayList<>();
     private int[] steps = {1, 1, 1, 1, 1, 1, 1, 1};
     private final int[] delays = {300, 300, 300, 300, 300, 300, 300, 300};
     private final int[] flags = new int[WINDOWS];
 
-    @BeforeAll
-    static void askTheOracle() throws IOException, SQLException {
+    private static Plan planWith(List<String> settings) throws IOException {
         String yaml = """
                 {seed: 7, warm_up: 1, duration: 7, cluster: {sites: 2}, probes: {count: 4, rows_per_second: 2000},
                  data: {prefixes: 200}, consoles: {count: 1, sites: 1}, queries: {lanternet: [anomalies, region_health]}}
                 """;
-        plan = Layout.of(ScenarioFile.parse(yaml, List.of()), Hosts.thisMachine(), 7000, true);
+        return Layout.of(ScenarioFile.parse(yaml, settings), Hosts.thisMachine(), 7000, true);
+    }
+
+    @BeforeAll
+    static void askTheOracle() throws IOException, SQLException {
+        plan = planWith(List.of());
         Clock clock = Clock.of(plan.scenario(), START);
         var input = new Input(plan, clock, List.of(new CheckTest().load()));
         try (var oracle = new Oracle(plan, clock, input, List.of(), scratch)) {
@@ -95,6 +101,40 @@ class CheckTest {
         assertThat(report.phases())
                 .extracting(phase -> Math.round(phase.receiptP99Ms()))
                 .containsExactly(2L, 90L);
+    }
+
+    @Test
+    void catchesAPhaseOutsideItsLimits() throws IOException {
+        delays[WINDOWS - 2] = 400;
+        delays[WINDOWS - 1] = 900;
+        assertThat(brokenBy("at_most: {max_ms: 900, next_worst_ms: 400, p99_rise_ms: 600}"))
+                .isEmpty();
+        assertThat(brokenBy("at_most: {p99_rise_ms: 599}")).containsExactly(Promise.LIMITS);
+        assertThat(brokenBy("at_least: {next_worst_ms: 401}")).containsExactly(Promise.LIMITS);
+        assertThat(brokenBy("at_most: {misspelt: 1}")).containsExactly(Promise.EVIDENCE);
+        assertThat(brokenBy("at_most: {route_changes: 4}")).as("with no sample").containsExactly(Promise.EVIDENCE);
+    }
+
+    @Test
+    void countsAFlowsChangesInItsWorstMinuteThoughItsCounterRestarts() throws IOException {
+        Map.of(-5, 7, 0, 7, 10, 8, 80, 10, 90, 1, 100, 3, 150, 4).forEach((second, changes) -> {
+            var flow = new OverlaySample.Flow("nyc-1", List.of(List.of("ams-2")), "", changes);
+            var metrics =
+                    Map.of("region_subscribers{region=\"north_america\"}", 6L, "refused_bytes_total", 100L + second);
+            overlay.add(new OverlaySample(START + 1 + second, "ams-1", metrics, List.of(flow)));
+        });
+        var check = new Check(plan, records());
+        check.addPhase("all", new Span(0, 200));
+        assertThat(check.run(new Span(0, 1), scratch).phases().getFirst().overlay())
+                .isEqualTo(new OverlayFigures(5, 1, 6, 1, 0, 150, 0, 0));
+    }
+
+    private List<Promise> brokenBy(String limits) throws IOException {
+        var phases = "phases={calm: {from: 0, until: 5}, slow: {from: 5, until: 7, " + limits + "}}";
+        return new Check(planWith(List.of(phases)), records())
+                .run(new Span(0, 1), scratch).broken().stream()
+                        .map(Finding::promise)
+                        .toList();
     }
 
     @Test
@@ -222,7 +262,7 @@ class CheckTest {
                 List.of(load()),
                 List.of(new WatchRecord(Hosts.LOOPBACK, START, answers, streams, lag, List.of())),
                 List.of(new ClusterRecord(
-                        Hosts.LOOPBACK, List.of(), new TreeMap<>(), heaps, new TreeMap<>(), List.of())));
+                        Hosts.LOOPBACK, List.of(), new TreeMap<>(), heaps, new TreeMap<>(), overlay, List.of())));
     }
 
     private LoadRecord load() {

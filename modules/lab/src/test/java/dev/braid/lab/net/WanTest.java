@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.lab.plan.Condition;
 import dev.braid.lab.plan.Hosts;
+import dev.braid.lab.plan.Json;
 import dev.braid.lab.plan.Layout;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.ScenarioFile;
@@ -54,6 +55,25 @@ class WanTest {
                 .isEqualTo(101);
         assertThat(send(wan, "nyc-1", "ams-1", 0) / MILLI).isLessThan(60);
         assertThat(wan.takeTraffic()).containsEntry("europe>north_america", 300_000L);
+    }
+
+    @Test
+    void aCapCanFollowEachPairsUsualTraffic() throws IOException {
+        Wan wan = wan("");
+        for (int second = 0; second < 12; second++) {
+            for (int i = second < 2 ? 0 : 4500; i < 5000; i++) send(wan, "ams-1", "nyc-1", 0);
+            wan.takeTraffic();
+        }
+        String cap = "{\"between\": [\"*\", \"*\"], \"times_usual\": 2, \"mbit\": 0.8, \"queue_ms\": 100}";
+        wan.faults(List.of(Json.MAPPER.readValue(cap, Condition.class)));
+        assertThat(passOf300(wan, "ams-1", "nyc-1")).as("twice 4 Mbit/s").isEqualTo(101);
+        assertThat(passOf300(wan, "nyc-1", "ams-1")).as("the least cap").isEqualTo(11);
+    }
+
+    private long passOf300(Wan wan, String from, String to) {
+        return IntStream.range(0, 300)
+                .filter(_ -> send(wan, from, to, 0) != Wan.DROPPED)
+                .count();
     }
 
     @Test

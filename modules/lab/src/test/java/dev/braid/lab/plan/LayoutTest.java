@@ -19,8 +19,8 @@ class LayoutTest {
 
     @Test
     void everyShippedScenarioCanBeLaidOut() throws IOException {
-        try (Stream<Path> files = Files.list(SCENARIOS)) {
-            for (Path file : files.toList()) {
+        try (Stream<Path> files = Files.walk(SCENARIOS)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
                 Plan plan = Layout.of(ScenarioFile.read(file, List.of()), Hosts.thisMachine(), 7000, true);
                 assertThat(Query.standing(plan.scenario())).as(file.toString()).isNotEmpty();
             }
@@ -76,6 +76,17 @@ class LayoutTest {
         assertThat(IntStream.of(7000, 14_999, 15_000, 20_000, 99_000)
                         .map(time -> maker.rowCount(last, last.batchAt(time))))
                 .containsExactly(100, 100, 200, 400, 400);
+    }
+
+    @Test
+    void aStepThatRepeatsTakesItsTurnsAmongTheOthers() throws IOException {
+        String yaml = "steps: [{at: 1, every: 2, until: 7, do: measure_heap}, {at: 4, do: start, nodes: ams}]";
+        assertThat(ScenarioFile.parse(yaml, List.of()).steps())
+                .containsExactly(
+                        new Step.MeasureHeap(1),
+                        new Step.MeasureHeap(3),
+                        new Step.Start(4, "ams"),
+                        new Step.MeasureHeap(5));
     }
 
     @Test
