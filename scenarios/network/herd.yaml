@@ -11,4 +11,7 @@ steps:
   - {at: 10.3, do: impair, lasting: 40, paths: {between: ["europe,north_america", "asia,south_america,oceania"], per_region_pair: true, mbit: 4, queue_ms: 250}}
   - {at: 20.3, do: impair, lasting: 20, paths: {between: [europe, north_america], cut: true}}
   - {at: 30, do: braid, run: routes, prints: "the direct path is silent"}
-expect: {seen: [dropped_packets]}
+expect: {on_time_pct: 100, seen: [dropped_packets]}
+phases:
+  capped: {from: 11, until: 20}
+  cut: {from: 20, until: 50, at_least: {detoured_streams: 500, relays: 6}, at_most: {busiest_relay_pct: 34, max_ms: 1000}}
