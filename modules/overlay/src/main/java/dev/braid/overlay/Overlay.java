@@ -39,7 +39,7 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
         links = new Links(platform, geography, keyring, picker);
         survey = new Survey(platform, links, geography, picker);
         messages = new Messages(platform, links, geography);
-        publications = new Publications(platform, links);
+        publications = new Publications(platform, links, geography);
         subscriptions = new Subscriptions(platform, links);
         links.listen(survey.relay());
         // Out of step with other nodes, so that their probes don't come in waves.

@@ -4,14 +4,18 @@ import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams.Publisher;
 import dev.braid.overlay.link.Alarm;
 import dev.braid.overlay.link.Chunk;
+import dev.braid.overlay.link.Geography;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Nanos;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The sending side of all streams. */
@@ -23,6 +27,9 @@ public final class Publications {
 
     private final Loop loop;
     private final Links links;
+    private final Geography geography;
+    private final Metrics metrics;
+    private final Set<String> meteredRegions = new HashSet<>();
     private final Map<String, Publication> byKey = new LinkedHashMap<>();
     /** By the subscriber's node code and feed number. */
     private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
@@ -30,14 +37,16 @@ public final class Publications {
     private final Alarm reopen;
     private Publisher publisher = (_, _) -> null;
 
-    public Publications(Platform platform, Links links) {
+    public Publications(Platform platform, Links links, Geography geography) {
         loop = platform.loop();
         this.links = links;
+        this.geography = geography;
+        metrics = platform.metrics();
         reopen = new Alarm(loop, this::openAll);
         links.read(Chunk.Type.SUBSCRIBE, (from, in) -> subscribe(from, Demand.read(in)));
         links.read(Chunk.Type.UNSUBSCRIBE, (from, in) -> remove(index(from.id(), in.varint())));
         links.onRestart(node -> removeIf(subscriber -> subscriber.node.equals(node)));
-        platform.metrics().gauge("braid_overlay_subscribers", "Subscriptions that this node serves", subscribers::size);
+        metrics.gauge("braid_overlay_subscribers", "Subscriptions that this node serves", subscribers::size);
     }
 
     public void serve(Publisher publisher) {
@@ -60,10 +69,29 @@ public final class Publications {
                     _ -> new Publication(demand.key(), () -> reopen.noLaterThan(loop.nanos() + Nanos.MILLI)));
             subscriber = new Subscriber(links, from.id(), publication, demand, loop.nanos());
             subscribers.put(index, subscriber);
+            meterRegionOf(from.id());
             publication.add(subscriber);
             open(publication);
         }
         subscriber.publication.changed(subscriber);
+    }
+
+    private void meterRegionOf(NodeId node) {
+        String region = regionOf(node);
+        if (!meteredRegions.add(region)) return;
+        metrics.gauge(
+                "braid_overlay_region_subscribers",
+                "Subscriptions that this node serves, by the receiver's region",
+                () -> subscribers.values().stream()
+                        .filter(subscriber -> regionOf(subscriber.node).equals(region))
+                        .count(),
+                "region",
+                region);
+    }
+
+    /** A node that leaves the topology takes its subscriptions with it. */
+    private String regionOf(NodeId node) {
+        return geography.region(geography.topology().node(node));
     }
 
     private void openAll() {
