@@ -40,13 +40,16 @@ public final class BatchSender {
     }
 
     /**
-     * Sends a batch until it is saved or refused. A second node gets it too if the first takes over 50 ms.
+     * Sends a batch until it is saved or refused. A second node gets it too if the first takes over 50 ms. One
+     * node's word is enough about the batch itself. Any other refusal is final only when every node has given it, since a
+     * node may have left the trio, or not yet know a new secret or stream.
      *
      * @param trouble hears of each failed attempt
      */
     public Receipt send(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
         BlockingQueue<Attempt> finished = new LinkedBlockingQueue<>();
         var busy = new BitSet();
+        var refusing = new BitSet();
         int next = preferred;
         for (long wait = HEDGE_MILLIS; ; wait = Math.min(2 * wait, LONGEST_WAIT_MILLIS)) {
             if (busy.cardinality() < Math.min(2, nodes.count())) {
@@ -61,7 +64,10 @@ public final class BatchSender {
                     preferred = attempt.node();
                     return receipt;
                 }
-                if (attempt.failure() instanceof RefusedException refusal) throw refusal;
+                if (attempt.failure() instanceof RefusedException refusal) {
+                    refusing.set(attempt.node());
+                    if (refusal.blamesContent() || refusing.cardinality() == nodes.count()) throw refusal;
+                }
                 trouble.accept(Objects.requireNonNull(attempt.failure()));
                 busy.clear(attempt.node());
             }

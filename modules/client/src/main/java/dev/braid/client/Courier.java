@@ -28,7 +28,7 @@ final class Courier implements AutoCloseable {
         for (int lane = 0; lane < MOST_IN_FLIGHT; lane++) threads.execute(this::deliverAll);
     }
 
-    /** Why a batch was set aside, or why sending has stopped. */
+    /** Why a batch was set aside, the listener failed, or sending has stopped. */
     @Nullable
     IOException failure() {
         return failure;
@@ -61,13 +61,22 @@ final class Courier implements AutoCloseable {
     private void deliver(Path file) throws IOException, InterruptedException {
         try {
             Batch batch = Batch.decode(Files.readAllBytes(file));
-            listener.saved(batch, sender.send(batch, listener::delayed));
+            Receipt receipt = sender.send(batch, cause -> tell(() -> listener.delayed(cause)));
+            tell(() -> listener.saved(batch, receipt));
             spool.remove(file);
         } catch (MalformedException damaged) {
             failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file));
         } catch (RefusedException refusal) {
             if (!refusal.blamesContent()) throw refusal;
             failure = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
+        }
+    }
+
+    private void tell(Runnable news) {
+        try {
+            news.run();
+        } catch (RuntimeException bug) {
+            failure = new IOException("the listener failed: " + bug, bug);
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,6 +26,9 @@ final class Replies {
             return body == null
                     ? "no reason given"
                     : JSON.readTree(body).path("error").asText();
+        } catch (JsonProcessingException _) {
+            throw new IOException(connection.getURL().getAuthority() + " answered " + connection.getResponseCode()
+                    + ", but not as a Braid node does; look at the proxy in between");
         }
     }
 }

@@ -18,12 +18,15 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** The batches that have no receipt yet, one file each, oldest first. One process at a time may use a directory. */
+/** The batches that have no receipt yet, one file each, oldest first. One writer at a time may use a directory. */
 final class Spool implements AutoCloseable {
     private static final String PENDING = ".batch";
 
     /** What even the smallest file takes up. */
     private static final long BLOCK_BYTES = 4096;
+
+    /** A file lock belongs to the process, so a second writer here would release the first one's by closing the file. */
+    private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
 
     private final Path directory;
     /** Also holds the end of the newest batch, which outlives the batch's own file. */
@@ -34,20 +37,33 @@ final class Spool implements AutoCloseable {
     private final AtomicLong bytes = new AtomicLong();
 
     Spool(Path directory, Schema schema) throws IOException {
-        this.directory = Files.createDirectories(directory);
-        lock = new RandomAccessFile(directory.resolve("lock").toFile(), "rw");
-        if (lock.getChannel().tryLock() == null) {
-            lock.close();
-            throw new IOException("another writer is using " + directory + "; give each its own source name");
+        this.directory = Files.createDirectories(directory).toRealPath();
+        if (!IN_USE.add(this.directory)) throw inUse();
+        try {
+            lock = new RandomAccessFile(directory.resolve("lock").toFile(), "rw");
+        } catch (IOException e) {
+            IN_USE.remove(this.directory);
+            throw e;
         }
+        try {
+            if (lock.getChannel().tryLock() == null) throw inUse();
+            enqueueLeftovers();
+            recordColumns(schema);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private IOException inUse() {
+        return new IOException("another writer is using " + directory + "; give each its own source name");
+    }
+
+    private void enqueueLeftovers() throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
             for (Path file : files.filter(file -> file.toString().endsWith(PENDING))
                     .sorted()
                     .toList()) enqueue(file);
-            recordColumns(schema);
-        } catch (IOException e) {
-            lock.close();
-            throw e;
         }
     }
 
@@ -123,6 +139,8 @@ final class Spool implements AutoCloseable {
     public void close() throws IOException {
         try (lock) {
             sync();
+        } finally {
+            IN_USE.remove(directory);
         }
     }
 

@@ -72,9 +72,14 @@ public final class StreamWriter implements AutoCloseable {
         spool = new Spool(spoolDirectory, schema);
         open = new Rows(schema);
         long now = clock.millis();
-        long covered = spool.coveredUntil();
-        newest = openFrom = covered - now > MOST_AHEAD_MILLIS ? now : Math.max(now, covered + 1);
-        spool.add(Batch.of(source, openFrom - 1, openFrom, false, open));
+        try {
+            long covered = spool.coveredUntil();
+            newest = openFrom = covered - now > MOST_AHEAD_MILLIS ? now : Math.max(now, covered + 1);
+            spool.add(Batch.of(source, openFrom - 1, openFrom, false, open));
+        } catch (IOException e) {
+            spool.close();
+            throw e;
+        }
         courier = new Courier(spool, sender, listener);
         cutter.execute(this::keepCutting);
     }

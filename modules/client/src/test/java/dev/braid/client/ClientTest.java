@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ClientTest {
@@ -121,6 +124,82 @@ class ClientTest {
         assertThatThrownBy(first::close).hasMessageContaining("421");
         writer(node(this::save)).close();
         assertThat(saved).containsKey(0L);
+    }
+
+    /** As from a node that has been replaced, has yet to load a new secret, or has yet to hear of a new stream. */
+    @ParameterizedTest
+    @ValueSource(ints = {421, 401, 404})
+    void aRefusalByOneNodeIsNotTheSites(int status) throws Exception {
+        var refusals = new CountDownLatch(1);
+        String refuser = node(exchange -> {
+            reply(exchange, status, "{}");
+            refusals.countDown();
+        });
+        String slow = node(exchange -> {
+            if (refusals.getCount() > 0) reply(exchange, 503, "{}");
+            else save(exchange);
+        });
+        try (var writer = writer(refuser, slow)) {
+            refusals.await();
+            writer.add("192.0.2.7", 1);
+        }
+        assertThat(savedRows()).isEqualTo(1);
+    }
+
+    @Test
+    void aRefusalByEveryNodeIsFinal() throws Exception {
+        HttpHandler expired = exchange -> reply(exchange, 401, "{}");
+        var sender = new BatchSender(Nodes.of("t", node(expired), node(expired), node(expired)), null, "m", SCHEMA);
+        assertThatThrownBy(() -> sender.send(Batch.of("probe", 0, 1, false, new Rows(SCHEMA)), _ -> {}))
+                .isInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void aListenerThatThrowsIsReportedAndHoldsUpNoBatch() throws Exception {
+        spoolEmptyBatches(12);
+        var busy = new AtomicBoolean(true);
+        String node = node(exchange -> {
+            if (busy.getAndSet(false)) reply(exchange, 503, "{}");
+            else save(exchange);
+        });
+        var broken = new StreamWriter.Listener() {
+            @Override
+            public void saved(Batch batch, Receipt receipt) {
+                throw new IllegalStateException("a bug");
+            }
+
+            @Override
+            public void delayed(IOException cause) {
+                throw new IllegalStateException("a bug");
+            }
+        };
+        var writer = new StreamWriter(
+                new BatchSender(Nodes.of("t", node), null, "m", SCHEMA), "probe", SCHEMA, spool, broken);
+        assertThatThrownBy(writer::close).hasRootCauseMessage("a bug");
+        assertThat(saved.headMap(12L)).hasSize(12);
+    }
+
+    @Test
+    void aProxysErrorPageIsNamedAndIsNotFinal() throws Exception {
+        var tooLarge = new AtomicBoolean(true);
+        String node = node(exchange -> {
+            if (tooLarge.getAndSet(false)) reply(exchange, 413, "<html>Request Entity Too Large</html>");
+            else save(exchange);
+        });
+        var troubles = new ArrayList<IOException>();
+        new BatchSender(Nodes.of("t", node), null, "m", SCHEMA)
+                .send(Batch.of("probe", 0, 1, false, new Rows(SCHEMA)), troubles::add);
+        assertThat(troubles.getFirst()).hasMessageContaining("413");
+    }
+
+    @Test
+    void aSpoolServesOneWriterOfAProcess() throws Exception {
+        try (var _ = new Spool(spool, SCHEMA)) {
+            assertThatThrownBy(() -> new Spool(spool.resolve("."), SCHEMA))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("another writer");
+        }
+        new Spool(spool, SCHEMA).close();
     }
 
     @Test
