@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows a RIS Live WebSocket, and connects again whenever it ends or falls silent. */
 final class RisSocket {
+    private static final Duration HANDSHAKE = Duration.ofSeconds(10);
     private static final Duration SILENCE = Duration.ofSeconds(60);
     private static final Duration RECONNECT_PAUSE = Duration.ofSeconds(2);
 
@@ -34,8 +35,7 @@ final class RisSocket {
     }
 
     void follow(Format format, Format.Sink sink) throws IOException, InterruptedException {
-        try (var http =
-                HttpClient.newBuilder().connectTimeout(Duration.ofSeconds(10)).build()) {
+        try (var http = HttpClient.newHttpClient()) {
             while (true) {
                 try {
                     followOnce(http, format, sink);
@@ -52,7 +52,10 @@ final class RisSocket {
     private void followOnce(HttpClient http, Format format, Format.Sink sink)
             throws IOException, InterruptedException, ExecutionException {
         var inbox = new Inbox();
-        WebSocket socket = http.newWebSocketBuilder().buildAsync(address, inbox).get();
+        WebSocket socket = http.newWebSocketBuilder()
+                .connectTimeout(HANDSHAKE)
+                .buildAsync(address, inbox)
+                .get();
         try {
             socket.sendText("{\"type\": \"ris_subscribe\", \"data\": " + filter + "}", true)
                     .get();

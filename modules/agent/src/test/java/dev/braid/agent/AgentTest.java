@@ -10,6 +10,8 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,21 @@ class AgentTest {
                         .lines())
                 .map(row -> row.substring(row.lastIndexOf(':') + 1))
                 .containsExactly("1000}", "2000}", "6000}", "null}");
+    }
+
+    @Test
+    void fpingsCumulativeIntervalsAreRefused() throws Exception {
+        assertThat(printText("fping", lossyIntervals(0, 5, 10, 10, 11, 9, 10, 11))
+                        .lines())
+                .hasSize(66);
+        assertThatThrownBy(() -> printText("fping", lossyIntervals(2, 4, 6, 8, 10, 12)))
+                .hasMessageContaining("cumulative");
+    }
+
+    private static String lossyIntervals(int... sent) {
+        return IntStream.of(sent)
+                .mapToObj("[10:53:57]\n::1 : xmt/rcv/%%loss = %d/0/100%%\n"::formatted)
+                .collect(Collectors.joining());
     }
 
     @ParameterizedTest

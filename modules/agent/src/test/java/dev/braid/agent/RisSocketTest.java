@@ -55,6 +55,23 @@ class RisSocketTest {
         assertThat(log).anyMatch(line -> line.contains("skipped")).anyMatch(line -> line.contains("may be missed"));
     }
 
+    @Test
+    void aServerThatNeverAnswersTheHandshakeIsTriedAgain() throws Exception {
+        try (var server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+            server.setSoTimeout(40_000);
+            var socket = new RisSocket(URI.create("ws://127.0.0.1:" + server.getLocalPort()), "{}", _ -> {});
+            Thread follower =
+                    Thread.startVirtualThread(() -> assertThatThrownBy(() -> socket.follow((_, _) -> {}, _ -> {}))
+                            .isInstanceOf(InterruptedException.class));
+            try (var _ = server.accept();
+                    Socket second = server.accept()) {
+                assertThat(greet(second)).contains("ris_subscribe");
+            } finally {
+                follower.interrupt();
+            }
+        }
+    }
+
     /** Answers the handshake of RFC 6455, and returns the client's first message. */
     private static String greet(Socket client) throws Exception {
         var head = new BufferedReader(new InputStreamReader(client.getInputStream(), StandardCharsets.ISO_8859_1));

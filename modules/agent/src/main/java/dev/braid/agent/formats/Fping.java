@@ -28,10 +28,15 @@ public final class Fping implements Format {
     private static final Pattern REMARK = Pattern.compile(
             "ICMP .*|.*: (?:duplicate for|error while sending|Name or service|Temporary failure).*|[\\d.]+ (?:targets|alive|unreachable|unknown|timeouts|ICMP|other|ms|sec)\\b.*");
 
+    /** An ordinary interval's count wobbles, and grows only while the first timeouts run out. */
+    private static final int MOST_GROWING_INTERVALS = 5;
+
     /** What has already become rows, for one target in the present run. */
     private static final class Told {
         int pings;
         int summarisedReplies;
+        int lastIntervalsPings;
+        int growingIntervals;
         boolean byLines;
         boolean inThisInterval;
     }
@@ -83,6 +88,7 @@ public final class Fping implements Format {
         if (inIntervals && !before.inThisInterval) {
             before.inThisInterval = true;
             if (before.byLines) return;
+            checkNotCumulative(before, sent);
             before.pings += sent;
             before.summarisedReplies += received;
             Measurements.fromSummary(millis, target, sent, received, times, sink);
@@ -95,6 +101,14 @@ public final class Fping implements Format {
         int untoldReplies = before.byLines ? 0 : Math.clamp(received - before.summarisedReplies, 0, untold);
         if (before.pings > 0) times = Collections.nCopies(3, summary.group(4));
         Measurements.fromSummary(millis, target, untold, untoldReplies, times, sink);
+    }
+
+    private static void checkNotCumulative(Told before, int sent) {
+        before.growingIntervals = sent > before.lastIntervalsPings ? before.growingIntervals + 1 : 0;
+        before.lastIntervalsPings = sent;
+        if (before.growingIntervals > MOST_GROWING_INTERVALS)
+            throw new MalformedException(
+                    "the intervals seem to be cumulative, which counts each ping many times; give -Q only the seconds");
     }
 
     private void endRun(Net target) {
