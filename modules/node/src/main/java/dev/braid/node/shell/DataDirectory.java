@@ -12,11 +12,13 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +90,9 @@ public final class DataDirectory implements Disk, AutoCloseable {
 
     @Override
     public void delete(String name) {
+        Path path = root.resolve(name);
         try {
-            Files.deleteIfExists(root.resolve(name));
+            if (Files.deleteIfExists(path)) deleteEmptyParents(path);
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);
         }
@@ -144,12 +147,22 @@ public final class DataDirectory implements Disk, AutoCloseable {
         return full ? new DiskFullException(file.toString()) : new UncheckedIOException(file.toString(), cause);
     }
 
+    /** Every replica and query version has a directory, so they would pile up. */
+    private void deleteEmptyParents(Path path) {
+        Path parent = Objects.requireNonNull(path.getParent());
+        if (!parent.equals(root)
+                && !Files.isSymbolicLink(parent)
+                && parent.toFile().delete()) deleteEmptyParents(parent);
+    }
+
     private long force(FileChannel channel, @Nullable Path newName) {
         long start = System.nanoTime();
         try {
             channel.force(false);
             for (Path path = newName; path != null && !path.equals(root); path = path.getParent())
                 forceDirectoryOf(path);
+        } catch (NoSuchFileException deletedMeanwhile) {
+            if (!Files.isDirectory(root)) throw new UncheckedIOException(deletedMeanwhile);
         } catch (IOException cause) {
             throw new UncheckedIOException(cause);
         }

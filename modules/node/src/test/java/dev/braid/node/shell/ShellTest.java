@@ -134,8 +134,24 @@ class ShellTest {
     }
 
     @Test
-    void aFullDiskIsNoOrdinaryError() throws IOException {
+    void aDirectoryGoesWithItsLastFileEvenDuringASync() throws Exception {
+        try (var disk = new DataDirectory(directory, SELF, loop, Metrics.NONE)) {
+            loop.execute(() -> {
+                disk.open("a/kept").close();
+                for (int i = 0; i < 50; i++) {
+                    DiskFile file = disk.open("a/" + i + "/b/gone");
+                    file.sync(() -> seen.add("synced"));
+                    file.close();
+                    disk.delete("a/" + i + "/b/gone");
+                }
+            });
+            for (int i = 0; i < 50; i++) assertThat(seen.take()).isEqualTo("synced");
+            assertThat(directory.resolve("a").toFile().list()).containsExactly("kept");
+        }
+    }
 
+    @Test
+    void aFullDiskIsNoOrdinaryError() throws IOException {
         try (var disk = new DataDirectory(directory, SELF, loop, Metrics.NONE)) {
             assertThat(disk.failure(directory, new IOException("No space left on device")))
                     .isInstanceOf(DiskFullException.class);
