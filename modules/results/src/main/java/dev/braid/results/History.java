@@ -185,7 +185,11 @@ final class History implements Intake.Listener {
         long end = shelf.stretchEnd(false, sought + 1, version.next());
         if (running) end = Math.min(end, sought + FETCH_WINDOWS);
         for (NodeId peer : around.peers()) end = Math.min(end, lacking.getOrDefault(peer, end));
-        lostBefore = Math.max(lostBefore, Math.max(sought + 1, end));
+        if (!running && version.query().stoppedBecause() != null && end == version.next()) {
+            version.brokeOffAt(sought);
+            while (!readers.isEmpty() && readers.lastKey() >= sought)
+                refuse(readers.pollLastEntry().getValue());
+        } else lostBefore = Math.max(lostBefore, Math.max(sought + 1, end));
         stop();
         step();
         return true;
@@ -193,8 +197,11 @@ final class History implements Intake.Listener {
 
     private void refuseBefore(long window) {
         while (!readers.isEmpty() && readers.firstKey() < window)
-            for (Reader reader : readers.pollFirstEntry().getValue())
-                reader.gone().run();
+            refuse(readers.pollFirstEntry().getValue());
+    }
+
+    private static void refuse(List<Reader> waiting) {
+        for (Reader reader : waiting) reader.gone().run();
     }
 
     private void stop() {

@@ -40,6 +40,7 @@ final class Version implements Intake.Listener {
     private @Nullable String failure;
     private List<String> waitingFor = List.of();
     private long next;
+    private long brokeOffAt = Query.OPEN;
     private long safeBefore;
     private long syncedAt;
     private long arrivalNanos;
@@ -75,7 +76,7 @@ final class Version implements Intake.Listener {
     }
 
     boolean complete() {
-        return next >= query.endWindow();
+        return next >= end();
     }
 
     @Nullable
@@ -89,7 +90,7 @@ final class Version implements Intake.Listener {
     }
 
     long safeBefore() {
-        return safeBefore >= query.endWindow() ? Long.MAX_VALUE : Math.max(safeBefore, query.firstWindow());
+        return safeBefore >= end() ? Long.MAX_VALUE : Math.max(safeBefore, query.firstWindow());
     }
 
     /** Whether it has had the chance to learn how far the query has come. */
@@ -105,7 +106,13 @@ final class Version implements Intake.Listener {
     void learn(Query newer) {
         query = newer;
         overran |= next > query.endWindow();
-        if (next > query.endWindow() || (around.finalStage(query) == null && !query.isOpen())) next = query.endWindow();
+        if (next > end() || (around.finalStage(query) == null && !query.isOpen())) next = end();
+    }
+
+    /** A stopped query may end some windows after the last that it gave. Those are not lost, and take no earlier ones along. */
+    void brokeOffAt(long window) {
+        next = brokeOffAt = window;
+        changed.run();
     }
 
     /** Brings its subscription into line with the catalog, which may release windows that were held. */
@@ -166,7 +173,7 @@ final class Version implements Intake.Listener {
     /** Syncs, drops what has expired, and has holes filled. */
     void keepHouse() {
         shelf.store.dropBefore(next - around.dataflow().catalog().keepWindows());
-        if (safeBefore >= query.endWindow()) {
+        if (safeBefore >= end()) {
             shelf.rest();
             return;
         }
@@ -209,7 +216,7 @@ final class Version implements Intake.Listener {
 
     @Override
     public long limit() {
-        return failure == null ? Dataflow.limit(query) : next;
+        return failure == null ? Math.min(brokeOffAt, Dataflow.limit(query)) : next;
     }
 
     @Override
@@ -247,6 +254,10 @@ final class Version implements Intake.Listener {
         if (intake == null) return;
         intake.skipTo(next);
         intake.lookAhead(lateByClock() ? HURRIED_WINDOWS : STEADY_WINDOWS);
+    }
+
+    private long end() {
+        return Math.min(brokeOffAt, query.endWindow());
     }
 
     private boolean overdue() {

@@ -40,8 +40,13 @@ final class VersionChain implements ResultFeed {
     @Override
     public long oldestKept() {
         long oldest = versions.isEmpty() ? expiredBefore : versions.getFirst().oldestKept();
-        for (Version version : versions)
+        for (Version version : versions) {
             if (version.oldestKept() > version.query().firstWindow()) oldest = version.oldestKept();
+            boolean leavesGap =
+                    version.complete() && version.next() < version.query().endWindow();
+            if (leavesGap && !version.equals(versions.getLast()))
+                oldest = version.query().endWindow();
+        }
         return Math.min(oldest, nextWindow());
     }
 
