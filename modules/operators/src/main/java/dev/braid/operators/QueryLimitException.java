@@ -1,7 +1,7 @@
 package dev.braid.operators;
 
 /** A query needs more than a node can give it. That query stops, with this reason, and no other does. */
-public final class QueryLimitException extends RuntimeException {
+public sealed class QueryLimitException extends RuntimeException permits TooBigException {
     private static final long serialVersionUID = 1;
 
     public QueryLimitException(String reason) {

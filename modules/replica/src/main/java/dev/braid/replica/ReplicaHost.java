@@ -11,6 +11,7 @@ import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Stage;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.overlay.StreamKey;
@@ -54,7 +55,11 @@ public final class ReplicaHost implements Replicas {
     private static final int MOST_STAND_INS = 8;
     private static final double MOST_LOAD_TO_STAND_IN = 0.6;
 
-    private record Failure(Partition partition, String query, String reason, long sinceMillis) {}
+    private record Failure(Partition partition, String query, String reason, long sinceMillis) {
+        Report report(long stateBytes) {
+            return new Report(partition, 0, false, new TreeMap<>(), 0, 0, 0, stateBytes, 0, reason);
+        }
+    }
 
     private final Platform platform;
     private final NodeId self;
@@ -69,6 +74,9 @@ public final class ReplicaHost implements Replicas {
     private final Set<Partition> standIns = new LinkedHashSet<>();
     private final Map<String, SiteStages> trios = new TreeMap<>();
     private final Map<Long, Failure> failures = new TreeMap<>();
+    /** Partitions that were too big to run here, until the placer has split them or stopped their query. */
+    private final Map<Partition, Failure> outgrown = new LinkedHashMap<>();
+
     private Set<String> directories = new HashSet<>(List.of(""));
     private @Nullable Dataflow dataflow;
     private boolean beating;
@@ -86,7 +94,7 @@ public final class ReplicaHost implements Replicas {
         this.ingest = ingest;
         this.compiler = compiler;
         var inquiry = new Inquiry(platform.loop(), messenger, Messenger.Channel.REPLICA);
-        var memory = new MemoryBudget(heapBytes, this::fail);
+        var memory = new MemoryBudget(heapBytes, this::outgrow);
         around = new Surroundings(
                 platform, self, messenger, streams, inquiry, new SpareLane(platform.loop()), new InputBudget(), memory);
         messenger.listen(Messenger.Channel.REPLICA, this::receive);
@@ -98,6 +106,7 @@ public final class ReplicaHost implements Replicas {
     public void catalog(Catalog catalog) {
         dataflow = new Dataflow(catalog, self);
         failures.keySet().removeIf(query -> !running(query));
+        outgrown.keySet().removeIf(partition -> !isPlaced(partition));
         code.keySet().removeIf(query -> !running(query));
         follow(dataflow);
         retired.keySet().removeIf(partition -> !running(partition.query()));
@@ -107,8 +116,10 @@ public final class ReplicaHost implements Replicas {
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
-        for (Failure failure : failures.values()) reports.add(idle(failure.partition(), 0, failure.reason()));
-        retired.forEach((partition, next) -> reports.add(idle(partition, next, null)));
+        for (Failure failure : failures.values()) reports.add(failure.report(0));
+        for (Failure failure : outgrown.values()) reports.add(failure.report(1));
+        retired.forEach((partition, next) ->
+                reports.add(new Report(partition, next, false, new TreeMap<>(), 0, 0, 0, 0, 0, null)));
         return reports;
     }
 
@@ -122,6 +133,13 @@ public final class ReplicaHost implements Replicas {
                     failure.sinceMillis(),
                     "that query gives no more windows",
                     "remove the cause, then replace the query"));
+        for (Failure failure : outgrown.values())
+            warnings.add(new Warning(
+                    "stage-outgrown",
+                    "a stage of " + failure.query() + " is too big for " + self + ": " + failure.reason(),
+                    failure.sinceMillis(),
+                    "that query is late until the placer has split the stage",
+                    "if this lasts, see that the cluster has a placer"));
         for (StageReplica replica : replicas.values()) replica.addWarnings(warnings);
         return warnings;
     }
@@ -155,7 +173,13 @@ public final class ReplicaHost implements Replicas {
     }
 
     private StageReplica start(Dataflow flow, Query query, Partition partition) {
-        var replica = new StageReplica(around, flow, partition, codeOf(query), reason -> fail(partition, reason));
+        var replica = new StageReplica(
+                around,
+                flow,
+                partition,
+                codeOf(query),
+                reason -> fail(partition, reason),
+                reason -> outgrow(partition, reason));
         replicas.put(partition, replica);
         if (!beating) scheduleBeat();
         return replica;
@@ -190,10 +214,6 @@ public final class ReplicaHost implements Replicas {
         StageReplica replica = Objects.requireNonNull(replicas.remove(partition));
         replica.close();
         retired.merge(partition, replica.report().nextWindow(), Math::max);
-    }
-
-    private static Report idle(Partition partition, long nextWindow, @Nullable String failure) {
-        return new Report(partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, 0, 0, failure);
     }
 
     private void followTrios(Dataflow flow) {
@@ -245,10 +265,39 @@ public final class ReplicaHost implements Replicas {
         follow(Objects.requireNonNull(dataflow));
     }
 
-    /** The partition's query, unless it is unknown, over, or has failed here. */
+    /** Gives up one partition, if slices could take over by replaying its history. The placer hears of it in the reports. */
+    private void outgrow(Partition partition, String reason) {
+        Query query = usable(partition);
+        if (query == null) return;
+        Stage stage = query.plan().stages().get(partition.stage());
+        if (!stage.splittable() || stage.historyWindows() == Stage.UNBOUNDED) {
+            fail(partition, reason);
+            return;
+        }
+        LOG.warn(
+                "Stage {} of {} is too big to run here unless it is split: {}",
+                partition.stage(),
+                query.name(),
+                reason);
+        outgrown.put(
+                partition,
+                new Failure(partition, query.name(), reason, platform.loop().wallMillis()));
+        follow(Objects.requireNonNull(dataflow));
+    }
+
+    /** The partition's query, unless it is unknown, over, or has failed here, or the partition is too big. */
     private @Nullable Query usable(Partition partition) {
-        boolean usable = running(partition.query()) && !failures.containsKey(partition.query());
+        boolean usable = running(partition.query())
+                && !failures.containsKey(partition.query())
+                && !outgrown.containsKey(partition);
         return usable ? Objects.requireNonNull(dataflow).query(partition.query()) : null;
+    }
+
+    private boolean isPlaced(Partition partition) {
+        return Objects.requireNonNull(dataflow)
+                .replicas(partition.query(), partition.stage(), partition.zone())
+                .stream()
+                .anyMatch(replica -> replica.partition().equals(partition));
     }
 
     private boolean running(long query) {

@@ -16,7 +16,7 @@ public interface Replicas {
      * @param caughtUp whether its output is right and it is waiting for input, not working through a backlog
      * @param digests of its last few frames, by window
      * @param safeBeforeWindow it could restart from its own disk without input from before this window
-     * @param failure why its query must stop, if it must
+     * @param failure why it has given up, if it has
      */
     record Report(
             Partition partition,
@@ -28,7 +28,15 @@ public interface Replicas {
             long outputBytesPerWindow,
             long stateBytes,
             long safeBeforeWindow,
-            @Nullable String failure) {}
+            @Nullable String failure) {
+        /**
+         * Whether the failure is only of size, so that more slices may cure it. Only such a failure comes with a state, and a
+         * placer that doesn't know of this stops the query.
+         */
+        public boolean outgrown() {
+            return failure != null && stateBytes > 0;
+        }
+    }
 
     /** Those that run come first. Those that have left this node follow, for as long as their query runs. */
     List<Report> reports();

@@ -70,6 +70,12 @@ final class Chooser {
                 candidates(node -> present.contains(node) || layout.loads().hasRoom(node, slot.partition())));
     }
 
+    /** The best nodes that are not among these, or if there are too few, the best of all. */
+    Choice chooseAvoiding(List<NodeId> avoided) {
+        Choice choice = choose(List.of(), candidates(node -> !avoided.contains(node)));
+        return choice.nodes().size() < slot.copies() ? choose(List.of()) : choice;
+    }
+
     private Choice choose(List<NodeId> kept, List<Candidate> candidates) {
         List<Candidate> firsts = kept.isEmpty() ? candidates : List.of(candidate(kept.getFirst()));
         var best = new Choice(kept, Double.MAX_VALUE);

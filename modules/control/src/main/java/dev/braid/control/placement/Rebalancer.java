@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the moves that a survey calls for. Each takes the earlier ones as made. */
@@ -118,14 +119,28 @@ public final class Rebalancer {
 
     /** Runs a partition's zone as so many slices instead. Null if too few nodes have room. */
     public @Nullable Move reslice(Query query, Partition old, int slices, String reason) {
+        return reslice(query, old, slices, reason, (chooser, _) -> chooser.chooseWithRoom(List.of()));
+    }
+
+    /** The same for a zone that is too big to run. Busy nodes will do, but slices that share a heap would gain nothing. */
+    public @Nullable Move rescue(Query query, Partition old, int slices, String reason) {
+        return reslice(query, old, slices, reason, Chooser::chooseAvoiding);
+    }
+
+    private @Nullable Move reslice(
+            Query query,
+            Partition old,
+            int slices,
+            String reason,
+            BiFunction<Chooser, List<NodeId>, Chooser.Choice> choose) {
         var joiners = new ArrayList<Copy>();
         for (int slice = 0; slice < slices; slice++) {
             var partition = new Partition(old.query(), old.stage(), old.zone(), slice, slices);
             layout.loads().expect(partition, old);
             Slot slot = layout.slotsOf(query, partition).getFirst();
-            List<NodeId> chosen = new Chooser(layout, slot, List.of())
-                    .chooseWithRoom(List.of())
-                    .nodes();
+            List<NodeId> taken = joiners.stream().map(Copy::node).toList();
+            List<NodeId> chosen =
+                    choose.apply(new Chooser(layout, slot, List.of()), taken).nodes();
             if (chosen.size() < slot.copies()) return null;
             layout.add(query, partition, chosen);
             for (NodeId node : chosen) joiners.add(new Copy(partition, node));

@@ -256,7 +256,7 @@ public final class Handovers {
             NodeReport report = view.report(node.id());
             if (report == null) continue;
             for (Replicas.Report replica : report.replicas())
-                if (replica.failure() != null)
+                if (replica.failure() != null && !replica.outgrown())
                     stop(state, draft, replica.partition().query(), replica.failure());
             for (Results.Standing standing : report.standings())
                 if (standing.failure() != null) stop(state, draft, standing.query(), standing.failure());

@@ -77,7 +77,7 @@ final class Heat {
         noteNewQueries(state);
         var next = new HashMap<Partition, Spell>();
         var reslices = new ArrayList<Reslice>();
-        int mostSlices = Math.min(MOST_SLICES, state.topology().nodes().size() / 2);
+        int mostSlices = mostSlices(state);
         hottestSlices(state).forEach((zone, effort) -> {
             Query query = state.findQuery(zone.query());
             boolean hot = effort.heat() > 1;
@@ -91,7 +91,7 @@ final class Heat {
             int slices = hot ? Math.min(mostSlices, zone.slices() * effort.splitFactor()) : zone.slices() / 2;
             if (query.plan().stages().get(zone.stage()).splittable() && (!hot || slices > zone.slices()))
                 reslices.add(new Reslice(query, zone, slices, effort.heat(), reason));
-            else if (effort.workNanos() > HOPELESS_WORK_NANOS && createdNanos.containsKey(query.id()))
+            else if (effort.workNanos() > HOPELESS_WORK_NANOS && isOnProbation(query.id()))
                 handovers.stop(
                         state,
                         draft,
@@ -101,6 +101,15 @@ final class Heat {
         spells = next;
         reslices.sort(Comparator.comparingDouble(Reslice::heat).reversed());
         wanted = reslices;
+    }
+
+    static int mostSlices(ClusterState state) {
+        return Math.min(MOST_SLICES, state.topology().nodes().size() / 2);
+    }
+
+    /** Whether a query is so new that its cost is its own fault, and not a change in the load. */
+    boolean isOnProbation(long query) {
+        return createdNanos.containsKey(query);
     }
 
     private void noteNewQueries(ClusterState state) {

@@ -30,6 +30,7 @@ public final class Placer {
         final Heat heat = new Heat(loop, view, handovers, shelf.state());
         final Migrations migrations = new Migrations(loop, view, fitness, pacing, handovers);
         final Steering steering = new Steering(loop, view, fitness, trouble, pacing, heat, Placer.this::workSoon);
+        final Rescues rescues = new Rescues(loop, view, fitness, heat, handovers, Placer.this::workSoon);
         final Upkeep upkeep = new Upkeep(loop, view, fitness, succession);
     }
 
@@ -123,11 +124,13 @@ public final class Placer {
                     now.handovers.advance(state, draft);
                     now.migrations.advance(state, draft);
                     now.steering.apply(state, draft);
+                    now.rescues.apply(state, draft);
                     if (everything) {
                         now.handovers.stopFailures(state, draft);
                         now.handovers.followSites(state, draft);
                         now.handovers.admitSites(state, draft);
                         now.heat.measure(state, draft);
+                        now.rescues.review(state, draft);
                         now.upkeep.advance(state, draft);
                     }
                     if (!draft.differsFrom(state)) return;

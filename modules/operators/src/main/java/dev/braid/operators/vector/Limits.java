@@ -1,6 +1,6 @@
 package dev.braid.operators.vector;
 
-import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.TooBigException;
 
 /**
  * What one operator may use. The measures depend on the rows alone, never on their order or on a machine, so that every
@@ -37,7 +37,7 @@ public final class Limits {
 
     public static void checkJoin(long pairs) {
         if (pairs > JOIN_PAIRS)
-            throw new QueryLimitException("a join pairs over " + JOIN_PAIRS
+            throw new TooBigException("a join pairs over " + JOIN_PAIRS
                     + " rows in one window. Join on more columns, or aggregate first.");
     }
 
@@ -48,12 +48,11 @@ public final class Limits {
 
     public static void checkResult(long rows, long weight) {
         if (rows > RESULT_ROWS)
-            throw new QueryLimitException(
-                    "a window's result has over " + RESULT_ROWS + " rows. Add a LIMIT or a filter.");
+            throw new TooBigException("a window's result has over " + RESULT_ROWS + " rows. Add a LIMIT or a filter.");
         if (weight > RESULT_BYTES) throw tooBig("a window's result", RESULT_BYTES, "Add a LIMIT, or select less.");
     }
 
-    private static QueryLimitException tooBig(String what, long limit, String advice) {
-        return new QueryLimitException(what + " would take over " + (limit >> 20) + " MiB. " + advice);
+    private static TooBigException tooBig(String what, long limit, String advice) {
+        return new TooBigException(what + " would take over " + (limit >> 20) + " MiB. " + advice);
     }
 }

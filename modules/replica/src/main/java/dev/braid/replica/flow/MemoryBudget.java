@@ -1,7 +1,7 @@
 package dev.braid.replica.flow;
 
 import dev.braid.catalog.Partition;
-import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.TooBigException;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +12,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares a node's heap among the runners of all its queries, and stops one query when they hold too much.
+ * Shares a node's heap among the runners of all its queries, and stops one partition when they hold too much.
  * Runners report from worker threads as they grow, so one window's work can't jump far past the limit.
  */
 public final class MemoryBudget {
@@ -30,7 +30,7 @@ public final class MemoryBudget {
     private final List<Runnable> dueStops = new ArrayList<>();
     private long heldBytes;
 
-    /** {@code stop} is called on the loop, and must close the accounts of that partition's query. */
+    /** {@code stop} is called on the loop, and must close that partition's accounts. */
     public MemoryBudget(long heapBytes, BiConsumer<Partition, String> stop) {
         limitBytes = heapBytes / HEAP_SHARE;
         this.stop = stop;
@@ -58,11 +58,11 @@ public final class MemoryBudget {
         heldBytes += bytes - account.bytes;
         account.bytes = bytes;
         if (heldBytes > limitBytes) {
-            condemn(culprit());
+            condemn(largestOf(culprit()));
             // A condemned query's memory comes back only later, and another large one must not fill the heap meanwhile.
             if (heldBytes > limitBytes / 4 * 5 && heldBy(account) > limitBytes / 2) condemn(account);
         }
-        if (account.verdict != null) throw new QueryLimitException(account.verdict);
+        if (account.verdict != null) throw new TooBigException(account.verdict);
     }
 
     private synchronized void close(Account account) {
@@ -81,6 +81,13 @@ public final class MemoryBudget {
                 .orElseThrow();
     }
 
+    private Account largestOf(Account ofQuery) {
+        return accounts.stream()
+                .filter(ofQuery::sameQuery)
+                .max(Comparator.comparingLong(account -> account.bytes))
+                .orElseThrow();
+    }
+
     private long heldBy(Account ofQuery) {
         return accounts.stream()
                 .filter(ofQuery::sameQuery)
@@ -88,15 +95,15 @@ public final class MemoryBudget {
                 .sum();
     }
 
-    private void condemn(Account ofQuery) {
-        if (ofQuery.verdict != null) return;
-        String verdict = "it holds " + (heldBy(ofQuery) >> 20) + " MiB on a node that has " + (limitBytes >> 20)
+    private void condemn(Account chosen) {
+        if (chosen.verdict != null) return;
+        String verdict = "it holds " + (heldBy(chosen) >> 20) + " MiB on a node that has " + (limitBytes >> 20)
                 + " MiB for all its queries. Look less far back, use fewer keys, or give the nodes a larger heap.";
-        for (Account account : accounts) if (account.sameQuery(ofQuery)) account.verdict = verdict;
-        dueStops.add(() -> stop.accept(ofQuery.partition, verdict));
+        for (Account account : accounts) if (account.partition.equals(chosen.partition)) account.verdict = verdict;
+        dueStops.add(() -> stop.accept(chosen.partition, verdict));
     }
 
-    /** One runner's meter. It throws {@link QueryLimitException} once the query must stop. */
+    /** One runner's meter. It throws {@link TooBigException} once its partition must stop. */
     public final class Account implements LongConsumer {
         private final Partition partition;
         private @Nullable String verdict;

@@ -1,6 +1,7 @@
 package dev.braid.replica.flow;
 
 import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.TooBigException;
 import dev.braid.platform.Loop;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -23,13 +24,20 @@ public final class Worker {
     private final SpareLane spareLane;
     private final Loop loop;
     private final Consumer<String> failed;
+    private final Consumer<String> tooBig;
     private final long[] recentNanos = {UNKNOWN, UNKNOWN, UNKNOWN};
     private int turn;
     private long windowNanos;
     private long meanNanos;
     private boolean stopped;
 
+    /** For work that can't be divided, so that its size is a failure like any other. */
     public Worker(SpareLane spareLane, Consumer<String> failed) {
+        this(spareLane, failed, failed);
+    }
+
+    public Worker(SpareLane spareLane, Consumer<String> failed, Consumer<String> tooBig) {
+        this.tooBig = tooBig;
         this.spareLane = spareLane;
         loop = spareLane.loop();
         this.failed = failed;
@@ -100,7 +108,9 @@ public final class Worker {
 
     // An operator's bug would strike every replica alike, so stopping the node would take the other queries with it.
     private void fail(RuntimeException error) {
-        if (error instanceof QueryLimitException) {
+        if (error instanceof TooBigException) {
+            tooBig.accept(String.valueOf(error.getMessage()));
+        } else if (error instanceof QueryLimitException) {
             failed.accept(String.valueOf(error.getMessage()));
         } else {
             LOG.error("An operator failed", error);

@@ -32,14 +32,15 @@ final class Assignment {
             Partition partition,
             QueryCode code,
             LongConsumer wanted,
-            Consumer<String> failed) {
+            Consumer<String> failed,
+            Consumer<String> tooBig) {
         this.around = around;
         this.dataflow = dataflow;
         this.partition = partition;
         this.code = code;
         query = Objects.requireNonNull(dataflow.query(partition.query()));
         stage = query.plan().stages().get(partition.stage());
-        worker = new Worker(around.spareLane(), failed);
+        worker = new Worker(around.spareLane(), failed, tooBig);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
     }
 

@@ -61,11 +61,16 @@ public final class StageReplica {
     private boolean closed;
 
     public StageReplica(
-            Surroundings around, Dataflow dataflow, Partition partition, QueryCode code, Consumer<String> failed) {
+            Surroundings around,
+            Dataflow dataflow,
+            Partition partition,
+            QueryCode code,
+            Consumer<String> failed,
+            Consumer<String> tooBig) {
         this.failed = failed;
         loop = around.loop();
         producedMillis = loop.wallMillis();
-        assignment = new Assignment(around, dataflow, partition, code, this::wanted, failed);
+        assignment = new Assignment(around, dataflow, partition, code, this::wanted, failed, tooBig);
         String directory = directory(assignment.query(), partition);
         var outcomes = new Outcomes();
         spool = new WindowStore(around.platform(), directory);

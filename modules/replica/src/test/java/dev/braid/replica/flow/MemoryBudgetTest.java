@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.catalog.Partition;
 import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.TooBigException;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
@@ -23,6 +24,15 @@ class MemoryBudgetTest {
         other.accept(45 * MIB);
         assertThatThrownBy(() -> first.accept(MIB)).hasMessageContaining("holds 60 MiB");
         assertThatThrownBy(() -> second.accept(MIB)).isInstanceOf(QueryLimitException.class);
+    }
+
+    @Test
+    void onlyTheLargestPartitionOfAQueryGivesWay() {
+        MemoryBudget.Account large = open(1);
+        MemoryBudget.Account small = budget.open(new Partition(1, 0, "ams", 0, 1));
+        large.accept(90 * MIB);
+        small.accept(20 * MIB);
+        assertThatThrownBy(() -> large.accept(91 * MIB)).isInstanceOf(TooBigException.class);
     }
 
     @Test

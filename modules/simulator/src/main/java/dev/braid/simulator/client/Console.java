@@ -21,7 +21,8 @@ public final class Console {
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final long SILENCE_NANOS = 3_000_000_000L;
 
-    private final String query;
+    public final String query;
+
     private final long firstWindow;
 
     private final SimulatedCluster cluster;
@@ -46,6 +47,10 @@ public final class Console {
 
     public long nextWindow() {
         return next;
+    }
+
+    public @Nullable String endedBecause() {
+        return endedBecause;
     }
 
     /** Whether it still waits for a window that is past its deadline. */

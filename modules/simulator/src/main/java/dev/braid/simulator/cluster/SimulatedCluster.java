@@ -46,6 +46,9 @@ public final class SimulatedCluster {
     /** As the newest catalog has it. */
     public Topology topology;
 
+    /** What each node is told of its heap when it starts. */
+    public long heapBytes = 384L << 20;
+
     private final ClusterFile file;
     private final Planner planner;
     private final Map<String, Site> sitesByMachine = new HashMap<>();
@@ -85,7 +88,7 @@ public final class SimulatedCluster {
         return world.add(node.id().name(), node.peer(), bare -> {
             var metrics = new NodeMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics);
-            Member member = Member.start(platform, itsFile, node.id(), planner);
+            Member member = Member.start(platform, itsFile, node.id(), planner, heapBytes);
             latest.put(
                     node.id(),
                     new Running(node.id(), platform.loop(), member, new Subscriptions(platform.loop()), metrics));

@@ -1,0 +1,202 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Query;
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.control.Control;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.Planner;
+import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.Traffic;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries that pass a limit as they run. Nodes have tiny heaps, so that a few thousand rows a second are too many. */
+class OverloadTest {
+    private static final String STREAMS = """
+CREATE STREAM measurements (ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT);
+CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR);
+CREATE QUERY cheap AS SELECT region, COUNT(*) AS n FROM measurements GROUP BY region;
+""";
+
+    /** Its history grows with the number of targets, and can be split by them. */
+    private static final String BY_TARGET = """
+CREATE QUERY costly AS
+SELECT target, COUNT(*) AS n, SUM(rtt_us) AS total FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '%d' SECOND)
+GROUP BY target ORDER BY total DESC, target LIMIT 5;
+""";
+
+    private static final String EVERY_ROW = "CREATE QUERY costly AS SELECT site, rtt_us FROM measurements;";
+    private static final long HEAP_BYTES = 8 << 20;
+    private static final Planner PLANNER = new RememberingPlanner();
+
+    private final Deliveries deliveries = new Deliveries();
+    private final List<Source> sources = new ArrayList<>();
+    private final List<Console> consoles = new ArrayList<>();
+    private SimulatedCluster cluster;
+    private World world;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aQuickRiseOfLoadCostsTimeAndNotTheQuery(long seed) {
+        start(seed, BY_TARGET.formatted(20));
+        raiseLoad(600);
+        await(() -> slices() > 1, 25);
+        assertCarriesOn();
+    }
+
+    @Test
+    void aStageThatIsTooBigWaitsForAPlacer() {
+        start(1, BY_TARGET.formatted(20));
+        List<Machine> voters =
+                cluster.catalog().members().stream().map(cluster::machine).toList();
+        voters.forEach(Machine::kill);
+        raiseLoad(600);
+        world.runFor(Duration.ofSeconds(30));
+        assertThat(consoles).anyMatch(Console::isLagging);
+        assertThat(slices()).isOne();
+        voters.forEach(Machine::start);
+        assertCarriesOn();
+    }
+
+    @Test
+    void aQueryThatNoSplitMakesRoomForStopsAlone() {
+        start(1, BY_TARGET.formatted(600));
+        raiseLoad(2000);
+        await(() -> slices() > 1, 25);
+        assertStopsAlone("MiB for all its queries");
+    }
+
+    @Test
+    void aNewQueryThatDoesNotFitIsStoppedAndNotSplit() {
+        start(1, "");
+        raiseLoad(600);
+        var request = new Control.Request(
+                "POST", List.of("queries"), Map.of(), BY_TARGET.formatted(600).getBytes(StandardCharsets.UTF_8));
+        SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
+        node.loop().schedule(0, () -> node.member().control().handle(request, _ -> {}));
+        await(() -> cluster.catalog().queries().size() == 2, 5);
+        follow(costly());
+        cluster.onChange((_, _) -> assertThat(slices()).isLessThan(2));
+        assertStopsAlone("MiB for all its queries");
+    }
+
+    /** With nodes in doubt, a query ends at the present, which is some windows after the last that it gave. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoppedQueryTellsItsConsolesWhyAndKeepsItsWindows(boolean nodesInDoubt) {
+        start(1, EVERY_ROW);
+        raiseLoad(1500);
+        await(() -> cluster.catalog().queries().getLast().holdWindow() != Query.OPEN, 10);
+        if (nodesInDoubt)
+            for (Machine machine : world.machines()) {
+                machine.kill();
+                machine.start();
+            }
+        awaitStop("over 10000 rows");
+        long last = deliveries.of("costly").lastKey();
+        assertThat(costly().endWindow() > last + 1).isEqualTo(nodesInDoubt);
+
+        world.runFor(Duration.ofSeconds(30));
+        consoles.clear();
+        follow(costly());
+        awaitStop("over 10000 rows");
+        assertThat(consoles).allMatch(console -> console.nextWindow() == last + 1);
+    }
+
+    private void start(long seed, String costly) {
+        world = new World(seed);
+        var file = ClusterFile.of(Geography.draw(5, world.forkRandom()), new byte[32], STREAMS + costly);
+        cluster = new SimulatedCluster(world, file, PLANNER, 150);
+        cluster.heapBytes = HEAP_BYTES;
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(10));
+        addSources(Traffic.USUAL);
+        cluster.catalog().queries().forEach(this::follow);
+        world.runFor(Duration.ofSeconds(10));
+    }
+
+    private void raiseLoad(int mostRowsInABatch) {
+        addSources(new Traffic(250, mostRowsInABatch, 250));
+    }
+
+    private void addSources(Traffic traffic) {
+        StreamDefinition stream = cluster.catalog().findStream(Geography.MEASUREMENTS);
+        for (Site site : cluster.topology.sites()) {
+            sources.add(new Source(cluster, site, stream, sources.size(), Source.Manner.HEDGING, traffic));
+            sources.getLast().start();
+        }
+    }
+
+    private void follow(Query query) {
+        for (Site site : cluster.topology.sites())
+            if (site.consoles())
+                consoles.add(new Console(cluster, site, 0, query.name(), query.firstWindow(), deliveries));
+    }
+
+    private void assertCarriesOn() {
+        world.runFor(Duration.ofSeconds(25));
+        assertThat(costly().stoppedBecause()).isNull();
+        assertThat(slices()).isGreaterThan(1);
+        assertThat(consoles).noneMatch(Console::isLagging);
+        sources.forEach(Source::stop);
+        await(() -> sources.stream().allMatch(Source::finished), 5);
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    private void assertStopsAlone(String reason) {
+        long from = Windows.of(world.millis());
+        awaitStop(reason);
+        assertThat(deliveries.lateFrom(from)).noneMatch(late -> late.contains("cheap"));
+        assertThat(consoles).noneMatch(Console::isLagging);
+    }
+
+    private void awaitStop(String reason) {
+        List<Console> readers = consoles.stream()
+                .filter(console -> console.query.equals("costly"))
+                .toList();
+        await(() -> readers.stream().allMatch(console -> console.endedBecause() != null), 120);
+        assertThat(readers)
+                .isNotEmpty()
+                .allSatisfy(console -> assertThat(console.endedBecause()).contains(reason));
+    }
+
+    private Query costly() {
+        return cluster.catalog().queries().getLast();
+    }
+
+    private int slices() {
+        return cluster.catalog().replicas().stream()
+                .filter(replica -> replica.serving())
+                .mapToInt(replica -> replica.partition().slices())
+                .max()
+                .orElseThrow();
+    }
+
+    private void await(BooleanSupplier condition, int seconds) {
+        for (int tenths = 10 * seconds; tenths > 0 && !condition.getAsBoolean(); tenths--)
+            world.runFor(Duration.ofMillis(100));
+        assertThat(condition.getAsBoolean())
+                .as("%s%s", consoles, cluster.complaints())
+                .isTrue();
+    }
+}
