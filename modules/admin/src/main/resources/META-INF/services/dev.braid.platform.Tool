@@ -1,5 +1,7 @@
 dev.braid.admin.InitCommand
 dev.braid.admin.CheckConfigCommand
+dev.braid.admin.KeygenCommand
+dev.braid.admin.TokenCommand
 dev.braid.admin.StatusCommand
 dev.braid.admin.WhyStaleCommand
 dev.braid.admin.RoutesCommand

@@ -1,3 +1,1 @@
 dev.braid.node.NodeCommand
-dev.braid.node.KeygenCommand
-dev.braid.node.TokenCommand

@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 
 /** {@code braid check-config}. */
 @Command(name = "check-config", description = "Checks a cluster file and its SQL, with no cluster running.")
@@ -27,18 +27,14 @@ public final class CheckConfigCommand implements Tool {
     /** About 25 ms one way, beyond which a trio's round trips cost the deadline. */
     private static final double FAR_KILOMETRES = 2100;
 
-    @Option(
-            names = "--cluster",
-            paramLabel = "FILE",
-            defaultValue = "${env:BRAID_CLUSTER:-cluster.yaml}",
-            description = "The cluster file.")
-    Path clusterFile;
+    @Mixin
+    ClusterOption clusterFile;
 
     private final List<String> doubts = new ArrayList<>();
 
     @Override
     public Integer call() throws IOException {
-        ClusterFile file = ClusterFile.read(clusterFile);
+        ClusterFile file = clusterFile.read();
         Topology topology = file.topology();
         List<NodeId> members = Members.founding(topology);
         Catalog catalog = Blueprint.plan(file, new SqlPlanner(), members.getFirst())
@@ -52,7 +48,7 @@ public final class CheckConfigCommand implements Tool {
                 doubts.add("alertmanager names the query " + name + ", which no script declares");
         Screen.print("%s is usable: %s at %s in %s, %s and %s."
                 .formatted(
-                        clusterFile,
+                        clusterFile.path,
                         Screen.count(topology.nodes().size(), "node"),
                         Screen.count(topology.sites().size(), "site"),
                         Screen.count(topology.regions().size(), "region"),

@@ -48,7 +48,7 @@ public final class NodesCommand extends Group {
         Topology topology = cluster.file().topology();
         if (!topology.contains(new NodeId(name)))
             throw new MalformedException(
-                    "first write " + name + " into " + cluster.clusterFile + ", under its site's `nodes`");
+                    "first write " + name + " into " + cluster.clusterFile.path + ", under its site's `nodes`");
         Node node = topology.node(new NodeId(name));
         return cluster.change("POST", "nodes", describe(node).put("site", node.site()));
     }

@@ -23,7 +23,8 @@ public final class SiteCommand extends Group {
     int add(@Mixin Connection cluster, @Parameters(paramLabel = "SITE") String name) throws IOException {
         Site site = cluster.file().topology().findSite(name);
         if (site == null)
-            throw new MalformedException("first write " + name + " into " + cluster.clusterFile + ", under `sites`");
+            throw new MalformedException(
+                    "first write " + name + " into " + cluster.clusterFile.path + ", under `sites`");
         ObjectNode body = Connection.object()
                 .put("name", name)
                 .put("region", site.region())

@@ -43,7 +43,7 @@ class ConnectionTest {
     private Connection to(String... nodes) throws IOException {
         Files.writeString(directory.resolve("key"), SecretFile.newKey());
         var connection = new Connection();
-        connection.clusterFile = Files.writeString(
+        connection.clusterFile.path = Files.writeString(
                 directory.resolve("cluster.yaml"),
                 "secret_file: key\nsites: [{name: s, region: r, nodes: [" + String.join(", ", nodes) + "]}]");
         return connection;

@@ -56,6 +56,10 @@ public final class AgentCommand implements Tool {
     @Nullable
     Path tokenFile;
 
+    @Option(names = "--ca", paramLabel = "FILE", description = "PEM certificates to trust. Default: the system's.")
+    @Nullable
+    Path authority;
+
     @Option(names = "--source", description = "This source's name. Default: the host's name and the format.")
     @Nullable
     String source;
@@ -146,7 +150,8 @@ public final class AgentCommand implements Tool {
         if (nodes.isEmpty()) throw new MalformedException("name the site's ingest nodes with --to, or use --print");
         if (token == null) throw new MalformedException("give an ingest token in BRAID_TOKEN or --token-file");
         try {
-            return new Nodes(nodes, token.replace("\uFEFF", "").strip());
+            var reached = new Nodes(nodes, token.replace("\uFEFF", "").strip());
+            return authority == null ? reached : reached.trusting(authority);
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Tells the user how sending goes: every five seconds, and at the end. */
 final class Progress implements StreamWriter.Listener {
@@ -59,7 +61,10 @@ final class Progress implements StreamWriter.Listener {
 
     @Override
     public synchronized void delayed(IOException cause) {
-        reportIfDue(() -> summary() + "; still trying after: " + cause.getMessage());
+        String reason = cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException
+                ? "a node's certificate is not trusted; it must be current, name that host, and be signed by one in --ca"
+                : cause.getMessage();
+        reportIfDue(() -> summary() + "; still trying after: " + reason);
     }
 
     synchronized String summary() {

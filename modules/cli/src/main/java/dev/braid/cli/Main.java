@@ -19,8 +19,6 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "braid",
         description = "A wide-area stream processor.",
-        footer = {"", "bin/braid also has: build, test, release"},
-        version = "Braid 0.1.0",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Main {
@@ -28,7 +26,13 @@ public final class Main {
 
     public static void main(String[] arguments) {
         var braid = new CommandLine(new Main());
+        braid.getCommandSpec()
+                .version("Braid "
+                        + Objects.requireNonNullElse(
+                                Main.class.getPackage().getImplementationVersion(), "(not packaged)"));
         toolsFor(arguments.length == 0 ? "" : arguments[0]).forEach(tool -> braid.addSubcommand(tool.get()));
+        // Only now, or every subcommand would inherit it.
+        braid.getCommandSpec().usageMessage().footer("", "bin/braid also has: build, test, release");
         braid.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler((failure, command, _) -> {
             String cause = causeForUser(failure);
             if (cause == null) throw failure;

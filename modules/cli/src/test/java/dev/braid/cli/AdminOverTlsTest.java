@@ -3,8 +3,6 @@ package dev.braid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The operator's commands against three real nodes that serve only TLS. */
+/** The operator's commands and the agent against three real nodes that serve only TLS. */
 @Timeout(300)
 class AdminOverTlsTest {
     private static final String PASSWORD = "password";
@@ -27,19 +25,22 @@ class AdminOverTlsTest {
     @TempDir
     Path directory;
 
-    private final List<Process> nodes = new ArrayList<>();
+    private OneSite site;
     private String token = "";
 
     @AfterEach
     void stopNodes() {
-        for (Process node : nodes) node.destroyForcibly().onExit().join();
+        if (site != null) site.close();
     }
 
     @Test
     void commandsTrustTheClustersCertificateAndNoOther() throws Exception {
         writeIdentity("node");
         writeIdentity("other");
-        String url = "https://127.0.0.1:" + startCluster();
+        site = new OneSite(directory, "tls: {certificate: node.crt, key: node.key}");
+        site.launch();
+        while (run("status").status() != 0) site.assertAlive();
+        String url = "https://" + site.address(0);
 
         Files.writeString(directory.resolve("n.sql"), "CREATE QUERY n AS SELECT COUNT(*) AS n FROM pings;");
         assertThat(succeed("query create n.sql")).contains("n");
@@ -54,35 +55,17 @@ class AdminOverTlsTest {
             assertThat(refused.output()).contains("certificate", "--ca").doesNotContain("outcome is open");
         }
         assertThat(succeed("query list")).containsPattern("n +running");
-    }
 
-    /** Returns a node's HTTP port. */
-    private int startCluster() throws Exception {
-        var cluster = new StringBuilder("""
-                secret_file: cluster.key
-                tls: {certificate: node.crt, key: node.key}
-                sql: ["%s/examples/lanternet.sql"]
-                sites:
-                  - name: ams
-                    region: europe
-                    streams: [measurements, route_changes]
-                    consoles: true
-                    nodes:
-                """.formatted(Installation.ROOT));
-        int port = 0;
-        for (int node = 1; node <= 3; node++) {
-            port = freePort();
-            cluster.append("      - {name: ams-%d, peer: \"127.0.0.1:%d\", http: \"127.0.0.1:%d\"}\n"
-                    .formatted(node, freePort(), port));
-        }
-        Files.writeString(directory.resolve("cluster.yaml"), cluster);
-        Files.writeString(directory.resolve("cluster.key"), succeed("keygen"));
-        for (int node = 1; node <= 3; node++)
-            nodes.add(braid("node --cluster cluster.yaml --name ams-" + node + " --data ams-" + node)
-                    .redirectOutput(directory.resolve(node + ".log").toFile())
-                    .start());
-        while (run("status").status() != 0) assertThat(nodes).allMatch(Process::isAlive);
-        return port;
+        Files.writeString(directory.resolve("pings"), "192.0.2.7 : 1.0 2.0 -\n");
+        String agent = "agent --format fping --spool spool --to " + url + " pings";
+        assertThat(succeed(agent + " --source a --ca node.crt")).contains("3 saved");
+        Process misled = start(agent + " --source b --ca other.crt");
+        assertThat(misled.inputReader()
+                        .lines()
+                        .filter(line -> line.contains("--ca"))
+                        .findFirst())
+                .isPresent();
+        misled.destroyForcibly().onExit().join();
     }
 
     private void writeIdentity(String name) throws Exception {
@@ -109,12 +92,6 @@ class AdminOverTlsTest {
                         .formatted(kind, Base64.getMimeEncoder().encodeToString(bytes)));
     }
 
-    private static int freePort() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
-    }
-
     private String succeed(String arguments) throws IOException, InterruptedException {
         Outcome outcome = run(arguments);
         assertThat(outcome.status()).as(outcome.output()).isZero();
@@ -122,18 +99,14 @@ class AdminOverTlsTest {
     }
 
     private Outcome run(String arguments) throws IOException, InterruptedException {
-        Process process = braid(arguments).start();
+        Process process = start(arguments);
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         return new Outcome(process.waitFor(), output);
     }
 
-    private ProcessBuilder braid(String arguments) {
-        var command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java", "-Xmx256m"));
-        command.addAll(List.of("-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")));
-        command.add(Main.class.getName());
-        command.addAll(List.of(arguments.split(" ")));
-        var builder = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
+    private Process start(String arguments) throws IOException {
+        ProcessBuilder builder = site.braid(arguments.split(" ")).redirectErrorStream(true);
         builder.environment().put("BRAID_TOKEN", token);
-        return builder;
+        return builder.start();
     }
 }

@@ -7,18 +7,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.agent.AgentCommand;
 import dev.braid.client.Nodes;
 import dev.braid.client.WindowReader;
-import dev.braid.cluster.ClusterFile;
-import dev.braid.cluster.SecretFile;
-import dev.braid.gateway.access.Role;
-import dev.braid.gateway.access.Token;
-import dev.braid.gateway.access.Tokens;
 import dev.braid.platform.Tool;
 import dev.braid.runner.RunCommand;
 import dev.braid.wire.Windows;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -97,31 +91,18 @@ class RealInputTest {
     }
 
     private void startCluster() throws Exception {
-        var yaml = new StringBuilder("""
-                secret_file: cluster.key
-                sql: [%s]
-                sites:
-                  - name: ams
-                    region: europe
-                    streams: [measurements, route_changes]
-                    consoles: true
-                    nodes:
-                """.formatted(SQL));
-        for (int n = 0; n < 3; n++)
-            try (var free = new ServerSocket(0)) {
-                addresses.add("http://127.0.0.1:" + free.getLocalPort());
-                yaml.append("      - {name: ams-%d, peer: '127.0.0.1:%d', http: '127.0.0.1:%<d'}\n"
-                        .formatted(n, free.getLocalPort()));
-            }
-        Files.writeString(directory.resolve("cluster.key"), SecretFile.newKey());
-        Path file = Files.writeString(directory.resolve("cluster.yaml"), yaml);
-        var tokens = new Tokens(ClusterFile.read(file).secrets());
-        Files.writeString(directory.resolve("token"), tokens.sign(Token.create(Role.INGEST)));
-        readToken = tokens.sign(Token.create(Role.READ));
-        for (int n = 0; n < 3; n++) {
+        var site = new OneSite(directory, "");
+        Files.writeString(directory.resolve("token"), site.token("ingest"));
+        readToken = site.token("read");
+        for (int n = 0; n < OneSite.NODES; n++) {
+            addresses.add("http://" + site.address(n));
             Path home = directory.resolve("ams-" + n);
             nodes.add(new Installation(
-                    home, "node", "--cluster=" + file, "--name=ams-" + n, "--data=" + home.resolve("data")));
+                    home,
+                    "node",
+                    "--cluster=" + directory.resolve("cluster.yaml"),
+                    "--name=ams-" + n,
+                    "--data=" + home.resolve("data")));
         }
         for (String address : addresses) get(address + "/ready");
     }

@@ -3,11 +3,20 @@ package dev.braid.client;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
-/** The HTTP addresses of one site's nodes, and the token to show them. */
-public record Nodes(List<URI> addresses, String token) {
+/**
+ * The HTTP addresses of one site's nodes, and the token to show them.
+ *
+ * @param tls null to trust the system's certificates
+ */
+public record Nodes(
+        List<URI> addresses, String token, @Nullable SSLSocketFactory tls) {
     /** After this long a silent node is left for another: well within the 5 s that a site allows a source for that. */
     private static final int TIMEOUT_MILLIS = 3000;
 
@@ -21,8 +30,17 @@ public record Nodes(List<URI> addresses, String token) {
         addresses = List.copyOf(addresses);
     }
 
+    public Nodes(List<URI> addresses, String token) {
+        this(addresses, token, null);
+    }
+
     public static Nodes of(String token, String... addresses) {
         return new Nodes(Stream.of(addresses).map(URI::create).toList(), token);
+    }
+
+    /** The same nodes, whose certificates are in a PEM file or signed by one in it. */
+    public Nodes trusting(Path pem) throws IOException {
+        return new Nodes(addresses, token, Trust.only(pem).getSocketFactory());
     }
 
     int count() {
@@ -35,6 +53,7 @@ public record Nodes(List<URI> addresses, String token) {
                 .resolve(path)
                 .toURL()
                 .openConnection();
+        if (tls != null && connection instanceof HttpsURLConnection secure) secure.setSSLSocketFactory(tls);
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);
         connection.setInstanceFollowRedirects(false);

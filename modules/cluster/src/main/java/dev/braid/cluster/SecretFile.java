@@ -10,7 +10,7 @@ import java.util.List;
 
 /** The cluster's keys: one a line in base64, the current one first. */
 public final class SecretFile {
-    public static final int KEY_BYTES = 32;
+    private static final int KEY_BYTES = 32;
 
     private SecretFile() {}
 

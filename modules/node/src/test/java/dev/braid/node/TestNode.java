@@ -27,7 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** A real node on loopback, around a scripted member. Closing it fails the test if the node would have halted. */
-final class TestNode implements AutoCloseable {
+public final class TestNode implements AutoCloseable {
     static final byte[] SECRET = "s".repeat(32).getBytes(StandardCharsets.UTF_8);
     static final String BATCHES = "/v1/streams/pings/batches";
     static final String WINDOWS = "/v1/queries/slow/windows";
@@ -103,7 +103,7 @@ final class TestNode implements AutoCloseable {
                 + String.join(",", Collections.nCopies(rows, "{\"ts\":1500,\"rtt_us\":42}")) + "]}";
     }
 
-    static int freePort() {
+    public static int freePort() {
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return socket.getLocalPort();
         } catch (IOException e) {

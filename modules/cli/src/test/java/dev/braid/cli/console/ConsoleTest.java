@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.Playwright;
+import dev.braid.cli.OneSite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -41,7 +42,7 @@ class ConsoleTest {
     @BeforeAll
     static void start() throws Exception {
         Path chromium = Programs.find("chromium");
-        site = started(new OneSite(directory));
+        site = started(new OneSite(directory, ""));
         site.startAll();
         probe = started(new Probe(site, site.token("ingest")));
         analyst = site.token("analyst");

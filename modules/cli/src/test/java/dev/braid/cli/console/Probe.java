@@ -1,5 +1,6 @@
 package dev.braid.cli.console;
 
+import dev.braid.cli.OneSite;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

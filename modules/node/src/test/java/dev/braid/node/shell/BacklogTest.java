@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.metrics.NodeMetrics;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import dev.braid.node.TestNode;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -29,7 +26,7 @@ class BacklogTest {
     private final CompletableFuture<Integer> passesTaken = new CompletableFuture<>();
     private final NettyLoop loop = new NettyLoop(Sockets.best(), passesTaken::completeExceptionally);
     private final List<AutoCloseable> clients = new ArrayList<>();
-    private final InetSocketAddress address = freeAddress();
+    private final InetSocketAddress address = new InetSocketAddress("127.0.0.1", TestNode.freePort());
     private int passes;
     private int taken;
 
@@ -82,13 +79,5 @@ class BacklogTest {
 
     private void take() {
         if (++taken == WAITING) passesTaken.complete(passes);
-    }
-
-    private static InetSocketAddress freeAddress() {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return (InetSocketAddress) socket.getLocalSocketAddress();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -1,8 +1,7 @@
-package dev.braid.cli.console;
+package dev.braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.cli.Main;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -17,16 +16,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Three real nodes that run Lanternet's queries. */
-final class OneSite implements AutoCloseable {
-    static final int NODES = 3;
+public final class OneSite implements AutoCloseable {
+    public static final int NODES = 3;
 
     private final Path directory;
     private final int[] httpPorts = new int[NODES];
     private final Process[] nodes = new Process[NODES];
 
-    OneSite(Path directory) throws IOException, InterruptedException {
+    /** Writes the cluster file, with any further settings, and starts nothing. */
+    public OneSite(Path directory, String settings) throws IOException, InterruptedException {
         this.directory = directory;
-        var cluster = new StringBuilder("""
+        var cluster = new StringBuilder(settings + "\n" + """
                 secret_file: cluster.key
                 sql: ["%s/examples/lanternet.sql"]
                 sites:
@@ -36,7 +36,7 @@ final class OneSite implements AutoCloseable {
                     streams: [measurements, route_changes]
                     consoles: true
                     nodes:
-                """.formatted(System.getProperty("braid.root")));
+                """.formatted(Installation.ROOT));
         for (int node = 0; node < NODES; node++) {
             httpPorts[node] = freePort();
             cluster.append("      - {name: ams-%d, peer: \"127.0.0.1:%d\", http: \"%s\"}\n"
@@ -46,26 +46,35 @@ final class OneSite implements AutoCloseable {
         Files.writeString(directory.resolve("cluster.key"), outputOf("keygen"));
     }
 
-    static int freePort() throws IOException {
+    public static int freePort() throws IOException {
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return socket.getLocalPort();
         }
     }
 
-    String address(int node) {
+    public String address(int node) {
         return "127.0.0.1:" + httpPorts[node];
     }
 
-    String url(int node) {
+    public String url(int node) {
         return "http://" + address(node) + "/";
     }
 
-    String token(String role) throws IOException, InterruptedException {
-        return outputOf("token", "--cluster", "cluster.yaml", "--role", role).strip();
+    public String token(String role) throws IOException, InterruptedException {
+        return outputOf("token", "--role", role).strip();
     }
 
     /** Starts those that aren't running, and waits until all are ready. */
-    void startAll() throws IOException, InterruptedException {
+    public void startAll() throws IOException, InterruptedException {
+        launch();
+        for (int node = 0; node < NODES; node++)
+            while (!isReady(url(node))) {
+                assertAlive();
+                Thread.sleep(200);
+            }
+    }
+
+    void launch() throws IOException {
         for (int node = 0; node < NODES; node++) {
             if (nodes[node] != null && nodes[node].isAlive()) continue;
             String name = "ams-" + node;
@@ -75,27 +84,24 @@ final class OneSite implements AutoCloseable {
                             directory.resolve(name + ".log").toFile()))
                     .start();
         }
-        for (int node = 0; node < NODES; node++)
-            while (!isReady(url(node))) {
-                assertThat(nodes[node].isAlive())
-                        .as("see the logs in " + directory)
-                        .isTrue();
-                Thread.sleep(200);
-            }
     }
 
-    void kill(int node) {
+    void assertAlive() {
+        assertThat(nodes).as("see the logs in " + directory).allMatch(Process::isAlive);
+    }
+
+    public void kill(int node) {
         nodes[node].destroyForcibly().onExit().join();
     }
 
-    void signal(int node, String signal) throws IOException, InterruptedException {
+    public void signal(int node, String signal) throws IOException, InterruptedException {
         String command = "kill -" + signal + " " + nodes[node].pid();
         assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
     }
 
     @Override
     public void close() {
-        for (int node = 0; node < NODES; node++) kill(node);
+        for (int node = 0; node < NODES; node++) if (nodes[node] != null) kill(node);
     }
 
     private static boolean isReady(String base) throws InterruptedException {
@@ -116,7 +122,7 @@ final class OneSite implements AutoCloseable {
         return output;
     }
 
-    private ProcessBuilder braid(String... arguments) {
+    ProcessBuilder braid(String... arguments) {
         var command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
                 "-Xmx256m",
@@ -126,6 +132,8 @@ final class OneSite implements AutoCloseable {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
         command.addAll(List.of(arguments));
-        return new ProcessBuilder(command).directory(directory.toFile());
+        var builder = new ProcessBuilder(command).directory(directory.toFile());
+        builder.environment().remove("BRAID_CLUSTER");
+        return builder;
     }
 }

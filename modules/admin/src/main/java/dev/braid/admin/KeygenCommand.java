@@ -1,9 +1,7 @@
-package dev.braid.node;
+package dev.braid.admin;
 
 import dev.braid.cluster.SecretFile;
 import dev.braid.platform.Tool;
-import java.security.SecureRandom;
-import java.util.Base64;
 import picocli.CommandLine.Command;
 
 /** {@code braid keygen}. */
@@ -11,9 +9,7 @@ import picocli.CommandLine.Command;
 public final class KeygenCommand implements Tool {
     @Override
     public Integer call() {
-        var key = new byte[SecretFile.KEY_BYTES];
-        new SecureRandom().nextBytes(key);
-        System.out.println(Base64.getEncoder().encodeToString(key));
+        System.out.println(SecretFile.newKey());
         return 0;
     }
 }

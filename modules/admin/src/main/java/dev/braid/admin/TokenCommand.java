@@ -1,4 +1,4 @@
-package dev.braid.node;
+package dev.braid.admin;
 
 import dev.braid.cluster.ClusterFile;
 import dev.braid.gateway.access.Role;
@@ -7,7 +7,6 @@ import dev.braid.gateway.access.Tokens;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code braid token}. */
@@ -26,8 +26,8 @@ public final class TokenCommand implements Tool {
     private static final Pattern NAME = Pattern.compile("[\\w.@-]{1,64}");
     private static final Pattern LIFETIME = Pattern.compile("([1-9]\\d{0,5})([smhd])");
 
-    @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster file.")
-    Path clusterFile;
+    @Mixin
+    ClusterOption clusterFile;
 
     @Option(names = "--role", required = true, description = "One of: ${COMPLETION-CANDIDATES}.")
     Role role;
@@ -52,14 +52,14 @@ public final class TokenCommand implements Tool {
 
     @Override
     public Integer call() throws IOException {
-        ClusterFile cluster = ClusterFile.read(clusterFile);
+        ClusterFile cluster = clusterFile.read();
         if (name != null && !NAME.matcher(name).matches())
             throw new MalformedException("--name takes up to 64 letters, digits and the signs . _ @ -");
         if (!sites.isEmpty() && role.includes(Role.ANALYST))
             throw new MalformedException("--site is for the roles ingest and read: queries concern all sites");
         for (String site : sites)
             if (cluster.topology().findSite(site) == null)
-                throw new MalformedException(clusterFile + " has no site named " + site);
+                throw new MalformedException(clusterFile.path + " has no site named " + site);
         long expiresMillis = expires == null
                 ? Token.NEVER
                 : parseExpiry(expires, Instant.now()).toEpochMilli();

@@ -1,4 +1,4 @@
-package dev.braid.node;
+package dev.braid.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
