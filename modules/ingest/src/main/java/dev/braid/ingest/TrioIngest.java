@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.link.Calls;
@@ -44,8 +45,20 @@ public final class TrioIngest implements Ingest {
         messenger.listen(Messenger.Channel.INGEST, this::receive);
     }
 
+    /**
+     * Tells this node's peers that sources may hang here for a moment. On an empty disk the catalog comes too late for
+     * that, so call it with the cluster file's sites too.
+     */
+    public void announceStart(Topology topology) {
+        for (Trio trio : topology.trios())
+            for (NodeId peer : trio.members())
+                if (trio.members().contains(self) && !peer.equals(self))
+                    messenger.send(peer, Messenger.Channel.INGEST, Messenger.Priority.LIVE, Envelope.STARTED.alone());
+    }
+
     /** Follows a new version: trios joined and left, members replaced, streams, graces and retention. */
     public void catalog(Catalog next) {
+        if (catalog == null) announceStart(next.topology());
         catalog = next;
         var current = new HashSet<String>();
         for (Trio trio : next.topology().trios()) {
@@ -166,6 +179,7 @@ public final class TrioIngest implements Ingest {
                 if (member != null) member.receive(from, in);
             }
             case REQUEST -> calls.receiveRequest(from, in, this::serve);
+            case STARTED -> members.values().forEach(member -> member.started(from));
             case REPLY -> calls.receiveReply(from, in);
         }
     }

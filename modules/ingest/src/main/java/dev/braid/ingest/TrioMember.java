@@ -218,6 +218,11 @@ final class TrioMember implements Peer.Handler {
         peer.receive(envelope);
     }
 
+    void started(NodeId node) {
+        Peer peer = peers.find(node);
+        if (peer != null) watchdog.started(peer);
+    }
+
     WireWriter compare(WireReader request) {
         return pages.compare(request, history.isWhole());
     }
@@ -275,7 +280,7 @@ final class TrioMember implements Peer.Handler {
 
     @Override
     public void stumbled(Peer peer) {
-        roster.stumbled(peer.slot());
+        roster.blame().stumbled(peer.slot());
     }
 
     @Override

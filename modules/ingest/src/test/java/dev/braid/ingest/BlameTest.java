@@ -182,6 +182,47 @@ class BlameTest {
     }
 
     @Test
+    void aLoneSourceThatGoesBackToAStartingMemberIsWaitedFor() {
+        for (long stallMillis : new long[] {550, 1000, 2500})
+            for (long phase = 0; phase < 1000; phase += 83) {
+                var other = new TestSite(phase).start();
+                other.addProbes(9, false);
+                other.addProbe(2, true).returnsHome = true;
+                other.run(3000).machine(2).kill();
+                other.run(15_000).runToPhase(phase).machine(2).start();
+                other.run(phase % 4).machine(2).pause();
+                other.run(stallMillis).machine(2).resume();
+                Promises.check(other.run(5000));
+            }
+    }
+
+    @Test
+    void aSourceThatDiesAfterItsMemberIsBackCostsOnlyTheGrace() {
+        site.addProbes(12, false);
+        site.run(3000).machine(2).kill();
+        site.run(3000).machine(2).start();
+        long window = site.run(3000).window();
+        site.probes.get(2).die();
+        assertThat(site.run(12_000).worstDelayMillis(window)).isBetween(500L, 520L);
+    }
+
+    @Test
+    void aSourceThatHedgesSurvivesAnyCutOfTheWholeTrioFromItsClients() {
+        for (long length = 100; length <= 900; length += 20)
+            for (long phase : new long[] {760, 900, 999, 1, 3}) {
+                var other = new TestSite(length).start();
+                other.addProbes(6, false);
+                other.addProbe(0, false).queueMillis = 5;
+                other.run(3000).runToPhase(phase);
+                for (int node = 0; node < 3; node++) other.cutFromClients(node);
+                other.run(length).heal();
+                assertThat(other.run(3000).probes.getLast().lateWindows())
+                        .as("a cut of %d ms at %d", length, phase)
+                        .isEmpty();
+            }
+    }
+
+    @Test
     void aSourceThatDiesLongAfterItsMemberCostsOnlyTheGrace() {
         site.addProbes(12, false);
         site.run(15_000).machine(2).kill();

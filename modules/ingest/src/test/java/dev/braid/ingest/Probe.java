@@ -34,6 +34,9 @@ final class Probe {
     /** How long its requests queue before a node sees them. */
     long queueMillis;
 
+    /** Whether it offers every batch to its first node, whichever took the last. */
+    boolean returnsHome;
+
     /** Whether it has done anything for which the site may give up on it. */
     boolean atFault;
 
@@ -138,7 +141,7 @@ final class Probe {
         }
         one.receipt = receipt;
         one.receiptMillis = site.world.millis();
-        node = target;
+        if (!returnsHome) node = target;
         inFlight--;
         pump();
     }

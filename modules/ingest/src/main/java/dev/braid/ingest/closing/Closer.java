@@ -138,7 +138,7 @@ public final class Closer {
             if (source != null
                     && source.awaited
                     && source.releasedThroughWindow < window
-                    && (source.hasUsed(1 << Roster.SELF) || source.excuse.isGranted())) sources.add(source);
+                    && (source.hasUsed(Blame.THIS_MEMBER) || source.excuse.isGranted())) sources.add(source);
         }
         surroundings.supply(peer, window, reaches);
         long endedAt = endedAt(window, peers.siteMillis());
@@ -246,7 +246,7 @@ public final class Closer {
         source.forwardersBeingAsked++;
         surroundings.checkOn(forwarder, well -> {
             source.forwardersBeingAsked--;
-            if (!well) source.excuse.renew(Roster.NOBODY, health.nowMillis());
+            if (!well) source.excuse.renew(Blame.NOBODY, health.nowMillis());
         });
     }
 

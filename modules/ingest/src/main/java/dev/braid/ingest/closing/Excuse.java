@@ -7,7 +7,7 @@ import dev.braid.frame.StreamDefinition;
  * again whenever it gains on its backlog or another member fails it. Times are on the {@link HealthClock}.
  */
 final class Excuse {
-    private static final long NONE = Long.MIN_VALUE / 2;
+    static final long NONE = Long.MIN_VALUE / 2;
 
     private long troubleAt = NONE;
     private long graceFromAt = NONE;

@@ -51,11 +51,11 @@ final class Patience {
         boolean outage = isHalf(behind);
         outageSinceAt = outage ? Math.min(outageSinceAt, health.nowMillis()) : NO_OUTAGE;
         if (!outage && !isHalf(overdue)) return;
-        roster.noteTrouble();
+        roster.blame().noteTrouble();
         for (Source source : roster.awaited()) {
-            if (source.overdueMillis(nowMillis) > 0) source.excuse.grant(Roster.NOBODY, health.nowMillis());
+            if (source.overdueMillis(nowMillis) > 0) source.excuse.grant(Blame.NOBODY, health.nowMillis());
             if (outage && source.excuse.isGranted() && !source.isCurrent(nowMillis))
-                source.excuse.renew(Roster.NOBODY, health.nowMillis());
+                source.excuse.renew(Blame.NOBODY, health.nowMillis());
         }
     }
 
@@ -82,7 +82,9 @@ final class Patience {
                 silentSources[source.taker]++;
                 silentLeavers[source.formerTaker]++;
             }
-            if (isSilent || source.overdueMillis(nowMillis) > grace / 4) overdue++;
+            // A brief loss that most sources have got over may still keep a request waiting for TCP's next try.
+            boolean wasHeldUp = source.heldUpUntilAt > endedAt && health.healthyMillisSince(endedAt) < 2 * grace;
+            if (isSilent || wasHeldUp || source.overdueMillis(nowMillis) > grace / 4) overdue++;
         }
         boolean wait = isHalf(overdue) && !isHalf(silent.size());
         for (Source source : silent) {
@@ -92,12 +94,15 @@ final class Patience {
                     && silentSources[taker] == sources[taker];
             // Sources that prefer one node try it again and again, and hang there once it accepts but can't answer.
             int former = source.formerTaker;
-            boolean wentBack = roster.isOut(former, source)
+            boolean wentBack = roster.blame().isOut(former, source)
                     && silentLeavers[former] >= FEWEST_TO_BLAME_A_MEMBER
                     && 2 * silentLeavers[former] >= leavers[former];
-            boolean shared = isHalf(silent.size()) || withItsMember || wentBack;
-            if (!shared || source.excuse.remainingMillis(source.stream, endedAt) > 0) continue;
-            source.excuse.renew(Roster.NOBODY, health.nowMillis());
+            boolean suspect = isHalf(silent.size())
+                    || withItsMember
+                    || wentBack
+                    || roster.blame().wasStarting(former, source, endedAt);
+            if (!suspect || source.excuse.remainingMillis(source.stream, endedAt) > 0) continue;
+            source.excuse.renew(Blame.NOBODY, health.nowMillis());
             wait = true;
         }
         return wait;

@@ -31,9 +31,6 @@ public final class Roster {
     /** How many sealed windows a starting member reads to learn who is awaited. */
     public static final int LOOKBACK_WINDOWS = 16;
 
-    /** Sets of members, which have a bit for each. */
-    static final int NOBODY = 0, EVERYBODY = 7;
-
     private static final int MAX_SOURCES = 100_000;
     private static final long FORGET_MILLIS = 600_000;
     private static final StreamDefinition UNDECLARED = StreamDefinition.withDefaultGraces("", new Schema(List.of()));
@@ -42,10 +39,8 @@ public final class Roster {
     private final HealthClock health;
     private final LinkedHashMap<SourceId, Source> sources = new LinkedHashMap<>();
     private final ArrayList<Source> awaited = new ArrayList<>();
+    private final Blame blame;
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
-    private long lastTroubleAt;
-    private int outOfTouch = EVERYBODY & ~(1 << SELF);
-    private final long[] backAt = new long[2];
     private long judgedBefore;
     private final long[] peersJudgedBefore = new long[2];
 
@@ -60,6 +55,11 @@ public final class Roster {
     public Roster(Ledger ledger, HealthClock health) {
         this.ledger = ledger;
         this.health = health;
+        blame = new Blame(health, awaited);
+    }
+
+    public Blame blame() {
+        return blame;
     }
 
     public void configure(Function<String, @Nullable StreamDefinition> definitions) {
@@ -124,7 +124,7 @@ public final class Roster {
                 : sent.marks().awaitedFrom() >= ledger.sealedBefore() - LOOKBACK_WINDOWS;
         if (announces && !source.awaited && !source.wasGivenUpOn && source.stopsUntil == Source.UNENDING)
             await(source, held, nowMillis);
-        excuseIfOutOfTouch(source);
+        blame.excuseIfOutOfTouch(source);
         Marks marks = held.marks();
         if (!source.awaited || marks.awaitedFrom() >= source.awaitedFromWindow) return held;
         return held.with(source.id, new Marks(marks.countsFrom(), marks.ownFrom(), judgedBefore()));
@@ -134,7 +134,7 @@ public final class Roster {
     public void rebuild(Store store, long nowMillis) {
         sources.clear();
         awaited.clear();
-        checked = 0;
+        checked = checkedHere = 0;
         var labels = new ArrayList<Label>();
         long firstPage = Page.of(ledger.sealedBefore() - LOOKBACK_WINDOWS);
         for (long page = store.nextPage(firstPage); page != Long.MAX_VALUE; page = store.nextPage(page + 1))
@@ -167,15 +167,10 @@ public final class Roster {
                 lapse(source, window - 1);
     }
 
-    /** A peer has reported that it failed the sources that relied on it. */
-    public void stumbled(int slot) {
-        excuse(1 << slot);
-    }
-
     /** This member has just turned a source away, so its silence is not its own. */
-    public void refused(SourceId id, long nowMillis) {
+    public void refused(SourceId id) {
         Source source = sources.get(id);
-        if (source != null) source.excuse.renew(1 << SELF, health.nowMillis());
+        if (source != null) source.excuse.renew(Blame.THIS_MEMBER, health.nowMillis());
     }
 
     public void forwarded(SourceId id, NodeId forwarder) {
@@ -206,42 +201,10 @@ public final class Roster {
         sources.values().removeIf(source -> !source.awaited && source.heardAt < horizon);
     }
 
-    /** Some members have failed the sources that relied on them, and any that were looking for another. */
-    void excuse(int members) {
-        noteTrouble();
-        for (Source source : awaited) {
-            if (source.hasUsed(members)) source.excuse.grant(members, lastTroubleAt);
-            source.excuse.extend(members, source.stream, lastTroubleAt);
-        }
-    }
-
-    void inTouch(int slot, boolean now) {
-        outOfTouch = now ? outOfTouch & ~(1 << slot) : outOfTouch | 1 << slot;
-        if (now) backAt[slot] = health.nowMillis();
-        else excuse(1 << slot);
-    }
-
-    /** Whether a member is a peer that is out of touch, or has only just come back. */
-    boolean isOut(int member, Source source) {
-        return member < SELF
-                && ((outOfTouch & 1 << member) != 0
-                        || health.nowMillis() - backAt[member] < source.stream.failoverGraceMillis());
-    }
-
-    /** For all that this member knows, the whole site has been unable to save. */
-    void shutOutAll() {
-        noteTrouble();
-        for (Source source : awaited) source.excuse.renew(NOBODY, lastTroubleAt);
-    }
-
     boolean expectsABatchHere(long nowMillis) {
         for (Source source : awaited)
-            if (source.reliesOn(1 << SELF) && source.overdueMillis(nowMillis) > 0) return true;
+            if (source.reliesOn(Blame.THIS_MEMBER) && source.overdueMillis(nowMillis) > 0) return true;
         return false;
-    }
-
-    void noteTrouble() {
-        lastTroubleAt = health.nowMillis();
     }
 
     /** The first window that may still wait for a source. */
@@ -285,7 +248,7 @@ public final class Roster {
     boolean coveredHere(long window) {
         for (checkedHere = Math.max(checkedHere, checked); checkedHere < awaited.size(); checkedHere++) {
             Source source = awaited.get(checkedHere);
-            if (source.reliesOn(1 << SELF) && !source.covers(window)) return false;
+            if (source.reliesOn(Blame.THIS_MEMBER) && !source.covers(window)) return false;
         }
         return true;
     }
@@ -304,29 +267,29 @@ public final class Roster {
         if (batch.until() > source.stopsUntil) {
             if (batch.from() > source.stopsUntil) source.coverage.add(source.stopsUntil, batch.from(), openMillis());
             source.stopsUntil = Source.UNENDING;
-            checked = 0;
+            checked = checkedHere = 0;
         }
         if (batch.until() >= source.newestUntil) {
             source.newestUntil = batch.until();
             source.newestSpan = batch.until() - batch.from();
-            if (taker != source.taker && source.taker != UNKNOWN && !isOut(source.formerTaker, source))
+            if (taker != source.taker && source.taker != UNKNOWN && !blame.isOut(source.formerTaker, source))
                 source.formerTaker = source.taker;
             source.taker = taker;
-            source.members = NOBODY;
+            source.members = Blame.NOBODY;
             if (nowMillis - batch.until() <= source.stream.graceMillis() / 2) {
-                source.membersSincePunctual = NOBODY;
+                source.membersSincePunctual = Blame.NOBODY;
                 source.forwarders.clear();
             }
-            source.use(taker == UNKNOWN ? EVERYBODY : 1 << taker);
+            source.use(taker == UNKNOWN ? Blame.EVERYBODY : 1 << taker);
             if (batch.last()) source.stopsUntil = batch.until();
         }
         source.coverage.add(batch.from(), batch.until(), openMillis());
-        source.heardAt = health.nowMillis();
+        source.heard(health.nowMillis());
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
         if (!source.awaited) return batch.with(source.id, new Marks(open, open, Marks.NEVER));
         long reach = Math.min(source.newestUntil, source.reach(judgedBefore()));
         source.excuse.hear(nowMillis - reach, nowMillis - source.newestUntil, source.stream, health);
-        excuseIfOutOfTouch(source);
+        blame.excuseIfOutOfTouch(source);
         // A member that is behind must remember the window that the taker will promise.
         long from = taker == SELF
                 ? judgedBefore()
@@ -348,21 +311,12 @@ public final class Roster {
         return true;
     }
 
-    /** Batches still come, through the third member, from a peer whose next failure would go unseen here. */
-    private void excuseIfOutOfTouch(Source source) {
-        if (source.reliesOn(outOfTouch)) source.excuse.grant(outOfTouch, health.nowMillis());
-    }
-
     /** An old first batch is a backfill, unless trouble here may have held it up. */
     private boolean mayAnnounce(Source source, Label batch) {
         StreamDefinition stream = source.stream;
         return batch.until()
                 >= openMillis()
-                        - (wasTroubledLately(source) ? stream.outageGraceMillis() : stream.failoverGraceMillis());
-    }
-
-    private boolean wasTroubledLately(Source source) {
-        return health.healthyMillisSince(lastTroubleAt) < source.stream.failoverGraceMillis();
+                        - (blame.wasTroubledLately(source) ? stream.outageGraceMillis() : stream.failoverGraceMillis());
     }
 
     private void await(Source source, Label batch, long nowMillis) {
@@ -372,15 +326,14 @@ public final class Roster {
         source.since = batch.from();
         source.excuse = new Excuse();
         awaited.add(source);
-        // Trouble here may have held up its first batch, and then it has a backlog too.
-        if (!source.isCurrent(nowMillis) && (outOfTouch != NOBODY || wasTroubledLately(source)))
-            source.excuse.renew(NOBODY, health.nowMillis());
+        if (!source.isCurrent(nowMillis)) blame.excuseIfTroubled(source);
     }
 
     private void lapse(Source source, long window) {
         int index = awaited.indexOf(source);
         awaited.remove(index);
         if (index < checked) checked--;
+        if (index < checkedHere) checkedHere--;
         source.awaited = false;
         source.lapsedInWindow = window;
     }

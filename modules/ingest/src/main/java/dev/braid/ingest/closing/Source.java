@@ -35,6 +35,8 @@ final class Source {
 
     int forwardersBeingAsked;
     long heardAt;
+    /** When a batch of it last came after an unusual silence. */
+    long heldUpUntilAt;
 
     boolean awaited;
     boolean wasGivenUpOn;
@@ -62,6 +64,12 @@ final class Source {
     /** How far it has covered time, from the start of a window. */
     long reach(long window) {
         return coverage.reach(Math.max(since, Windows.startMillis(window)));
+    }
+
+    /** Notes that a batch has come. Only the gaps between batches count, so a steady lag is no hold-up. */
+    void heard(long at) {
+        if (at - heardAt > newestSpan + stream.graceMillis() / 5) heldUpUntilAt = at;
+        heardAt = at;
     }
 
     void use(int moreMembers) {

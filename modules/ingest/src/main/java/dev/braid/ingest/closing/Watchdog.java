@@ -17,7 +17,6 @@ public final class Watchdog {
     public static final long TICK_NANOS = 100_000_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
-    private static final int SELF = 1 << Roster.SELF;
     /** A gap between events longer than this is a stall. */
     private static final long STALL_NANOS = 3 * TICK_NANOS / 2;
     /** A stall that outlasts the default grace counts as a failure. */
@@ -114,7 +113,8 @@ public final class Watchdog {
         if (lateNanos > LATE_TICK_NANOS)
             health.lose(lateNanos, Math.min(TICK_NANOS, (PASSES_PER_REQUEST - 1) * lateNanos));
         if (loop.load() > SATURATED) heldUp();
-        if (2 * health.healthyMillisSince(health.nowMillis() - STRAIN_MILLIS) < STRAIN_MILLIS) roster.excuse(SELF);
+        if (2 * health.healthyMillisSince(health.nowMillis() - STRAIN_MILLIS) < STRAIN_MILLIS)
+            roster.blame().excuse(Blame.THIS_MEMBER);
         // A cut shows as a late message. One that is keeping a request out right now must not fall between two.
         Peer listener = peers.get(sides[next].storing ? next : 1 - next);
         if (roster.expectsABatchHere(peers.siteMillis())) for (Peer peer : peers) peer.send(Item.STATUS);
@@ -134,7 +134,7 @@ public final class Watchdog {
             if (side.storing != peer.isStoring()) {
                 side.storing = !side.storing;
                 LOG.info(side.storing ? "{} is in touch" : "{} is silent, restarting or full", peer.id());
-                roster.inTouch(peer.slot(), side.storing);
+                roster.blame().inTouch(peer.slot(), side.storing);
             }
             if (side.open && !peer.isOpen()) onPeerLost.accept(peer);
             long stalled = peer.status().stalledMillis();
@@ -168,6 +168,11 @@ public final class Watchdog {
         side.silentAt = side.answeredAt - silenceNanos / 1_000_000;
     }
 
+    public void started(Peer peer) {
+        LOG.info("{} has started", peer.id());
+        roster.blame().started(peer.slot());
+    }
+
     boolean hasJustWoken() {
         return loop.nanos() - drowsyUntilNanos < 0;
     }
@@ -182,7 +187,7 @@ public final class Watchdog {
     public void refused() {
         troubledNanos = loop.nanos();
         failures++;
-        roster.excuse(SELF);
+        roster.blame().excuse(Blame.THIS_MEMBER);
     }
 
     /** A member that was only held up has lost no request. Otherwise one of the two was cut off, and may have. */
@@ -190,12 +195,12 @@ public final class Watchdog {
         side.hesitated = false;
         HealthClock running = side.running;
         if (running.healthyMillisSince(side.silentAt) - running.healthyMillisSince(side.answeredAt) > CUT_MILLIS)
-            roster.excuse(SELF | 1 << peer.slot());
+            roster.blame().excuse(Blame.THIS_MEMBER | 1 << peer.slot());
     }
 
     private void outage() {
         troubledNanos = loop.nanos();
         failures++;
-        roster.shutOutAll();
+        roster.blame().shutOutAll();
     }
 }

@@ -8,7 +8,9 @@ import dev.braid.wire.WireWriter;
 public enum Envelope {
     SESSION,
     REQUEST,
-    REPLY;
+    REPLY,
+    /** The sender has just started. It needs no session, and older releases drop it. */
+    STARTED;
 
     private static final int VERSION = 1;
     private static final Envelope[] ALL = values();
@@ -17,6 +19,11 @@ public enum Envelope {
         int version = in.u8();
         if (version != VERSION) throw new MalformedException("unknown ingest protocol " + version);
         return in.oneOf(ALL);
+    }
+
+    /** A message that says nothing but its kind. */
+    public byte[] alone() {
+        return begin(2).toBytes();
     }
 
     WireWriter begin(int expectedBytes) {

@@ -95,11 +95,6 @@ public final class Peer {
         caughtUp = now;
     }
 
-    /** Whether the peer takes part in sealing, as far as is known. */
-    public boolean isVoting() {
-        return status.ready() && !silentFor(FAILED_NANOS);
-    }
-
     /** Whether the peer can hold a second copy, as far as is known. */
     public boolean isStoring() {
         return status.storing() && !silentFor(FAILED_NANOS);

@@ -155,7 +155,7 @@ public final class Intake {
     }
 
     private void refuse(Label batch, SaveOutcome outcome, Consumer<SaveOutcome> reply) {
-        roster.refused(batch.source(), peers.siteMillis());
+        roster.refused(batch.source());
         watchdog.refused();
         reply.accept(outcome);
     }
