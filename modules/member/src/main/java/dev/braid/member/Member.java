@@ -11,15 +11,23 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Overlay;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Platform;
+import dev.braid.platform.Warning;
 import dev.braid.replica.ReplicaHost;
+import dev.braid.replica.Replicas;
 import dev.braid.results.ResultKeeper;
 import dev.braid.results.Results;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One node's state machines, wired together. A real node and the simulator differ only in the platform they give it. */
 public record Member(
-        Ingest ingest, Results results, Control control, Routes routes, Consumer<List<byte[]>> secretsListener) {
+        Ingest ingest,
+        Replicas replicas,
+        Results results,
+        Control control,
+        Routes routes,
+        Consumer<List<byte[]>> secretsListener) {
     /** What a virtual node counts on, whatever the JVM that runs it has. */
     private static final long USUAL_HEAP_BYTES = 384L << 20;
 
@@ -42,12 +50,24 @@ public record Member(
             replicas.catalog(catalog);
             results.catalog(catalog);
         });
-        return new Member(ingest, results, control, overlay, overlay::secrets);
+        return new Member(ingest, replicas, results, control, overlay, overlay::secrets);
     }
 
     /** Whether the node can do all of its work. */
     public boolean ready() {
         return control.catalog() != null && ingest.ready() && results.ready();
+    }
+
+    /** What could keep the node from being ready comes first. */
+    public List<Warning> warnings() {
+        return Stream.of(
+                        control.warnings(),
+                        ingest.warnings(),
+                        results.warnings(),
+                        routes.warnings(),
+                        replicas.warnings())
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Takes new cluster secrets: the first seals, and any opens. */

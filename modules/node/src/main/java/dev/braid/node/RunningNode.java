@@ -134,10 +134,7 @@ public final class RunningNode implements AutoCloseable {
     }
 
     private List<Warning> warnings(Member member) {
-        var warnings = new ArrayList<Warning>(member.control().warnings());
-        warnings.addAll(member.ingest().warnings());
-        warnings.addAll(member.results().warnings());
-        warnings.addAll(member.routes().warnings());
+        var warnings = new ArrayList<>(member.warnings());
         if (alerts != null) warnings.addAll(alerts.warnings());
         watches.forEach(watch -> warnings.addAll(watch.warnings()));
         return warnings;

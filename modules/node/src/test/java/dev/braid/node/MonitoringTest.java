@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.node.shell.Sockets;
+import dev.braid.platform.Warning;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URLEncoder;
@@ -53,6 +54,21 @@ class MonitoringTest {
                         .map(it -> it.group().replaceFirst("_(bucket|count|sum)$", "")))
                 .isNotEmpty()
                 .allMatch(name -> sources.indexOf('"' + name + '"') >= 0);
+    }
+
+    /** The scripted member plays every part, so its one warning counts once for each. */
+    @Test
+    void everyPartOfANodeThatCanWarnIsHeard() throws IOException {
+        long parts = Stream.of(ScriptedMember.class.getInterfaces())
+                .flatMap(part -> Stream.of(part.getMethods()))
+                .filter(method -> method.getName().equals("warnings"))
+                .count();
+        try (var node = new TestNode(directory)) {
+            node.member.warnings.add(new Warning("trouble", "", 0, "", ""));
+            assertThat(node.metric("braid_warning{code=\"trouble\"}"))
+                    .isPositive()
+                    .isEqualTo(parts);
+        }
     }
 
     @Test

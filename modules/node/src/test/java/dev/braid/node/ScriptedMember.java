@@ -15,6 +15,7 @@ import dev.braid.ingest.SealedLog;
 import dev.braid.member.Member;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Warning;
+import dev.braid.replica.Replicas;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
 import dev.braid.results.Results;
@@ -26,7 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** Stands in for a node's state machines, so that a test decides what the gateway has to tell. */
-final class ScriptedMember implements Ingest, Results, ResultFeed, Control, Routes {
+final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Control, Routes {
     static final StreamDefinition PINGS = StreamDefinition.withDefaultGraces(
             "pings", Schema.of(new Field("ts", Type.TIMESTAMP, false), new Field("rtt_us", Type.BIGINT, true)));
 
@@ -53,7 +54,7 @@ final class ScriptedMember implements Ingest, Results, ResultFeed, Control, Rout
     }
 
     Member asMember() {
-        return new Member(this, this, this, this, given -> secrets = given);
+        return new Member(this, this, this, this, this, given -> secrets = given);
     }
 
     void addWindow(byte[] rows) {
@@ -107,6 +108,11 @@ final class ScriptedMember implements Ingest, Results, ResultFeed, Control, Rout
     @Override
     public List<Warning> warnings() {
         return warnings;
+    }
+
+    @Override
+    public List<Report> reports() {
+        return List.of();
     }
 
     @Override
