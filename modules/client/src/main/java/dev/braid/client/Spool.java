@@ -72,7 +72,7 @@ final class Spool implements AutoCloseable {
         Path file = directory.resolve("columns");
         String recorded = Files.exists(file) ? Files.readString(file) : "";
         if (recorded.equals(schema.describe())) return;
-        if (!unsent.isEmpty() && !recorded.isEmpty() && !Schema.parse(recorded).encodesLike(schema))
+        if (!unsent.isEmpty() && !recorded.isEmpty() && !schema.encodesLike(recorded))
             throw new IOException(directory + " holds unsent batches with the columns " + recorded
                     + "; send them with those columns, or move the directory away");
         try (var channel = FileChannel.open(

@@ -41,8 +41,17 @@ public record Schema(List<Field> fields) {
                 .collect(Collectors.joining(", "));
     }
 
-    /** Whether a batch encoded for one decodes rightly for the other. */
-    public boolean encodesLike(Schema other) {
+    /** Whether a batch that was encoded for the described columns decodes rightly for these. */
+    public boolean encodesLike(String description) {
+        try {
+            // A name with a space or a comma in it can be described, but not parsed.
+            return description.equals(describe()) || encodesLike(parse(description));
+        } catch (MalformedException _) {
+            return false;
+        }
+    }
+
+    private boolean encodesLike(Schema other) {
         return size() == other.size()
                 && IntStream.range(0, size())
                         .allMatch(i -> field(i).name().equals(other.field(i).name())

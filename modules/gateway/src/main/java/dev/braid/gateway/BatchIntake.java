@@ -10,7 +10,6 @@ import dev.braid.gateway.http.Request;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
-import dev.braid.wire.MalformedException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HashMap;
 import java.util.Map;
@@ -62,14 +61,11 @@ final class BatchIntake {
     /** A binary batch names no columns, so a client with another idea of them could be misread without any error. */
     private void checkColumns(@Nullable String declared, StreamDefinition stream) {
         if (declared == null || stream.schema().equals(matchingColumns.get(declared))) return;
-        try {
-            if (!Schema.parse(declared).encodesLike(stream.schema())) throw new MalformedException("they differ");
-        } catch (MalformedException _) {
+        if (!stream.schema().encodesLike(declared))
             throw new Refusal(
                     400,
                     "Braid-Columns doesn't match the columns of " + stream.name() + ": "
                             + stream.schema().describe());
-        }
         if (matchingColumns.size() == MOST_REMEMBERED_COLUMNS) matchingColumns.clear();
         matchingColumns.put(declared, stream.schema());
     }
