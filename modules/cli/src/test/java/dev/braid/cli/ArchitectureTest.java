@@ -1,40 +1,44 @@
 package dev.braid.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.nio.file.Files;
+import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-    /** A module may use only the rows above its own. The picture in docs/architecture.md shows the same. */
-    private static final List<String> LAYERS = List.of(
-            "wire",
-            "platform frame cluster paxos console",
-            "world storage operators overlay client",
-            "sql catalog agent",
-            "ingest runner lab",
-            "replica",
-            "results",
-            "control",
-            "member",
-            "gateway",
-            "node simulator admin",
-            "cli");
+    /** The rows of the manual's table of modules. A module may use only the rows above its own. */
+    private static final List<String> LAYERS = layersInTheManual();
 
     private static final String[] STATE_MACHINES =
-            packages("overlay paxos ingest replica results control member storage");
+            packages("overlay paxos ingest replica results control member storage catalog");
 
     private static final JavaClasses BRAID = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("dev.braid");
+
+    private static List<String> layersInTheManual() {
+        String page =
+                contentOf(Installation.ROOT.resolve("docs/architecture.md").toFile());
+        return page.substring(page.indexOf("## Modules"))
+                .lines()
+                .filter(line -> line.startsWith("| `"))
+                .map(row -> row.split("\\|")[1].replaceAll("[`,]", "").strip())
+                .toList();
+    }
 
     private static String[] packages(String modules) {
         return Stream.of(modules.split(" "))
@@ -44,8 +48,12 @@ class ArchitectureTest {
 
     @Test
     void everyModuleHasALayer() {
-        assertThat(BRAID.getPackage("dev.braid").getSubpackages().stream().map(module -> module.getRelativeName()))
-                .isSubsetOf(String.join(" ", LAYERS).split(" "));
+        assertThat(String.join(" ", LAYERS).split(" "))
+                .containsExactlyInAnyOrder(
+                        Installation.ROOT.resolve("modules").toFile().list())
+                .containsAll(BRAID.getPackage("dev.braid").getSubpackages().stream()
+                        .map(JavaPackage::getRelativeName)
+                        .toList());
     }
 
     @Test
@@ -67,6 +75,12 @@ class ArchitectureTest {
             }
     }
 
+    /** A module's root package is left out, since it holds both the interfaces and the wiring. */
+    @Test
+    void soDoThoseBetweenAModulesPackages() {
+        slices().matching("dev.braid.(*).(*)..").should().beFreeOfCycles().check(BRAID);
+    }
+
     @Test
     void stateMachinesTouchTheWorldOnlyThroughTheirPlatform() {
         noClasses()
@@ -79,8 +93,12 @@ class ArchitectureTest {
                 .orShould()
                 .callMethod(Instant.class, "now")
                 .orShould()
+                .callMethod(Math.class, "random")
+                .orShould()
+                .callMethod(Collections.class, "shuffle", List.class)
+                .orShould()
                 .dependOnClassesThat()
-                .belongToAnyOf(Thread.class, Files.class, java.security.SecureRandom.class)
+                .belongToAnyOf(Thread.class, Files.class, SecureRandom.class, ThreadLocalRandom.class)
                 .orShould()
                 .dependOnClassesThat()
                 .resideInAnyPackage("io.netty..", "java.nio.channels..")
