@@ -48,11 +48,8 @@ public record Nodes(
     }
 
     HttpURLConnection open(int turn, String path) throws IOException {
-        var connection = (HttpURLConnection) addresses
-                .get(Math.floorMod(turn, count()))
-                .resolve(path)
-                .toURL()
-                .openConnection();
+        String base = addresses.get(Math.floorMod(turn, count())).toString().replaceFirst("/+$", "");
+        var connection = (HttpURLConnection) URI.create(base + path).toURL().openConnection();
         if (tls != null && connection instanceof HttpsURLConnection secure) secure.setSSLSocketFactory(tls);
         connection.setConnectTimeout(TIMEOUT_MILLIS);
         connection.setReadTimeout(TIMEOUT_MILLIS);

@@ -52,6 +52,7 @@ public final class StreamWriter implements AutoCloseable {
     private long openBytes;
     private boolean closed;
     private volatile @Nullable IOException spoolFailure;
+    private volatile @Nullable IOException thrownByAdd;
 
     /** The spool directory belongs to this source and stream alone. */
     public StreamWriter(BatchSender sender, String source, Schema schema, Path spoolDirectory, Listener listener)
@@ -95,7 +96,10 @@ public final class StreamWriter implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException();
         }
-        if (failure() instanceof IOException known) throw known;
+        if (failure() instanceof IOException known) {
+            thrownByAdd = known;
+            throw known;
+        }
         if (closed) throw new IOException("the writer is closed");
         if (spool.bytes() > MAX_SPOOL_BYTES) throw new IOException("1 GiB of batches is waiting to be sent");
         newest = Math.clamp(clock.millis(), newest, Math.max(newest, openFrom + 60_000));
@@ -125,7 +129,9 @@ public final class StreamWriter implements AutoCloseable {
             cutter.shutdownNow();
             cutter.close();
         }
-        if (failure() instanceof IOException known) throw known;
+        // A try-with-resources can't take the same exception from its body and from here.
+        if (failure() instanceof IOException known)
+            throw known.equals(thrownByAdd) ? new IOException(known.getMessage()) : known;
         if (spool.bytes() > 0)
             throw new IOException("some batches are not saved yet; the next run with this spool sends them");
     }

@@ -147,6 +147,30 @@ class ClientTest {
     }
 
     @Test
+    void aRefusalThatEndsATryBlockComesOutAsItself() throws Exception {
+        String node = node(exchange -> reply(exchange, 401, "{}"));
+        assertThatThrownBy(() -> {
+                    try (var writer = writer(node)) {
+                        for (; ; Thread.sleep(10)) writer.add("192.0.2.7", 1);
+                    }
+                })
+                .isInstanceOf(RefusedException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/braid", "/braid/"})
+    void aProxysPathPrefixIsKept(String prefix) throws Exception {
+        String proxy = node(exchange -> {
+            if (exchange.getRequestURI().getPath().equals("/braid/v1/streams/m/batches")) save(exchange);
+            else reply(exchange, 404, "{}");
+        });
+        try (var writer = writer(proxy + prefix)) {
+            writer.add("192.0.2.7", 1);
+        }
+        assertThat(savedRows()).isEqualTo(1);
+    }
+
+    @Test
     void aRefusalByEveryNodeIsFinal() throws Exception {
         HttpHandler expired = exchange -> reply(exchange, 401, "{}");
         var sender = new BatchSender(Nodes.of("t", node(expired), node(expired), node(expired)), null, "m", SCHEMA);
