@@ -66,6 +66,20 @@ public record Query(
                 id, name, sql, plan, firstWindow, window, stoppedBecause, OPEN, inputFromWindow, trios, leftOutSites);
     }
 
+    public int finalStage() {
+        return plan.stages().size() - 1;
+    }
+
+    public Partition finalPartition() {
+        return new Partition(id, finalStage(), "", 0, 1);
+    }
+
+    /** Whether the final stage reads this partition of the query. */
+    public boolean feedsFinalStage(Partition partition) {
+        return partition.query() == id
+                && plan.stages().getLast().inputs().stream().anyMatch(edge -> edge.from() == partition.stage());
+    }
+
     public boolean isOpen() {
         return endWindow == OPEN;
     }

@@ -35,7 +35,8 @@ final class Chooser {
     /** Some nodes, and what they would cost together. */
     record Choice(List<NodeId> nodes, double costMillis) {}
 
-    private record Candidate(NodeId node, Site site, double[] throughMillis, double ownMillis, double bonus) {}
+    private record Candidate(
+            NodeId node, Site site, double[] throughMillis, int consoleUnserved, double ownMillis, double bonus) {}
 
     private final Layout layout;
     private final Slot slot;
@@ -148,7 +149,12 @@ final class Chooser {
                 && !site.region().equals(slot.partition().zone())) own += OUTSIDE_ITS_REGION;
         if (scope == Stage.Scope.FINAL && !site.consoles()) own += AWAY_FROM_CONSOLES;
         return new Candidate(
-                node, site, paths.through(slot.partition(), index), own, present.contains(node) ? STAYING : 0);
+                node,
+                site,
+                paths.through(slot.partition(), index),
+                paths.consoleUnserved(slot.partition(), index),
+                own,
+                present.contains(node) ? STAYING : 0);
     }
 
     private double cost(Candidate one, Candidate other) {
@@ -158,9 +164,11 @@ final class Chooser {
         for (int console : slot.consoles()) {
             double a = one.throughMillis()[console];
             double b = other.throughMillis()[console];
-            worstHealthy = Math.max(worstHealthy, Math.min(a, b));
+            double healthy =
+                    console == one.consoleUnserved() ? b : console == other.consoleUnserved() ? a : Math.min(a, b);
+            worstHealthy = Math.max(worstHealthy, healthy);
             worstAfterFailure = Math.max(worstAfterFailure, Math.max(a, b));
-            sumHealthy += Math.min(a, b);
+            sumHealthy += healthy;
         }
         return WORST_HEALTHY * worstHealthy
                 + WORST_AFTER_FAILURE * worstAfterFailure

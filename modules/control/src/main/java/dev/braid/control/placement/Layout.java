@@ -77,7 +77,7 @@ public final class Layout {
 
     /** The delay from a window's sealing to the worst console, by the network alone. */
     public double worstDelayMillis(Query query) {
-        var last = new Partition(query.id(), query.plan().stages().size() - 1, "", 0, 1);
+        Partition last = query.finalPartition();
         double[] first = new double[slots.consoles().length];
         Arrays.fill(first, Double.MAX_VALUE);
         for (NodeId node : nodesOf(last)) {
@@ -145,21 +145,16 @@ public final class Layout {
     /** For a final stage the nodes of its producers, for those producers the final stage's, and otherwise none. */
     Set<NodeId> acrossTheLastHop(Slot slot) {
         Query query = slot.query();
-        var last = new Partition(query.id(), query.plan().stages().size() - 1, "", 0, 1);
-        if (slot.partition().equals(last)) return nodesWhere(partition -> feedsTheFinal(query, partition));
-        return feedsTheFinal(query, slot.partition()) ? new HashSet<>(nodesOf(last)) : Set.of();
+        Partition last = query.finalPartition();
+        if (slot.partition().equals(last)) return nodesWhere(query::feedsFinalStage);
+        return query.feedsFinalStage(slot.partition()) ? new HashSet<>(nodesOf(last)) : Set.of();
     }
 
     /** For a producer of the final stage, the nodes of other zones' producers. One crash there could stall two finals. */
     Set<NodeId> otherInputsOfTheFinal(Slot slot) {
-        if (!feedsTheFinal(slot.query(), slot.partition())) return Set.of();
+        if (!slot.query().feedsFinalStage(slot.partition())) return Set.of();
         return nodesWhere(
-                partition -> feedsTheFinal(slot.query(), partition) && !Draft.sameZone(partition, slot.partition()));
-    }
-
-    private static boolean feedsTheFinal(Query query, Partition partition) {
-        return partition.query() == query.id()
-                && query.plan().stages().getLast().inputs().stream().anyMatch(edge -> edge.from() == partition.stage());
+                partition -> slot.query().feedsFinalStage(partition) && !Draft.sameZone(partition, slot.partition()));
     }
 
     private Set<NodeId> nodesWhere(Predicate<Partition> wanted) {

@@ -62,6 +62,22 @@ final class Paths {
         return millis;
     }
 
+    /**
+     * The position of the console that a replica of this partition at this site is of no help to, or -1. The final replica
+     * beside it may not read it. Another final could, but with several inputs that one may be held up in the same way.
+     */
+    int consoleUnserved(Partition partition, int site) {
+        var last = new Zone(query.finalStage(), "");
+        List<Zone> inputs = producers.getOrDefault(last, List.of());
+        boolean shunned = inputs.size() > 1
+                && inputs.contains(new Zone(partition.stage(), partition.zone()))
+                && !reads(last, site, site)
+                && layout.sitesOf(query, last.stage(), "").stream()
+                        .flatMapToInt(Arrays::stream)
+                        .anyMatch(placed -> placed == site);
+        return shunned ? Arrays.stream(consoles).boxed().toList().indexOf(site) : -1;
+    }
+
     /** The mean delay of the partition's inputs to a site, which stands for how much network they take up. */
     double meanInputMillis(Partition partition, int site) {
         double sum = 0;
@@ -90,7 +106,7 @@ final class Paths {
     /** So that a site that is cut off can't finish a window alone, a final replica there reads only the twin elsewhere. */
     private boolean reads(Zone consumer, int site, int producerSite) {
         return site != producerSite
-                || consumer.stage() < query.plan().stages().size() - 1
+                || consumer.stage() < query.finalStage()
                 || !Dataflow.guards(
                         layout.topology(), query, delays.sites().get(site).name());
     }

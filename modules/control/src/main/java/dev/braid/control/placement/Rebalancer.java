@@ -99,7 +99,7 @@ public final class Rebalancer {
     public List<Copy> surplus() {
         var surplus = new ArrayList<Copy>();
         for (Query query : running) {
-            var last = new Partition(query.id(), query.plan().stages().size() - 1, "", 0, 1);
+            Partition last = query.finalPartition();
             List<Slot> slots = layout.slotsOf(query, last);
             if (slots.stream().anyMatch(this::isBusy)) continue;
             var wanted = new ArrayList<NodeId>();
@@ -134,6 +134,7 @@ public final class Rebalancer {
             String reason,
             BiFunction<Chooser, List<NodeId>, Chooser.Choice> choose) {
         var joiners = new ArrayList<Copy>();
+        var placed = new ArrayList<Slot>();
         for (int slice = 0; slice < slices; slice++) {
             var partition = new Partition(old.query(), old.stage(), old.zone(), slice, slices);
             layout.loads().expect(partition, old);
@@ -141,7 +142,11 @@ public final class Rebalancer {
             List<NodeId> taken = joiners.stream().map(Copy::node).toList();
             List<NodeId> chosen =
                     choose.apply(new Chooser(layout, slot, List.of()), taken).nodes();
-            if (chosen.size() < slot.copies()) return null;
+            if (chosen.size() < slot.copies()) {
+                placed.forEach(layout::takeOut);
+                return null;
+            }
+            placed.add(slot);
             layout.add(query, partition, chosen);
             for (NodeId node : chosen) joiners.add(new Copy(partition, node));
         }

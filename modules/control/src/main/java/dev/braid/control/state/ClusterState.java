@@ -8,8 +8,12 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.replica.flow.Dataflow;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +91,19 @@ public record ClusterState(
         return catalog.replicas().stream()
                 .filter(replica -> replica.node().equals(node))
                 .toList();
+    }
+
+    /** For each placed partition that feeds a final replica, the serving replicas that it may read. */
+    public Collection<List<Replica>> inputsOfFinal(Query query, NodeId node) {
+        String site = topology().node(node).site();
+        boolean elsewhereOnly =
+                !Dataflow.finalStageReadsSites(query.plan()) && Dataflow.guards(topology(), query, site);
+        Predicate<Replica> readable = replica ->
+                !elsewhereOnly || !topology().node(replica.node()).site().equals(site);
+        return catalog.replicas().stream()
+                .filter(replica -> replica.serving() && query.feedsFinalStage(replica.partition()))
+                .collect(Collectors.groupingBy(Replica::partition, Collectors.filtering(readable, Collectors.toList())))
+                .values();
     }
 
     /** Such as {@code anomalies stage 1 in europe, slice 2 of 4}. */

@@ -1,0 +1,92 @@
+package dev.braid.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.control.agreement.Blueprint;
+import dev.braid.control.agreement.Members;
+import dev.braid.control.placement.Rebalancer;
+import dev.braid.control.placement.Survey;
+import dev.braid.control.state.ClusterState;
+import dev.braid.control.state.Move;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Placement as arithmetic, with no cluster running. */
+class LayoutTest {
+    private static final double WORTH_AN_UNSHARED_NODE_MILLIS = 25;
+
+    /** Each site here is a region. A console site's own rows must go to the nearest site and back, and the others' come straight. */
+    @ParameterizedTest
+    @CsvSource({"3,2", "3,3", "4,2", "4,3", "4,4", "5,2", "5,3", "5,5"})
+    void aSmallClusterIsHardlySlowerThanItsMapRequires(int sites, int consoleSites) {
+        Topology topology = Maps.topology(sites, 3, consoleSites);
+        ClusterState state = first(topology, Plans.LANTERNET);
+        double unavoidableMillis = 0;
+        double worstMillis = 0;
+        for (Site console : topology.sites().stream().filter(Site::consoles).toList()) {
+            var away = topology.sites().stream()
+                    .filter(site -> !site.equals(console))
+                    .mapToDouble(site -> Maps.oneWayMillis(console, site))
+                    .summaryStatistics();
+            unavoidableMillis = Math.max(unavoidableMillis, Math.max(away.getMax(), 2 * away.getMin()));
+            for (String name : List.of("anomalies", "health"))
+                worstMillis = Math.max(worstMillis, delayMillis(state, state.newest(name), console));
+        }
+        assertThat(worstMillis).isLessThanOrEqualTo(unavoidableMillis + WORTH_AN_UNSHARED_NODE_MILLIS);
+    }
+
+    @Test
+    void aSplitThatFindsTooLittleRoomTakesNoneUp() {
+        Topology topology = Maps.topology(15, 3, 6);
+        ClusterState state = first(topology, "stream:pings regional:q");
+        Query query = state.catalog().queries().getFirst();
+        var europe = new Partition(1, 1, "europe", 0, 1);
+        var loads = new HashMap<NodeId, Double>();
+        topology.nodes().forEach(node -> loads.put(node.id(), 0.9));
+        loads.put(new NodeId("europe1-3"), 0.3);
+        loads.put(new NodeId("europe2-3"), 0.3);
+        var asia = new Partition(1, 1, "asia", 0, 1);
+        var survey = new Survey(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0, asia, 0.6), loads);
+        Move unhindered = new Rebalancer(survey, 0).reslice(query, asia, 2, "hot");
+        var rebalancer = new Rebalancer(survey, 0);
+        assertThat(rebalancer.reslice(query, europe, 2, "hot")).isNull();
+        assertThat(rebalancer.reslice(query, asia, 2, "hot")).isNotNull().isEqualTo(unhindered);
+    }
+
+    private static ClusterState first(Topology topology, String sql) {
+        List<NodeId> members = Members.founding(topology);
+        return Blueprint.plan(ClusterFile.of(topology, new byte[32], sql), new Plans(), members.getFirst())
+                .build(members, members.getFirst(), 1);
+    }
+
+    /** The quickest final replica's, which waits for its slowest input. */
+    private static double delayMillis(ClusterState state, Query query, Site console) {
+        double first = Double.MAX_VALUE;
+        for (Replica end : state.replicasOf(query.finalPartition())) {
+            Site here = state.topology().siteOf(end.node());
+            double ready = 0;
+            for (List<Replica> twins : state.inputsOfFinal(query, end.node())) {
+                double arrival = Double.MAX_VALUE;
+                for (Replica twin : twins) {
+                    Site source = state.topology().site(twin.partition().zone() + "1");
+                    Site via = state.topology().siteOf(twin.node());
+                    arrival = Math.min(arrival, Maps.oneWayMillis(source, via) + Maps.oneWayMillis(via, here));
+                }
+                ready = Math.max(ready, arrival);
+            }
+            first = Math.min(first, ready + Maps.oneWayMillis(here, console));
+        }
+        return first;
+    }
+}
