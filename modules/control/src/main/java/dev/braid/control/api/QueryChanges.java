@@ -93,13 +93,17 @@ final class QueryChanges {
         Query query = Query.of(0, declared.name(), declared.sql(), declared.plan(), 0, draft.topology);
         for (int index = 0; index < query.plan().stages().size(); index++) {
             Stage stage = query.plan().stages().get(index);
-            if (stage.scope() == Stage.Scope.SITE
-                    && Zones.of(draft.topology, query, index).isEmpty())
-                throw new Refusal(
-                        422,
-                        query.name() + " reads " + stage.stream()
-                                + " from no site: check its conditions on site and region; the regions are "
-                                + draft.topology.regions());
+            if (stage.scope() != Stage.Scope.SITE
+                    || !Zones.of(draft.topology, query, index).isEmpty()) continue;
+            boolean ingested = draft.topology.sites().stream()
+                    .anyMatch(site -> site.streams().contains(stage.stream()));
+            throw new Refusal(
+                    422,
+                    query.name() + " reads " + stage.stream() + " from no site: "
+                            + (ingested
+                                    ? "check its conditions on site and region; the regions are "
+                                            + draft.topology.regions()
+                                    : "none ingests it. Declare it in a script of its own, add it to a site's `streams`, and run `braid site add`"));
         }
         if (draft.triosFor(query.plan()).isEmpty())
             throw new Refusal(422, "every site that " + query.name() + " reads is suspended");

@@ -127,19 +127,23 @@ public final class Vitals {
         warnings.addAll(replicas.warnings());
         warnings.addAll(results.warnings());
         warnings.addAll(routes.warnings());
-        // They are read elsewhere, among those of other nodes.
         warnings.replaceAll(warning -> new Warning(
                 warning.code(),
-                warning.problem().replace("This node", self.name()),
+                naming(warning.problem()),
                 warning.sinceMillis(),
-                warning.affects(),
-                warning.advice()));
+                naming(warning.affects()),
+                naming(warning.advice())));
         var detours = new ArrayList<Routes.Flow>();
         for (Routes.Flow flow : routes.flows())
             if (detours.size() < MOST_DETOURS && flow.paths().stream().anyMatch(path -> !path.isEmpty()))
                 detours.add(flow);
         return new NodeReport.Details(
                 warnings.subList(0, Math.min(warnings.size(), MOST_WARNINGS)), routes.links(), detours);
+    }
+
+    /** Warnings are read elsewhere, among those of other nodes. */
+    private String naming(String text) {
+        return text.replace("This node", self.name()).replace("this node", self.name());
     }
 
     private static Replicas.Report withoutDigests(Replicas.Report report) {
