@@ -106,7 +106,10 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     .findFirst()
                     .orElseThrow();
             boolean caughtUp = rig.world.millis() - started >= rig.catchUpMillis.applyAsLong(self);
-            long next = caughtUp ? Math.min(limit(query), rig.reachableBefore(self, query)) : 0;
+            long next = caughtUp
+                    ? Math.min(limit(query), rig.reachableBefore(self, query))
+                            - rig.lagWindows.applyAsLong(partition, self)
+                    : 0;
             var digests = new TreeMap<Long, Digest>();
             for (long window = next - 3; caughtUp && window < next; window++)
                 digests.put(window, new Digest(window, rig.corrupt.contains(self) ? 1 : 0));
@@ -176,7 +179,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
 
     @Override
     public List<Warning> warnings() {
-        return List.of();
+        return rig.warnings;
     }
 
     @Override

@@ -11,6 +11,8 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.platform.Warning;
+import dev.braid.replica.flow.Producer;
 import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -98,6 +100,8 @@ class OperationsTest {
                         .path("error")
                         .asText())
                 .contains("from no site");
+        assertThat(rig.request("POST", "sql", "stream:more unfed:b").json().toString())
+                .contains("none ingests it");
         assertThat(rig.request("POST", "queries", "stream:more").status()).isEqualTo(403);
         assertThat(rig.request("POST", "queries?from=5", "light:a").status()).isEqualTo(422);
         assertThat(rig.request("POST", "nodes", "[").status()).isEqualTo(400);
@@ -249,6 +253,44 @@ class OperationsTest {
         rig.machine(new NodeId("asia1-2")).kill();
         assertThat(rig.get("ok-to-stop?nodes=asia1-1").path("reasons").toString())
                 .contains("asia1-2 does not answer");
+    }
+
+    /** Live twins are not enough, since a final replica may not read the one at its own site. */
+    @Test
+    void okToStopRefusesExactlyWhenNoFinalReplicaWouldKeepAllItsInput() {
+        var small = Rig.formed(1, Maps.topology(3, 3, 2));
+        List<NodeId> nodes =
+                small.catalog().topology().nodes().stream().map(Node::id).toList();
+        int refusedDespiteTwins = 0;
+        for (NodeId one : nodes)
+            for (NodeId other : nodes.subList(nodes.indexOf(one), nodes.size())) {
+                List<NodeId> stopping = List.of(one, other);
+                String reasons = small.get("ok-to-stop?nodes=" + one + "," + other)
+                        .path("reasons")
+                        .toString();
+                for (Query query : small.catalog().queries()) {
+                    boolean flows = small.serving(query.finalPartition()).stream()
+                            .anyMatch(node -> !stopping.contains(node)
+                                    && small.inputsOfFinal(query, node).stream()
+                                            .map(Producer::senders)
+                                            .noneMatch(stopping::containsAll));
+                    assertThat(reasons.contains("no final replica of " + query.name()))
+                            .as("%s without %s: %s", query.name(), stopping, reasons)
+                            .isEqualTo(!flows);
+                    if (!flows && !reasons.contains(query.name() + " stage")) refusedDespiteTwins++;
+                }
+            }
+        assertThat(refusedDespiteTwins).isPositive();
+    }
+
+    @Test
+    void aNodesWarningsNameItWhereverTheyAreRead() {
+        rig.warnings =
+                List.of(new Warning("odd", "This node is odd", 0, "This node is slow", "Check this node's disk"));
+        rig.run(6);
+        assertThat(rig.get("status").toString())
+                .containsPattern("Check [a-z]+[0-9]-[0-9]'s disk")
+                .doesNotContainIgnoringCase("this node");
     }
 
     @Test

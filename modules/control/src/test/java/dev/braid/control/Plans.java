@@ -40,7 +40,8 @@ final class Plans implements Planner {
     static QueryPlan plan(String shape) {
         var stages = new ArrayList<Stage>();
         var reach = shape.equals("nowhere") ? new Stage.Reach(List.of("typo"), null) : Stage.Reach.EVERYWHERE;
-        stages.add(new Stage(Stage.Scope.SITE, "pings", reach, List.of(), 0, false, new byte[200]));
+        stages.add(new Stage(
+                Stage.Scope.SITE, shape.equals("unfed") ? "more" : "pings", reach, List.of(), 0, false, new byte[200]));
         if (!shape.equals("direct"))
             add(
                     stages,

@@ -8,11 +8,16 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.Stage;
+import dev.braid.platform.Warning;
+import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Producer;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -57,6 +62,12 @@ final class Rig {
 
     /** What a partition costs on a node, in each window. */
     ToLongBiFunction<Partition, NodeId> workNanos = (_, _) -> 5_000_000;
+
+    /** How many windows a replica is behind its input. */
+    ToLongBiFunction<Partition, NodeId> lagWindows = (_, _) -> 0;
+
+    /** What every node has to complain of. */
+    List<Warning> warnings = List.of();
 
     /** Nodes whose frames differ from everyone else's. */
     final Set<NodeId> corrupt = new HashSet<>();
@@ -181,6 +192,16 @@ final class Rig {
                 .filter(replica -> replica.serving() && replica.partition().equals(partition))
                 .map(Replica::node)
                 .toList();
+    }
+
+    /** A final replica's inputs, as the data path sees them. */
+    List<Producer> inputsOfFinal(Query query, NodeId node) {
+        var flow = new Dataflow(catalog(), node);
+        var inputs = new ArrayList<Producer>();
+        for (Stage.Edge edge : query.plan().stages().getLast().inputs())
+            for (String zone : Zones.feeding(catalog().topology(), query, edge, ""))
+                inputs.addAll(flow.producers(query, edge.from(), zone, query.finalStage()));
+        return inputs;
     }
 
     boolean hosts(NodeId node) {

@@ -10,18 +10,14 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
-import dev.braid.operators.plan.Stage;
 import dev.braid.replica.Replicas;
-import dev.braid.replica.flow.Dataflow;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +39,7 @@ final class StopCheck {
                 .map(name -> Call.node(state.topology(), name))
                 .toList();
         if (stopping.size() > MOST_NODES) throw new Refusal(400, "ask about " + MOST_NODES + " nodes at most");
-        office.refresh(call, standIns(state, stopping), answered -> {
+        office.refresh(call, nodesToAsk(state, stopping), answered -> {
             List<String> reasons = new Case(state, stopping, answered).objections();
             ObjectNode page = Json.object().put("ok", reasons.isEmpty());
             Json.putTexts(page, "reasons", reasons);
@@ -51,15 +47,17 @@ final class StopCheck {
         });
     }
 
-    private static SortedSet<NodeId> standIns(ClusterState state, List<NodeId> stopping) {
+    private static SortedSet<NodeId> nodesToAsk(ClusterState state, List<NodeId> stopping) {
         var nodes = new TreeSet<NodeId>();
         for (NodeId node : stopping) {
             for (Trio trio : state.triosOf(node)) nodes.addAll(trio.members());
-            for (Replica replica : state.replicasOn(node))
+            for (Replica replica : state.replicasOn(node)) {
+                Query query = queryOf(state, replica);
                 for (Replica other : state.catalog().replicas())
                     if (other.partition().equals(replica.partition())
-                            || (other.partition().query() == replica.partition().query()
-                                    && isAtLastHop(state, other.partition()))) nodes.add(other.node());
+                            || other.partition().equals(query.finalPartition())
+                            || query.feedsFinalStage(other.partition())) nodes.add(other.node());
+            }
             if (state.catalog().members().contains(node))
                 nodes.addAll(state.catalog().members());
             Site site = state.topology().siteOf(node);
@@ -69,13 +67,8 @@ final class StopCheck {
         return nodes;
     }
 
-    /** Whether it belongs to the final stage, or feeds it. */
-    private static boolean isAtLastHop(ClusterState state, Partition partition) {
-        List<Stage> stages = Objects.requireNonNull(state.findQuery(partition.query()))
-                .plan()
-                .stages();
-        return partition.stage() == stages.size() - 1
-                || stages.getLast().inputs().stream().anyMatch(edge -> edge.from() == partition.stage());
+    private static Query queryOf(ClusterState state, Replica replica) {
+        return Objects.requireNonNull(state.findQuery(replica.partition().query()));
     }
 
     private final class Case {
@@ -96,7 +89,7 @@ final class StopCheck {
                 for (Replica replica : state.replicasOn(node))
                     if (replica.serving()) {
                         checkTwins(replica.partition());
-                        checkLastHop(replica.partition().query());
+                        checkLastHop(queryOf(state, replica));
                     }
                 if (state.catalog().members().contains(node)) checkMembers(node);
                 Site site = state.topology().siteOf(node);
@@ -127,25 +120,11 @@ final class StopCheck {
         }
 
         /** A final replica may not read a producer at its own site, so a live twin is not always enough. */
-        private void checkLastHop(long id) {
-            Query query = Objects.requireNonNull(state.findQuery(id));
-            var last = new Partition(id, query.plan().stages().size() - 1, "", 0, 1);
-            Map<Partition, List<Replica>> inputs = state.catalog().replicas().stream()
-                    .filter(replica -> replica.serving()
-                            && replica.partition().query() == id
-                            && !replica.partition().equals(last)
-                            && isAtLastHop(state, replica.partition()))
-                    .collect(Collectors.groupingBy(Replica::partition));
-            for (Replica end : state.replicasOf(last)) {
-                String site = state.topology().node(end.node()).site();
-                boolean guarded = Dataflow.guards(state.topology(), query, site);
-                Predicate<Replica> feeds = twin -> goesOn(twin)
-                        && !(guarded
-                                && state.topology().node(twin.node()).site().equals(site));
+        private void checkLastHop(Query query) {
+            for (Replica end : state.replicasOf(query.finalPartition()))
                 if (goesOn(end)
-                        && inputs.values().stream()
-                                .allMatch(twins -> twins.stream().anyMatch(feeds))) return;
-            }
+                        && state.inputsOfFinal(query, end.node()).stream()
+                                .allMatch(twins -> twins.stream().anyMatch(this::goesOn))) return;
             objections.add("no final replica of " + query.name() + " would have all its input; drain the node first");
         }
 

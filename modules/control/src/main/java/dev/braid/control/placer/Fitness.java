@@ -1,6 +1,7 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -10,6 +11,7 @@ import dev.braid.control.post.Shelf;
 import dev.braid.control.report.ClusterView;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
+import dev.braid.control.state.Copy;
 import dev.braid.control.state.Mishap;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -188,15 +191,14 @@ public final class Fitness {
 
     /** Twins do the same work, so a replica that lags or toils beside its twin points to its machine. So do stalls. */
     private Set<NodeId> slowNodes(ClusterState state) {
-        record Pace(NodeId node, long behind, long workNanos) {}
+        record Pace(Replica replica, long behind, long workNanos) {}
         var paces = new HashMap<Partition, List<Pace>>();
         for (Replica replica : state.catalog().replicas()) {
-            NodeReport node = view.report(replica.node());
-            Replicas.Report report = node == null ? null : node.replica(replica.partition());
-            if (node == null || report == null || !replica.serving() || report.nextWindow() == 0) continue;
+            Replicas.Report report = view.report(Copy.of(replica));
+            if (report == null || !replica.serving() || report.nextWindow() == 0) continue;
             paces.computeIfAbsent(replica.partition(), _ -> new ArrayList<>())
                     .add(new Pace(
-                            replica.node(),
+                            replica,
                             view.windowsBehind(replica.node(), report.nextWindow()),
                             report.workNanosPerWindow()));
         }
@@ -204,12 +206,24 @@ public final class Fitness {
         for (List<Pace> twins : paces.values())
             for (Pace pace : twins)
                 for (Pace twin : twins) {
-                    boolean lags = twin.behind() <= 1 && pace.behind() >= twin.behind() + LIMP_WINDOWS;
+                    boolean lags = twin.behind() <= 1
+                            && pace.behind() >= twin.behind() + LIMP_WINDOWS
+                            && !isStarved(state, pace.replica(), pace.behind());
                     boolean toils = pace.workNanos() > LIMP_WORK_NANOS
                             && pace.workNanos() > LIMP_WORK_RATIO * twin.workNanos()
                             && twin.workNanos() > 0;
-                    if (lags || toils) slow.add(pace.node());
+                    if (lags || toils) slow.add(pace.replica().node());
                 }
         return slow;
+    }
+
+    /** Only final replicas differ in what they may read, so one can lag beside its twins through a producer's fault. */
+    private boolean isStarved(ClusterState state, Replica replica, long behind) {
+        Query query = state.findQuery(replica.partition().query());
+        if (query == null || !replica.partition().equals(query.finalPartition())) return false;
+        Predicate<Replica> ahead = producer -> Progress.replicaBehind(view, query, Copy.of(producer)).stream()
+                .anyMatch(producerBehind -> producerBehind + LIMP_WINDOWS <= behind);
+        return state.inputsOfFinal(query, replica.node()).stream()
+                .anyMatch(twins -> twins.stream().noneMatch(ahead));
     }
 }
