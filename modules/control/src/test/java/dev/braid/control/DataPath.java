@@ -121,7 +121,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     rig.workNanos.applyAsLong(partition, self),
                     1000,
                     100,
-                    rig.stateBytes / partition.slices(),
+                    rig.failures.containsKey(self) ? 0 : rig.stateBytes / partition.slices(),
                     Math.max(0, next - 30),
                     rig.failures.get(self)));
         });
