@@ -1,0 +1,48 @@
+# Running the manual
+
+A model that wrote none of the product followed the README and `docs/` as a new user would. The machine had 32 cores and was shared,
+with a load average between 15 and 150, so the times are upper bounds.
+
+## The README's two commands
+
+A fresh clone with an empty Maven cache and no `../shared`, kept to 2 cores. Chromium, nginx, Prometheus and Alertmanager were installed.
+
+| Commit | `demo --seconds 30`, with the build | `test` |
+| --- | --- | --- |
+| 79992af | First result after 79 s. The promises held. | 17.6 minutes. 883 tests, none failed, and 18 skipped for want of the recordings. |
+
+## The examples
+
+These ran on 79992af, with 3 to 15 real nodes on loopback.
+
+| What | Result |
+| --- | --- |
+| `init`, `curl`, export, `braid run` against an export, every `GET` of the control API, the Java client | As written |
+| Every script in `examples/` and `sql.md` | Ran in `braid run`. All but the Java function and `regional-anomalies.sql`, which names other regions, also ran on a cluster. |
+| The agent with fping, RIPE Atlas and bgpdump | As written |
+| RIS Live, against a local mock that replayed a recording and then hung up | All 12 rows saved, and the agent reconnected |
+| TLS with a private authority; renewing a certificate; changing the secret; revoking | Worked with no node restarted |
+| nginx under a path prefix; Alertmanager; Prometheus with the rules | Worked, but for the agent behind the prefix |
+| Restarting, adding, draining, replacing and removing nodes; suspending, resuming and releasing a site | As written |
+| Backup and restore; `catalog recover` with two of three members killed, which then came back on empty disks | As written |
+| `lab plan`, `serve`, `load`, `watch` and `check` on five loopback addresses; the demo's fault endpoint | The promises held |
+| 238 resaved forms of CSV, JSON lines, RIS Live, fping, cluster and SQL files | No ordinary form was misread. RIS Live messages with an altered `type` are skipped in silence, and AS numbers written as `6939.0` give a null origin. The service sends neither. |
+
+## What was wrong
+
+| Found | Outcome |
+| --- | --- |
+| The agent had no way to trust a private authority, short of a Java trust store | It has `--ca` |
+| The agent and the Java client dropped a proxy's path prefix, and retried for ever | Fixed |
+| A token that stopped working ended the agent with a stack trace | One line. The manual says to restart agents when the secret changes. |
+| That agent was its site's only source, so every query then waited for it, as it would for 5 minutes | By design, but the README's limits didn't say so |
+| The installation steps started the service before its files existed, and left the secret unreadable to its user | Steps rewritten |
+| Nothing led from `init` to a first result, and terms such as trio, seal and placer were used unexplained | [Getting started](../docs/getting-started.md) and a [glossary](../docs/glossary.md) |
+
+## Not seen to work
+
+- **The dashboard in Grafana**, which could not be installed. Each of the 21 queries in its 12 panels returned data from a real
+  Prometheus that scraped nine nodes. Its layout and variables are unchecked.
+- **The unit under systemd**, which was not running. It passes `systemd-analyze verify`. Its command line ran from an unpacked release as the user
+  `braid`, with no capabilities, loaded the ahead-of-time cache and exited with 143 on SIGTERM. Its sandbox settings and `sysctl.conf` were not applied.
+- The real RIS Live service, and the simulator's two large examples at their full size.
