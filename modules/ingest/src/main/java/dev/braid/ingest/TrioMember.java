@@ -116,7 +116,7 @@ final class TrioMember implements Peer.Handler {
         reconciler = new Reconciler(platform, calls, name, store, holdings, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
         history = new History(loop, peers, ledger, reconciler);
-        watchdog = new Watchdog(loop, peers, roster, health, failed -> history.due(peers.get(1 - failed.slot())));
+        watchdog = new Watchdog(loop, peers, roster, health, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, new Sealing());
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history);
         closer = new Closer(loop, pulse, peers, ledger, roster, watchdog, agreement, new Closing(calls));

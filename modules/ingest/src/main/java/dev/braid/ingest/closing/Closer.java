@@ -39,9 +39,6 @@ public final class Closer {
     /** Sources that are still missing then may have reached only the other peer, through a member that has died. */
     private static final long STALL_MILLIS = 80;
 
-    /** While both peers answer, what one has and this member lacks is nearly always on its way. */
-    private static final long COPY_LAG_MILLIS = 30;
-
     private static final long LOOK_AGAIN_MILLIS = 100, FORWARDER_MILLIS = 10;
     /** Without sources the first member judges first, which saves an idle trio the others' messages. */
     private static final long IDLE_TURN_MILLIS = 25;
@@ -264,7 +261,8 @@ public final class Closer {
             if (!peer.isPrompt()) continue;
             boolean hasAll = window < roster.peerJudgedBefore(slot);
             if (hasAll ? askedForAll : askedStalled || bothPrompt || sinceEndMillis < STALL_MILLIS) continue;
-            long waitMillis = hasAll && bothPrompt ? peerJudgedAt + COPY_LAG_MILLIS - health.nowMillis() : 0;
+            long waitMillis =
+                    hasAll && bothPrompt ? peerJudgedAt + Peers.COPY_LAG_NANOS / 1_000_000 - health.nowMillis() : 0;
             if (waitMillis > 0) {
                 wakeIn(waitMillis);
                 return;

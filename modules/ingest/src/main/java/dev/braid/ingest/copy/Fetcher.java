@@ -16,8 +16,8 @@ import java.util.Set;
 
 /** Fetches particular records that something here is waiting for. Whoever waits asks again in every pass. */
 public final class Fetcher {
-    /** A copy that is on its way needs no asking, and while both peers answer it nearly always is. */
-    private static final long FIRST_WAIT_NANOS = 2_000_000, PATIENT_WAIT_NANOS = 30_000_000;
+    /** A copy that is on its way needs no asking. */
+    private static final long FIRST_WAIT_NANOS = 2_000_000;
 
     private static final long RETRY_NANOS = 100_000_000;
     private static final int MAX_WINDOWS = 32;
@@ -68,7 +68,7 @@ public final class Fetcher {
 
     private Attempt begin(long window) {
         var attempt = new Attempt();
-        loop.schedule(peers.bothPrompt() ? PATIENT_WAIT_NANOS : FIRST_WAIT_NANOS, () -> ask(window, attempt));
+        loop.schedule(peers.bothPrompt() ? Peers.COPY_LAG_NANOS : FIRST_WAIT_NANOS, () -> ask(window, attempt));
         return attempt;
     }
 

@@ -111,7 +111,7 @@ public final class History {
                 if (result != Reconciler.Result.FAILED) compared++;
                 if (compared == 2 || (whole && result == Reconciler.Result.DONE_WITH_WHOLE_PEER)) end(true);
                 else if (asked == 2 || ended) end(false);
-                else ask(peers.get(1 - peer.slot()));
+                else ask(peers.other(peer));
             });
         }
 

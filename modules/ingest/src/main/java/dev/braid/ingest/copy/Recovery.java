@@ -108,7 +108,7 @@ public final class Recovery {
             if (ready
                     || merged[peer.slot()]
                     || peer.isOpen()
-                    || !peers.get(1 - peer.slot()).isOpen()) continue;
+                    || !peers.other(peer).isOpen()) continue;
             merged[peer.slot()] = true;
             history.doWithout(peer);
             return peer.id();
@@ -117,7 +117,7 @@ public final class Recovery {
     }
 
     public void greet(Peer peer) {
-        new Greeting(members, ledger.progress(), agreement.undecided()).write(peer.send(Item.GREETING));
+        new Greeting(members, ledger.progress(), agreement.votes().undecided()).write(peer.send(Item.GREETING));
     }
 
     public void receive(Peer peer, Greeting greeting) {
@@ -143,7 +143,7 @@ public final class Recovery {
         if (!merged[0] || !merged[1]) return;
         agreement.advance();
         if (readyTicket == 0) {
-            agreement.withdrawBaselessVotes();
+            agreement.votes().withdrawBaselessVotes();
             readyTicket = store.log().barrier();
         }
         if (!store.log().reached(readyTicket)) return;
@@ -179,7 +179,7 @@ public final class Recovery {
         Greeting greeting = Objects.requireNonNull(sides[peer.slot()].greeting);
         ledger.skipTo(greeting.progress().settledBefore(), greeting.progress().oldestKept());
         ledger.closeBefore(greeting.progress().closedBefore());
-        for (Stance stance : greeting.undecided()) if (!agreement.inherit(stance)) return false;
+        for (Stance stance : greeting.undecided()) if (!agreement.votes().inherit(stance)) return false;
 
         return true;
     }
@@ -188,7 +188,7 @@ public final class Recovery {
         Side side = sides[peer.slot()];
         if (side.greeting == null || side.running || loop.nanos() - side.retryAtNanos < 0) return;
         // One peer at a time, or both would send everything.
-        Peer other = peers.get(1 - peer.slot());
+        Peer other = peers.other(peer);
         if (sides[other.slot()].running && (!ready || other.isPrompt())) return;
         side.running = true;
         ledger.skipTo(

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The other two members of a trio. */
 public final class Peers implements Iterable<Peer> {
+    /** While both peers answer, a copy that one has and this member lacks nearly always comes within this time. */
+    public static final long COPY_LAG_NANOS = 30_000_000;
+
     private final Loop loop;
     private final List<Peer> both = new ArrayList<>(2);
 
@@ -28,6 +31,10 @@ public final class Peers implements Iterable<Peer> {
 
     public Peer get(int slot) {
         return both.get(slot);
+    }
+
+    public Peer other(Peer peer) {
+        return get(1 - peer.slot());
     }
 
     public @Nullable Peer find(NodeId id) {

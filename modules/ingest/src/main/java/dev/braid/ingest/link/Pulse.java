@@ -40,6 +40,13 @@ public final class Pulse {
         });
     }
 
+    /** Whether a moment has come. If not, a pass will run when it does. */
+    public boolean isDue(long nanos) {
+        if (loop.nanos() - nanos >= 0) return true;
+        wakeAt(nanos);
+        return false;
+    }
+
     private void fire() {
         awake = false;
         pass.run();

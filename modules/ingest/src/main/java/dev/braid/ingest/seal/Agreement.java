@@ -5,9 +5,7 @@ import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
-import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
-import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.paxos.Acceptor;
@@ -17,13 +15,8 @@ import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each closed window's seal. Usually all three members close it with the same batches, and that settles it.
@@ -50,9 +43,6 @@ public final class Agreement {
 
     private static final int MAX_DOUBLINGS = 6;
 
-    /** A peer's copies normally arrive within this time of its closing. If not, whoever took them may have died. */
-    private static final long COPY_LAG_NANOS = 15_000_000;
-
     private final Loop loop;
     private final Pulse pulse;
     private final Store store;
@@ -61,7 +51,8 @@ public final class Agreement {
     private final Surroundings surroundings;
     private final Unions unions;
     private final NodeId self;
-    private final TreeMap<Long, Instance> instances = new TreeMap<>();
+    private final Votes votes;
+    private final Spelling spelling;
     private List<NodeId> members = List.of();
     private long catalogVersion;
     private long firstJudged = Long.MAX_VALUE;
@@ -76,6 +67,8 @@ public final class Agreement {
         this.peers = peers;
         this.surroundings = surroundings;
         unions = new Unions(store);
+        votes = new Votes(loop, store, ledger, unions);
+        spelling = new Spelling(pulse, peers, ledger, unions, surroundings::fetch);
     }
 
     public void configure(List<NodeId> trioMembers, long version) {
@@ -83,60 +76,18 @@ public final class Agreement {
         catalogVersion = version;
     }
 
-    /** Reads this member's own promises and votes back. */
+    public Votes votes() {
+        return votes;
+    }
+
     public void load() {
         advance();
-        for (long page = store.nextPage(Page.of(ledger.sealedBefore()));
-                page != Long.MAX_VALUE;
-                page = store.nextPage(page + 1))
-            for (Entry entry : store.entries(page)) {
-                Label label = entry.label();
-                if (label.kind() != Label.Kind.VOTE || label.firstWindow() < ledger.sealedBefore()) continue;
-                byte[] bytes = store.read(entry);
-                if (bytes == null) continue;
-                Stance stance = Stance.read(new WireReader(bytes));
-                instance(stance.window()).state = stance.acceptor();
-                instance(stance.window()).missing = stance.missing();
-                ledger.closeBefore(stance.window() + 1);
-            }
-    }
-
-    /** Everything that a starting peer must not go back on. */
-    public List<Stance> undecided() {
-        var stances = new ArrayList<Stance>();
-        for (Instance instance : instances.values())
-            if (instance.state.promised().isAbove(Ballot.NONE)) stances.add(instance.bareStance());
-        return stances;
-    }
-
-    /**
-     * Takes on a peer's promise, and its vote if the batches are here, as this member may have made them too and forgotten.
-     * False if out of room.
-     */
-    public boolean inherit(Stance stance) {
-        if (stance.window() < ledger.sealedBefore()) return true;
-        Instance instance = instance(stance.window());
-        if (instance.missing.isEmpty()) instance.missing = stance.missing();
-        Seal vote = stance.acceptor().value();
-        Acceptor<Seal> merged =
-                vote != null && unions.lacking(stance.window(), vote.batches()).isEmpty()
-                        ? instance.state.merge(stance.acceptor())
-                        : instance.state.promise(stance.acceptor().promised());
-        return merged.equals(instance.state) || change(instance, merged);
-    }
-
-    /** Withdraws votes whose batches were lost with this disk. No peer has those, so none of the votes can have won. */
-    public void withdrawBaselessVotes() {
-        for (Instance instance : instances.values()) {
-            Seal vote = instance.state.value();
-            if (vote != null && !unions.lacking(instance.window, vote.batches()).isEmpty())
-                change(instance, Acceptor.<Seal>blank().promise(instance.state.promised()));
-        }
+        votes.load();
     }
 
     /** Notes what this member would add to an open window's seal, besides batches. */
     public void judged(long window, List<SourceId> missing) {
-        Instance instance = instance(window);
+        Instance instance = votes.instance(window);
         Seal last = ledger.sealedBefore() > ledger.firstWindow() ? ledger.seal(ledger.sealedBefore() - 1) : null;
         instance.missing = missing;
         instance.announces = last != null && last.catalogVersion() >= catalogVersion ? 0 : catalogVersion;
@@ -146,60 +97,54 @@ public final class Agreement {
 
     /** Whether this member has only batches to add to a window's seal, and no earlier life of it had any. */
     public boolean isPlain(long window) {
-        Instance instance = instances.get(window);
+        Instance instance = votes.instances.get(window);
         return instance != null && instance.plain;
     }
 
     public void receivePlain(Peer peer, long window) {
-        if (isInReach(window)) instance(window).sides[peer.slot()].plain = true;
+        if (isInReach(window)) votes.instance(window).sides[peer.slot()].plain = true;
     }
 
     /** Closes the first open window, which the peers in slots 0 and 1 may have judged too. False if out of room. */
     public boolean close(boolean judgedBy0, boolean judgedBy1) {
-        Instance instance = instance(ledger.closedBefore());
+        Instance instance = votes.instance(ledger.closedBefore());
         boolean with0 = judgedBy0 || instance.sides[0].stance != null;
         return open(instance, with0, judgedBy1 || instance.sides[1].stance != null);
     }
 
     public boolean isClosedAtAPeer(long window) {
-        Instance instance = instances.get(window);
+        Instance instance = votes.instances.get(window);
         return instance != null && instance.anyPeerClosed();
     }
 
     public void receiveStance(Peer peer, Stance stance) {
         if (stance.onTime() == null) throw new MalformedException("a promise lacks its on-time set");
         if (!isInReach(stance.window())) return;
-        Instance instance = instance(stance.window());
+        Instance instance = votes.instance(stance.window());
         if (!instance.anyPeerClosed()) instance.changedAtNanos = loop.nanos();
         instance.sides[peer.slot()].stance = stance;
     }
 
     public void receiveDecided(Peer peer, long window, Seal seal) {
-        if (isInReach(window)) instance(window).sides[peer.slot()].decided = seal;
+        if (isInReach(window)) votes.instance(window).sides[peer.slot()].decided = seal;
     }
 
     public void receiveSpellOut(Peer peer, long window) {
-        Instance instance = instances.get(window);
-        Seal decided =
-                instance != null ? instance.decided : window < ledger.sealedBefore() ? ledger.seal(window) : null;
-        if (decided != null) decided.write(peer.send(Item.DECIDED).varint(window), true);
-        else if (instance != null) {
-            instance.sides[peer.slot()].wantsKeys = true;
-            instance.sides[peer.slot()].told = false;
-        }
+        spelling.answer(peer, window, votes.instances.get(window));
     }
 
     /** A session has begun or ended: nothing that was said in an earlier one counts. */
     public void forget(Peer peer) {
-        for (Instance instance : instances.values()) instance.sides[peer.slot()] = new Instance.Side();
+        for (Instance instance : votes.instances.values()) instance.sides[peer.slot()] = new Instance.Side();
     }
 
     /** Does whatever has become possible. Only a member that has merged with its peers may call this. */
     public void step() {
         long end = Math.min(ledger.closedBefore(), ledger.sealedBefore() + MAX_UNDECIDED);
-        for (long window = ledger.sealedBefore(); window < end; window++) instance(window);
-        if (!instances.isEmpty())
-            for (Instance instance : instances.tailMap(ledger.sealedBefore()).values())
+        for (long window = ledger.sealedBefore(); window < end; window++) votes.instance(window);
+        if (!votes.instances.isEmpty())
+            for (Instance instance :
+                    votes.instances.tailMap(ledger.sealedBefore()).values())
                 if (instance.decided == null) step(instance);
         advance();
     }
@@ -208,7 +153,7 @@ public final class Agreement {
     public void advance() {
         while (true) {
             long window = ledger.sealedBefore();
-            Instance instance = instances.get(window);
+            Instance instance = votes.instances.get(window);
             if (instance != null && instance.decided != null) ledger.record(instance.decided);
             Seal seal = ledger.advance();
             if (seal == null) {
@@ -218,23 +163,24 @@ public final class Agreement {
             }
             surroundings.sealed(window, seal);
         }
-        while (!instances.isEmpty() && instances.firstKey() < ledger.sealedBefore()) instances.pollFirstEntry();
+        while (!votes.instances.isEmpty() && votes.instances.firstKey() < ledger.sealedBefore())
+            votes.instances.pollFirstEntry();
     }
 
     private void step(Instance instance) {
         for (Peer peer : peers) {
             Seal decided = instance.sides[peer.slot()].decided;
-            BatchSet batches = decided == null ? null : spelledOut(instance, peer, decided.batches());
+            BatchSet batches = decided == null ? null : spelling.spelledOut(instance, peer, decided.batches());
             if (decided == null || batches == null) continue;
             decide(instance, decided.with(batches));
             return;
         }
         if (isUnanimous(instance)) {
-            decide(instance, new Seal(onTime(instance), List.of(), 0));
+            decide(instance, new Seal(spelling.onTime(instance), List.of(), 0));
             return;
         }
         for (Peer peer : peers) follow(instance, peer);
-        if (!isClosed(instance)) return;
+        if (!ledger.isClosed(instance.window)) return;
         if (!instance.state.promised().isAbove(Ballot.NONE))
             open(instance, peers.get(0).isPrompt(), peers.get(1).isPrompt());
         propose(instance);
@@ -251,7 +197,7 @@ public final class Agreement {
             return false;
         for (Instance.Side side : instance.sides) {
             if (!side.plain || side.stance == null) return false;
-            if (!onTime(instance).matches(Objects.requireNonNull(side.stance.onTime()))) return false;
+            if (!spelling.onTime(instance).matches(Objects.requireNonNull(side.stance.onTime()))) return false;
         }
         return true;
     }
@@ -265,12 +211,12 @@ public final class Agreement {
         if (vote != null
                 && theirs.accepted().isAbove(own.accepted())
                 && !own.promised().isAbove(theirs.accepted())) {
-            BatchSet batches = held(instance, peer, vote.batches());
-            if (batches != null) change(instance, own.accept(theirs.accepted(), vote.with(batches)));
+            BatchSet batches = spelling.held(instance, peer, vote.batches());
+            if (batches != null) votes.change(instance, own.accept(theirs.accepted(), vote.with(batches)));
         }
-        if (isClosed(instance)
+        if (ledger.isClosed(instance.window)
                 && theirs.promised().isAbove(instance.state.promised())
-                && !isStanding(theirs.promised())) change(instance, instance.state.promise(theirs.promised()));
+                && !isStanding(theirs.promised())) votes.change(instance, instance.state.promise(theirs.promised()));
     }
 
     /** Casts the first vote of this member's ballot, once a peer has promised it. */
@@ -287,16 +233,16 @@ public final class Agreement {
             if (!proposal.promised()) continue;
             boolean bound = instance.state.value() != null || stance.acceptor().value() != null;
             BatchSet theirs = Objects.requireNonNull(stance.onTime());
-            BatchSet onTime = bound ? theirs : held(instance, peer, theirs);
+            BatchSet onTime = bound ? theirs : spelling.held(instance, peer, theirs);
             if (onTime == null) continue;
             Seal seal = proposal.pick(() -> union(instance, onTime, stance.missing()));
-            BatchSet batches = held(instance, peer, seal.batches());
-            if (batches != null && change(instance, instance.state.accept(ballot, seal.with(batches)))) return;
+            BatchSet batches = spelling.held(instance, peer, seal.batches());
+            if (batches != null && votes.change(instance, instance.state.accept(ballot, seal.with(batches)))) return;
         }
     }
 
     private Seal union(Instance instance, BatchSet theirs, List<SourceId> theirMissing) {
-        BatchSet batches = onTime(instance).union(theirs);
+        BatchSet batches = spelling.onTime(instance).union(theirs);
         // The ledger raises a seal's version to that of the one before, which the first lacks.
         long version = instance.window == ledger.firstWindow() ? catalogVersion : instance.announces;
         return new Seal(batches, unions.missing(instance.window, batches, instance.missing, theirMissing), version);
@@ -312,10 +258,10 @@ public final class Agreement {
         else if (isStanding(instance.state.promised()) && instance.state.value() == null) turns = Math.max(1, rank());
         long wait = (turns * (STAGGER_NANOS + 2 * (roundTrip + store.log().syncNanos())))
                 << Math.min(instance.attempts, MAX_DOUBLINGS);
-        if (!isDue(instance.changedAtNanos + wait)) return;
+        if (!pulse.isDue(instance.changedAtNanos + wait)) return;
         instance.attempts++;
         instance.own = instance.state.promised().next(loop.random());
-        change(instance, instance.state.promise(instance.own));
+        votes.change(instance, instance.state.promise(instance.own));
     }
 
     /**
@@ -327,7 +273,7 @@ public final class Agreement {
         if (with0) first = Math.min(first, members.indexOf(peers.get(0).id()));
         if (with1) first = Math.min(first, members.indexOf(peers.get(1).id()));
         if (members.get(first).equals(self)) instance.own = standing(first);
-        return change(instance, instance.state.promise(standing(first)));
+        return votes.change(instance, instance.state.promise(standing(first)));
     }
 
     private boolean isStanding(Ballot ballot) {
@@ -352,7 +298,7 @@ public final class Agreement {
             if (side.told || !peer.status().ready()) continue;
             side.told = true;
             instance.changedAtNanos = loop.nanos();
-            new Stance(instance.window, instance.state, onTime(instance), instance.missing)
+            new Stance(instance.window, instance.state, spelling.onTime(instance), instance.missing)
                     .write(peer.send(Item.STANCE), side.wantsKeys);
         }
     }
@@ -380,66 +326,7 @@ public final class Agreement {
         return state.value() != null && state.accepted().equals(state.promised());
     }
 
-    /** The set spelled out, once this member holds all of its batches. Until then it asks for what it lacks. */
-    private @Nullable BatchSet held(Instance instance, Peer peer, BatchSet set) {
-        BatchSet batches = spelledOut(instance, peer, set);
-        if (batches == null || (instance.onTime != null && batches.matches(instance.onTime))) return batches;
-        List<Digest> lacking = unions.lacking(instance.window, batches);
-        if (lacking.isEmpty()) return batches;
-        surroundings.fetch(instance.window, lacking);
-        return null;
-    }
-
-    private @Nullable BatchSet spelledOut(Instance instance, Peer peer, BatchSet set) {
-        if (set.isSpelledOut()) return set;
-        Seal vote = instance.state.value();
-        if (vote != null && vote.batches().matches(set)) return vote.batches();
-        Instance.Side side = instance.sides[peer.slot()];
-        BatchSet own = isClosed(instance) || unions.held(instance.window) == set.size() ? onTime(instance) : null;
-        if (own != null && own.matches(set)) return own;
-        boolean copiesMayCome = !isClosed(instance) && unions.held(instance.window) < set.size() && peers.bothPrompt();
-        if (copiesMayCome && !isDue(instance.changedAtNanos + 2 * COPY_LAG_NANOS)) return null;
-        if (!side.askedForKeys) peer.send(Item.SPELL_OUT).varint(instance.window);
-        side.askedForKeys = true;
-        return null;
-    }
-
-    private BatchSet onTime(Instance instance) {
-        if (!isClosed(instance)) return unions.onTime(instance.window);
-        if (instance.onTime == null) instance.onTime = unions.onTime(instance.window);
-        return instance.onTime;
-    }
-
-    /** Writes a new promise or vote, and closes the window with it. False if out of room. */
-    private boolean change(Instance instance, Acceptor<Seal> state) {
-        var out = new WireWriter();
-        new Stance(instance.window, state, null, instance.missing).write(out, true);
-        if (!store.log().hasRoom(out.size())) return false;
-        ledger.closeBefore(Math.max(ledger.closedBefore(), instance.window + 1));
-        store.add(Label.of(Label.Kind.VOTE, instance.window), out.toBytes());
-        instance.state = state;
-        instance.ticket = store.log().urgentBarrier();
-        if (instance.closingTicket == 0) instance.closingTicket = instance.ticket;
-        instance.changedAtNanos = loop.nanos();
-        for (Instance.Side side : instance.sides) side.told = false;
-        return true;
-    }
-
-    private boolean isDue(long nanos) {
-        if (loop.nanos() - nanos >= 0) return true;
-        pulse.wakeAt(nanos);
-        return false;
-    }
-
-    private boolean isClosed(Instance instance) {
-        return instance.window < ledger.closedBefore();
-    }
-
     private boolean isInReach(long window) {
         return window >= ledger.sealedBefore() && window < ledger.sealedBefore() + 16 * MAX_UNDECIDED;
-    }
-
-    private Instance instance(long window) {
-        return instances.computeIfAbsent(window, _ -> new Instance(window, loop.nanos()));
     }
 }

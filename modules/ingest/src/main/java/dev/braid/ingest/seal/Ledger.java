@@ -51,6 +51,10 @@ public final class Ledger {
         return closedBefore;
     }
 
+    boolean isClosed(long window) {
+        return window < closedBefore;
+    }
+
     public long sealedBefore() {
         return sealedBefore;
     }
