@@ -159,6 +159,25 @@ class FoundBugsTest {
     }
 
     @Test
+    void aCloseThatOutlivesItsBatchesMakesNoSourceLate() {
+        for (int run = 0; run < 120; run++) {
+            var other = new TestSite(run).start();
+            other.wires.delayNanos = 4_000_000;
+            other.addProbes(6, false);
+            other.run(3000).machine(0).kill();
+            other.run(2000).machine(1).disk().syncNanos = 80_000_000;
+            other.runToPhase(5 + run % 4 * 10).machine(1).losePower();
+            other.machine(1).disk().syncNanos = 1_000_000;
+            other.run(10).world.machines().forEach(Machine::start);
+            // The two may have inherited its close by now, and not yet its batches.
+            other.run(run / 4).machine(2).kill();
+            other.machine(2).disk().wipe();
+            other.run(200).machine(2).start();
+            Promises.check(other.run(5000));
+        }
+    }
+
+    @Test
     void aMemberThatIsBehindRemembersWhichWindowANewSourceWasPromised() {
         RandomFaultsTest.run(204_449);
     }

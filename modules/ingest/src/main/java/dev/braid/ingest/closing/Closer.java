@@ -89,8 +89,8 @@ public final class Closer {
     }
 
     public void step() {
-        while (roster.judgedBefore() - ledger.sealedBefore() < Agreement.MAX_UNDECIDED && judge()) {}
-        long judgedBefore = roster.judgedBefore();
+        while (ledger.judgedBefore() - ledger.sealedBefore() < Agreement.MAX_UNDECIDED && judge()) {}
+        long judgedBefore = ledger.judgedBefore();
         for (long window = ledger.closedBefore(); window < judgedBefore && isSeconded(window); window++)
             if (!agreement.close(window < roster.peerJudgedBefore(0), window < roster.peerJudgedBefore(1))) break;
         if (roster.awaitedCount() == 0 && judgedBefore == ledger.closedBefore()) return;
@@ -108,12 +108,12 @@ public final class Closer {
 
     /** Whether a window has ended, and the next batch may be the one that it lacks. */
     public boolean isWaiting() {
-        return waitingWindow == roster.judgedBefore();
+        return waitingWindow == ledger.judgedBefore();
     }
 
     /** The sources that the first window to be judged is waiting for. */
     public List<SourceId> waitingFor() {
-        return ids(uncovered(roster.judgedBefore()));
+        return ids(uncovered(ledger.judgedBefore()));
     }
 
     /** Looks at the sources again in the next pass. */
@@ -149,7 +149,7 @@ public final class Closer {
             polls.answered(peer, id, value);
             return;
         }
-        if (roster.peersJudgedBefore() <= roster.judgedBefore()) peerJudgedAt = health.nowMillis();
+        if (roster.peersJudgedBefore() <= ledger.judgedBefore()) peerJudgedAt = health.nowMillis();
         roster.peerJudged(peer.slot(), value >>> 1);
         if ((value & 1) != 0) agreement.receivePlain(peer, (value >>> 1) - 1);
     }
@@ -162,7 +162,7 @@ public final class Closer {
 
     /** False if the next window has to wait. */
     private boolean judge() {
-        long window = roster.judgedBefore();
+        long window = ledger.judgedBefore();
         long now = peers.siteMillis();
         long due = Windows.endMillis(window);
         if (now >= due && roster.awaitedCount() == 0 && agreement.rank() > 0 && !isSeconded(window))
@@ -183,7 +183,8 @@ public final class Closer {
                     roster.awaitedCount(),
                     absent.getFirst().name());
         agreement.judged(window, absent);
-        roster.judged(window, absent, now);
+        ledger.judged(window);
+        roster.gaveUp(window, absent, now);
         return true;
     }
 

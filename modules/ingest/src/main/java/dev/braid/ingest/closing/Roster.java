@@ -41,7 +41,6 @@ public final class Roster {
     private final ArrayList<Source> awaited = new ArrayList<>();
     private final Blame blame;
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
-    private long judgedBefore;
     private final long[] peersJudgedBefore = new long[2];
 
     /** Shared by nearly all the batches of a window. */
@@ -84,7 +83,7 @@ public final class Roster {
     /** The first window that is sure to wait for the source: it is awaited here since, and no peer had judged that. */
     public long awaitedFrom(SourceId id) {
         Source source = sources.get(id);
-        long here = source != null && source.awaited ? source.awaitedFromWindow : judgedBefore();
+        long here = source != null && source.awaited ? source.awaitedFromWindow : ledger.judgedBefore();
         return Math.max(here, peersJudgedBefore());
     }
 
@@ -127,7 +126,7 @@ public final class Roster {
         blame.excuseIfOutOfTouch(source);
         Marks marks = held.marks();
         if (!source.awaited || marks.awaitedFrom() >= source.awaitedFromWindow) return held;
-        return held.with(source.id, new Marks(marks.countsFrom(), marks.ownFrom(), judgedBefore()));
+        return held.with(source.id, new Marks(marks.countsFrom(), marks.ownFrom(), ledger.judgedBefore()));
     }
 
     /** Starts afresh from the batches of the live windows. */
@@ -207,16 +206,6 @@ public final class Roster {
         return false;
     }
 
-    /** The first window that may still wait for a source. */
-    long judgedBefore() {
-        return Math.max(judgedBefore, ledger.closedBefore());
-    }
-
-    void judged(long window, List<SourceId> missing, long nowMillis) {
-        judgedBefore = window + 1;
-        gaveUp(window, missing, nowMillis);
-    }
-
     long peersJudgedBefore() {
         return Math.max(peersJudgedBefore[0], peersJudgedBefore[1]);
     }
@@ -264,6 +253,7 @@ public final class Roster {
 
     private Label hear(Source source, Label batch, int taker, boolean joins, long nowMillis) {
         long open = ledger.closedBefore();
+        long countsFrom = ledger.countsFrom();
         if (batch.until() > source.stopsUntil) {
             if (batch.from() > source.stopsUntil) source.coverage.add(source.stopsUntil, batch.from(), openMillis());
             source.stopsUntil = Source.UNENDING;
@@ -286,18 +276,18 @@ public final class Roster {
         source.coverage.add(batch.from(), batch.until(), openMillis());
         source.heard(health.nowMillis());
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
-        if (!source.awaited) return batch.with(source.id, new Marks(open, open, Marks.NEVER));
-        long reach = Math.min(source.newestUntil, source.reach(judgedBefore()));
+        if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
+        long reach = Math.min(source.newestUntil, source.reach(ledger.judgedBefore()));
         source.excuse.hear(nowMillis - reach, nowMillis - source.newestUntil, source.stream, health);
         blame.excuseIfOutOfTouch(source);
         // A member that is behind must remember the window that the taker will promise.
         long from = taker == SELF
-                ? judgedBefore()
-                : Math.max(judgedBefore(), batch.marks().awaitedFrom());
+                ? ledger.judgedBefore()
+                : Math.max(ledger.judgedBefore(), batch.marks().awaitedFrom());
         source.markedFromWindow = Math.max(
                 source.markedFromWindow, taker == SELF ? from : batch.marks().awaitedFrom());
-        if (awaitedMarks.ownFrom() != open || awaitedMarks.awaitedFrom() != from)
-            awaitedMarks = new Marks(open, open, from);
+        var marks = new Marks(countsFrom, open, from);
+        if (!marks.equals(awaitedMarks)) awaitedMarks = marks;
         return batch.with(source.id, awaitedMarks);
     }
 
@@ -321,7 +311,7 @@ public final class Roster {
 
     private void await(Source source, Label batch, long nowMillis) {
         source.awaited = true;
-        source.awaitedFromWindow = judgedBefore();
+        source.awaitedFromWindow = ledger.judgedBefore();
         source.awaitedAt = health.nowMillis();
         source.since = batch.from();
         source.excuse = new Excuse();
@@ -351,6 +341,6 @@ public final class Roster {
     }
 
     private long openMillis() {
-        return Windows.startMillis(judgedBefore());
+        return Windows.startMillis(ledger.judgedBefore());
     }
 }

@@ -149,6 +149,7 @@ public final class Recovery {
         if (!store.log().reached(readyTicket)) return;
         ready = true;
         LOG.info("Merged with {}, from window {} on", members, ledger.sealedBefore());
+        agreement.votes().reconsiderBaselessCloses();
         roster.rebuild(store, peers.siteMillis());
         for (Peer peer : peers) {
             peer.send(Item.STATUS);

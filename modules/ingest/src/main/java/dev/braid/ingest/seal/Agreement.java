@@ -180,7 +180,7 @@ public final class Agreement {
             return;
         }
         for (Peer peer : peers) follow(instance, peer);
-        if (!ledger.isClosed(instance.window)) return;
+        if (instance.window >= ledger.countsFrom()) return;
         if (!instance.state.promised().isAbove(Ballot.NONE))
             open(instance, peers.get(0).isPrompt(), peers.get(1).isPrompt());
         propose(instance);

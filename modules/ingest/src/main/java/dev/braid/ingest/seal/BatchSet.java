@@ -64,6 +64,10 @@ public final class BatchSet {
         return size;
     }
 
+    BatchSet withoutKeys() {
+        return new BatchSet(fingerprint, size, null);
+    }
+
     boolean isSpelledOut() {
         return encoded != null;
     }

@@ -36,9 +36,13 @@ final class Instance {
     /** See {@link Agreement#isPlain}. */
     boolean plain;
 
-    /** Known once the window is closed, and fixed from then on. */
+    /** Known once the window is judged and closed, and fixed from then on. */
     @Nullable
     BatchSet onTime;
+
+    /** The largest on-time set that a member is known to have closed with, in this life or another, without its keys. */
+    @Nullable
+    BatchSet closedWith;
 
     /** The ballot that this member is proposing with. */
     @Nullable
@@ -59,7 +63,8 @@ final class Instance {
         return sides[0].stance != null || sides[1].stance != null;
     }
 
-    Stance bareStance() {
-        return new Stance(window, state, null, missing);
+    /** For the disk, or a greeting. */
+    Stance stance(Acceptor<Seal> acceptor) {
+        return new Stance(window, acceptor, closedWith, missing);
     }
 }

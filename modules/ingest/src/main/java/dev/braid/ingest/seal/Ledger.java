@@ -12,7 +12,7 @@ import dev.braid.wire.WireWriter;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A member's frontiers and its decided seals. Windows close in order and are sealed in order. */
+/** A member's frontiers and its decided seals. Windows are judged, closed and sealed in order. */
 public final class Ledger {
     /** A kept batch may begin this much earlier, and its receipt needs the seals of all its windows. */
     public static final long MARGIN_WINDOWS = Label.MAX_SPAN_MILLIS / Windows.LENGTH_MILLIS + 1;
@@ -25,6 +25,8 @@ public final class Ledger {
     private final Store store;
     private final long firstWindow;
     private final LinkedHashMap<Long, Seal> recent = new LinkedHashMap<>(16, 0.75f, true);
+    private long judgedBefore;
+    private long closedAtStartBefore;
     private long closedBefore;
     private long sealedBefore;
     private long settledBefore;
@@ -45,6 +47,26 @@ public final class Ledger {
     /** The trio seals every window from this one on. Rows before it are late. */
     public long firstWindow() {
         return firstWindow;
+    }
+
+    /** The first window that may still wait for a source. */
+    public long judgedBefore() {
+        return Math.max(judgedBefore, closedBefore > closedAtStartBefore ? closedBefore : sealedBefore);
+    }
+
+    public void judged(long window) {
+        judgedBefore = window + 1;
+    }
+
+    /** Takes the closed windows from this one on for not yet judged, until a later one closes. */
+    void judgeAgainFrom(long window) {
+        judgedBefore = window;
+        closedAtStartBefore = closedBefore;
+    }
+
+    /** The first window whose on-time set a new batch joins. Only from {@link #closedBefore} on may a receipt say so. */
+    public long countsFrom() {
+        return Math.min(closedBefore, judgedBefore());
     }
 
     public long closedBefore() {

@@ -55,7 +55,7 @@ final class Spelling {
     }
 
     BatchSet onTime(Instance instance) {
-        if (!ledger.isClosed(instance.window)) return unions.onTime(instance.window);
+        if (instance.window >= ledger.countsFrom()) return unions.onTime(instance.window);
         if (instance.onTime == null) instance.onTime = unions.onTime(instance.window);
         return instance.onTime;
     }

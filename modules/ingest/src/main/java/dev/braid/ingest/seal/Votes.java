@@ -12,6 +12,7 @@ import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A member's promises and votes on the undecided windows, which it keeps on disk and a starting peer inherits. */
 public final class Votes {
@@ -40,8 +41,10 @@ public final class Votes {
                 byte[] bytes = store.read(entry);
                 if (bytes == null) continue;
                 Stance stance = Stance.read(new WireReader(bytes));
-                instance(stance.window()).state = stance.acceptor();
-                instance(stance.window()).missing = stance.missing();
+                Instance instance = instance(stance.window());
+                instance.state = stance.acceptor();
+                instance.missing = stance.missing();
+                instance.closedWith = stance.onTime();
                 ledger.closeBefore(stance.window() + 1);
             }
     }
@@ -50,7 +53,7 @@ public final class Votes {
     public List<Stance> undecided() {
         var stances = new ArrayList<Stance>();
         for (Instance instance : instances.values())
-            if (instance.state.promised().isAbove(Ballot.NONE)) stances.add(instance.bareStance());
+            if (instance.state.promised().isAbove(Ballot.NONE)) stances.add(instance.stance(instance.state));
         return stances;
     }
 
@@ -62,6 +65,7 @@ public final class Votes {
         if (stance.window() < ledger.sealedBefore()) return true;
         Instance instance = instance(stance.window());
         if (instance.missing.isEmpty()) instance.missing = stance.missing();
+        if (size(stance.onTime()) > size(instance.closedWith)) instance.closedWith = stance.onTime();
         Seal vote = stance.acceptor().value();
         Acceptor<Seal> merged =
                 vote != null && unions.lacking(stance.window(), vote.batches()).isEmpty()
@@ -79,11 +83,25 @@ public final class Votes {
         }
     }
 
+    /**
+     * A close may outlive an unacknowledged batch that it rested on. The last windows to have lost one are judged again, and
+     * so wait for its source. That is safe only with proof of the loss: a seal that needed no vote had its batches on three
+     * disks, and any other takes account of the votes.
+     */
+    public void reconsiderBaselessCloses() {
+        long window = ledger.closedBefore();
+        while (window > ledger.sealedBefore() && hasLostABatch(window - 1)) window--;
+        ledger.judgeAgainFrom(window);
+    }
+
     /** Writes a new promise or vote, and closes the window with it. False if out of room. */
     boolean change(Instance instance, Acceptor<Seal> state) {
         var out = new WireWriter();
-        new Stance(instance.window, state, null, instance.missing).write(out, true);
+        BatchSet closingWith = ledger.isClosed(instance.window) ? null : unions.onTime(instance.window);
+        if (closingWith != null) instance.closedWith = closingWith.withoutKeys();
+        instance.stance(state).write(out, true);
         if (!store.log().hasRoom(out.size())) return false;
+        if (closingWith != null) instance.onTime = closingWith;
         ledger.closeBefore(Math.max(ledger.closedBefore(), instance.window + 1));
         store.add(Label.of(Label.Kind.VOTE, instance.window), out.toBytes());
         instance.state = state;
@@ -96,5 +114,14 @@ public final class Votes {
 
     Instance instance(long window) {
         return instances.computeIfAbsent(window, _ -> new Instance(window, loop.nanos()));
+    }
+
+    private boolean hasLostABatch(long window) {
+        Instance instance = instances.get(window);
+        return instance != null && unions.onTime(window).size() < size(instance.closedWith);
+    }
+
+    private static int size(@Nullable BatchSet set) {
+        return set == null ? 0 : set.size();
     }
 }

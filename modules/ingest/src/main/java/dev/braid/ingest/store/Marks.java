@@ -8,7 +8,7 @@ import dev.braid.wire.WireWriter;
  *
  * @param countsFrom the batch is in this member's on-time sets from here on
  * @param ownFrom the member's first open window at the time, and the only mark that a receipt may rest on. It is above
- *     {@code countsFrom} when that was inherited from a peer.
+ *     {@code countsFrom} when that was inherited from a peer, or the window was being judged again.
  * @param awaitedFrom the first window in which the batch's source was then awaited, or {@link #NEVER}
  */
 public record Marks(long countsFrom, long ownFrom, long awaitedFrom) {

@@ -60,6 +60,9 @@ final class Model {
         Member me = state.members[self];
         if (mayStore(me) && !me.holds()) step(self, (_, next) -> next.mark = me.closed ? State.LATE : State.ON_TIME);
         if (!isReady(me)) return;
+        // The loss of some other batch shows that there was no unanimous seal, as State.misleads checks for this one.
+        boolean judgesAgain = me.reborn && me.closed && !(state.unanimous && has(Rule.JUDGE_AGAIN_ONLY_AFTER_A_LOSS));
+        if (judgesAgain && !me.holds()) step(self, (_, next) -> next.mark = State.INHERITED);
         if (!me.closed && me.promised > 0) step(self, (_, next) -> next.closed = true);
         for (int owner = 0; owner <= self && owner < standingBallots && me.promised == 0; owner++) {
             int ballot = owner + 1;
@@ -142,6 +145,7 @@ final class Model {
         if (alike < (has(Rule.UNANIMITY_OF_THREE) ? 3 : 2)) return;
         state.sealedWith |= first.counts();
         state.sealedWithout |= !first.counts();
+        state.unanimous = true;
         outcomes.add("sealed without a vote");
     }
 
@@ -261,6 +265,8 @@ final class Model {
         long packed = state.pack();
         if (!seen.add(packed)) return;
         if (violation == null) violation = state.violation();
+        // Not a promise, so it must not pass for the harm of dropping a rule.
+        if (violation == null && rules.size() == Rule.values().length && state.misleads()) violation = "a false loss";
         queue.push(packed);
     }
 }

@@ -34,5 +34,7 @@ enum Rule {
     /** Equal on-time sets seal a window without a vote only if all three members have closed it. */
     UNANIMITY_OF_THREE,
     /** And only if none has restarted, since a vote for another set may be left from its earlier life. */
-    UNANIMITY_OF_FIRST_LIVES
+    UNANIMITY_OF_FIRST_LIVES,
+    /** A restarted member counts a new batch in a closed window only if that can't have been sealed without a vote. */
+    JUDGE_AGAIN_ONLY_AFTER_A_LOSS
 }

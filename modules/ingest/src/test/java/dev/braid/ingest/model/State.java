@@ -64,7 +64,7 @@ final class State {
     int from, to;
     int lastBallot = 1;
     boolean diskLost, restarted;
-    boolean onTimeReceipt, sealedWith, sealedWithout;
+    boolean onTimeReceipt, sealedWith, sealedWithout, unanimous;
 
     void dropMessage() {
         message = Member.unpack(0);
@@ -79,12 +79,20 @@ final class State {
         return (onTimeReceipt || sealedWith) && !held ? "a batch is lost" : null;
     }
 
+    /** Whether a merged member lacks the batch of a seal that needed no vote, and would take that for proof of none. */
+    boolean misleads() {
+        for (Member member : members)
+            if (unanimous && sealedWith && member.pulled == BOTH && !member.counts()) return true;
+        return false;
+    }
+
     long pack() {
         long flags = bit(diskLost)
                 | bit(restarted) << 1
                 | bit(onTimeReceipt) << 2
                 | bit(sealedWith) << 3
-                | bit(sealedWithout) << 4;
+                | bit(sealedWithout) << 4
+                | bit(unanimous) << 5;
         long packed = (((flags << 2 | lastBallot) << 2 | from) << 2 | to) << 9 | (message.pack() & SAID);
         for (Member member : members) packed = packed << 14 | member.pack();
         return packed;
@@ -104,6 +112,7 @@ final class State {
         state.onTimeReceipt = (bits >> 8 & 1) != 0;
         state.sealedWith = (bits >> 9 & 1) != 0;
         state.sealedWithout = (bits >> 10 & 1) != 0;
+        state.unanimous = (bits >> 11 & 1) != 0;
         return state;
     }
 
