@@ -49,10 +49,6 @@ public final class Subscription {
         owner.remove(feed, this);
     }
 
-    ResultFeed feed() {
-        return feed;
-    }
-
     void tick() {
         if (!subscriber.ready()) fetched.clear();
         advance();
