@@ -43,6 +43,7 @@ final class ToyQuery implements CompiledQuery {
         int brokenSalt = -1;
         int limitedSalt = -1;
         final long[] heapBytesBySalt = new long[2];
+        long siteRunners;
         long siteRuns;
         long freshStarts;
         long restores;
@@ -101,6 +102,7 @@ final class ToyQuery implements CompiledQuery {
 
     @Override
     public SiteRunner siteRunner(int stage, String region, String site) {
+        knobs.siteRunners++;
         return (window, _) -> {
             knobs.siteRuns++;
             long[] values = new long[KEYS];

@@ -4,12 +4,10 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.ingest.SealedLog;
-import dev.braid.operators.SiteRunner;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Envelope;
-import dev.braid.replica.flow.MemoryBudget;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.flow.Worker;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** A site stage at one member of its trio. It has no state, and computes a window from the seal when that is wanted. */
 final class SiteStage {
@@ -31,7 +28,7 @@ final class SiteStage {
     private final Surroundings around;
     private final Partition partition;
     private final QueryCode code;
-    private final Site site;
+    private final SiteRunners runners;
     private final Worker worker;
     private final Outlets outlets;
     private final Runnable idle;
@@ -50,7 +47,6 @@ final class SiteStage {
             Consumer<String> failed) {
         this.around = around;
         this.partition = partition;
-        this.site = site;
         this.code = code;
         this.idle = idle;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
@@ -58,6 +54,7 @@ final class SiteStage {
         worker = new Worker(around.spareLane(), failed);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
         firstNeeded = Dataflow.firstNeeded(query, partition.stage());
+        runners = new SiteRunners(code, partition, site, around.memory());
         live = new Track();
         old = new Track();
         live.prepare();
@@ -95,40 +92,27 @@ final class SiteStage {
         return outlets.needed(window);
     }
 
-    /** Frees the second runner, whose tables are as large as the live one's, unless it has been used since the last call. */
-    void tidy() {
-        if (!old.busy && !old.used && old.runner != null) {
-            old.runner = null;
-            old.memory.close();
-            old.memory = around.memory().open(partition);
-        }
-        old.used = false;
-    }
-
     boolean isCostly() {
         return worker.isCostly();
     }
 
     void close() {
         worker.stop();
-        live.close();
-        old.close();
+        runners.close();
+        live.letGo();
+        old.letGo();
         outlets.close();
     }
 
-    /** One window at a time, with a runner of its own. */
+    /** One window at a time. */
     final class Track {
-        private MemoryBudget.Account memory = around.memory().open(partition);
-        private @Nullable SiteRunner runner;
         private Runnable release = () -> {};
         private boolean busy;
-        private boolean used;
         private long last;
 
         /** Keeps the track for a window that is being read. */
         void claim(long window) {
             busy = true;
-            used = true;
             last = window;
         }
 
@@ -154,22 +138,14 @@ final class SiteStage {
 
         private void prepare() {
             busy = true;
-            worker.run(true, this::runner, _ -> finish());
+            worker.run(true, runners::prepare, _ -> finish());
         }
 
         private Frame frameOf(SealedLog.SealedWindow sealed, List<Integer> partCounts) {
             var envelope = new Envelope(
                     Coverage.of(partition.zone(), stream, sealed.missingSources()),
-                    runner().run(sealed.window(), sealed.batches()));
+                    runners.run(sealed.window(), sealed.batches()));
             return Frame.divided(sealed.window(), envelope, code, partition.stage(), partCounts);
-        }
-
-        private SiteRunner runner() {
-            if (runner == null) {
-                runner = code.get().siteRunner(partition.stage(), site.region(), site.name());
-                runner.meter(memory);
-            }
-            return runner;
         }
 
         private void finish() {
@@ -177,11 +153,6 @@ final class SiteStage {
             busy = false;
             letGo();
             idle.run();
-        }
-
-        private void close() {
-            memory.close();
-            letGo();
         }
 
         private void letGo() {

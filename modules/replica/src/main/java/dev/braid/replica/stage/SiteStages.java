@@ -40,7 +40,7 @@ public final class SiteStages {
         this.around = around;
         this.site = site;
         this.log = log;
-        log.watch(this::sealed);
+        log.watch(this::pump);
     }
 
     public SealedLog log() {
@@ -67,11 +67,6 @@ public final class SiteStages {
     public FrameStreams.@Nullable Source open(StreamName name, FrameStreams.Outlet outlet) {
         SiteStage stage = stages.get(name.partition());
         return stage == null ? null : stage.open(name, outlet);
-    }
-
-    private void sealed() {
-        pump();
-        for (SiteStage stage : stages.values()) stage.tidy();
     }
 
     private void wanted(long window) {
