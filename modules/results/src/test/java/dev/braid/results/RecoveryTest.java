@@ -6,11 +6,13 @@ import dev.braid.catalog.Partition;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
@@ -190,6 +192,87 @@ class RecoveryTest {
         rig.run(15);
         assertThat(rig.report("a2-2", REGION_A).caughtUp()).isFalse();
         assertThat(rig.worstDelayFrom(rig.now() - 20)).isLessThan(HEALTHY_MILLIS);
+    }
+
+    /** With no final replica at their sites, every consumer has two stand-ins, which are as many senders as it asks. */
+    @Test
+    void replicasThatComeBackEmptyTakeOverFromTwoStandIns() {
+        rig.start(HISTORY);
+        rig.replicas.removeIf(replica -> replica.partition().stage() == ToyQuery.FINAL_STAGE
+                && replica.node().name().startsWith("a"));
+        rig.publish();
+        rig.run(80.5);
+        for (String node : List.of("a1-1", "a2-1")) rig.wipe(node);
+        rig.run(20);
+        for (String mate : List.of("a1-2", "a2-2"))
+            assertThat(rig.report(mate, REGION_A).caughtUp()).isTrue();
+        rig.world.machines().forEach(Machine::start);
+        rig.run(15);
+        for (String node : List.of("a1-1", "a2-1"))
+            assertThat(rig.report(node, REGION_A).caughtUp()).isTrue();
+        for (String mate : List.of("a1-2", "a2-2"))
+            assertThat(rig.report(mate, REGION_A).caughtUp()).isFalse();
+    }
+
+    /** A rolling restart stops the twin on that word. With no history or a young query, a replica is right from its start. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, 70, 0, false",
+        "0, 70, 0, true",
+        "60, 10, 0, false",
+        "60, 10, 30, true",
+        "60, 70, 0, false",
+        "60, 70, 30, true"
+    })
+    void aRestartedReplicaCallsItselfCaughtUpOnlyWhenItsTwinCanBeStopped(
+            int history, int age, int workMillis, boolean emptyDisk) {
+        rig.knobs.values().forEach(knobs -> knobs.stateBytes = 50 << 20);
+        rig.start(history).run(age);
+        rig.consoles.removeIf(console -> console.node.equals("a1-1"));
+        Machine restarted = rig.world.machine("a2-1");
+        restarted.kill();
+        if (emptyDisk) restarted.disk().wipe();
+        rig.run(8);
+        restarted.extraWorkNanos = workMillis * 1_000_000L;
+        restarted.start();
+        rig.run(0.01);
+        assertThat(rig.world.runUntil(() -> rig.report("a2-1", REGION_A).caughtUp(), Duration.ofSeconds(30)))
+                .isTrue();
+        restarted.extraWorkNanos = 0;
+        long stoppedAt = rig.now();
+        rig.world.machine("a1-1").kill();
+        rig.run(5);
+        assertThat(rig.worstDelayFrom(stoppedAt)).isLessThan(HEALTHY_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.01, 0.3, 0.9})
+    void standInsMeetTheDeadlineWhenBothReplicasFreeze(double secondsIntoAWindow) {
+        rig.start(HISTORY).run(80 + secondsIntoAWindow);
+        rig.consoles.removeIf(console -> console.node.equals("a1-1"));
+        for (String node : List.of("a1-1", "a2-1")) rig.world.machine(node).pause();
+        rig.run(8);
+        assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(Windows.DEADLINE_MILLIS);
+    }
+
+    @Test
+    void replicasThatFreezeForASecondCostOnlyAFewWindowsOfReplay() {
+        rig.start(HISTORY).run(80);
+        for (String node : List.of("a1-1", "a2-1")) rig.world.machine(node).pause();
+        rig.run(1.2);
+        for (String node : List.of("a1-1", "a2-1")) rig.world.machine(node).resume();
+        rig.run(8);
+        assertThat(rig.knobs.get("a1-2").freshStarts).isOne();
+        assertThat(rig.report("a1-2", REGION_A).nextWindow()).isLessThan(Rig.FIRST + 30);
+        rig.assertCurrent();
+    }
+
+    @Test
+    void oldWindowsOfASiteStageTakeNoSecondRunner() {
+        rig.knobs.values().forEach(knobs -> knobs.stateBytes = 50 << 20);
+        restartAndLeanOn("a1-1");
+        assertThat(rig.knobs.get("a1-2").siteRunners).isOne();
+        assertThat(rig.knobs.get("a1-3").siteRunners).isOne();
     }
 
     @Test

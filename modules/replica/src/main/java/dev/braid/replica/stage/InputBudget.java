@@ -2,8 +2,8 @@ package dev.braid.replica.stage;
 
 /** Shares a node's room for waiting input among the runs that are behind. */
 public final class InputBudget {
+    static final int STEADY_WINDOWS = 5;
     private static final int LEAST_WINDOWS = 2;
-    private static final int STEADY_WINDOWS = 5;
     private static final int MOST_WINDOWS = 64;
 
     /** What may pile up for as long as another input is missing, which can be hours. */

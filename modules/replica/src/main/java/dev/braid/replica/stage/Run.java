@@ -34,6 +34,7 @@ final class Run implements Input.Listener {
     private final Listener listener;
     private final MemoryBudget.Account memory;
     private final Computation computation;
+    private final long first;
     private final long rightFrom;
     private final List<Input> inputs = new ArrayList<>();
     private List<Consumer<Snapshot>> snapshotTakers = new ArrayList<>();
@@ -65,7 +66,7 @@ final class Run implements Input.Listener {
         loop = assignment.around.loop();
         memory = assignment.around.memory().open(assignment.partition);
         computation = new Computation(assignment.code, assignment.partition.stage(), origin, memory);
-        next = origin.window();
+        first = next = origin.window();
         finishedNanos = loop.nanos();
         List<Stage.Edge> edges = assignment.stage.inputs();
         for (int i = 0; i < edges.size(); i++) {
@@ -143,6 +144,12 @@ final class Run implements Input.Listener {
         end = window;
         pace(pace);
         pump();
+    }
+
+    /** Makes it wait after the few windows that it asks for at first, or lets it go on. */
+    void holdBack(boolean held) {
+        long window = held ? first + InputBudget.STEADY_WINDOWS : Long.MAX_VALUE;
+        if (window != end) stopBefore(window);
     }
 
     /** Calls back at the next boundary between windows, if the run gets there. */

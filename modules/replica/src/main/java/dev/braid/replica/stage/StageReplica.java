@@ -33,6 +33,7 @@ public final class StageReplica {
     private static final long EXPECTED_MILLIS = 350;
 
     private static final int PROVING_WINDOWS = 2;
+    private static final long PROVING_NANOS = PROVING_WINDOWS * Windows.LENGTH_MILLIS * 1_000_000;
     private static final int REPORTED_DIGESTS = 8;
 
     /** A spool holds about this much, or two hours. Older frames are computed again if they are ever wanted. */
@@ -51,6 +52,7 @@ public final class StageReplica {
     private final SnapshotShelf shelf;
     private final TreeMap<Long, Digest> digests = new TreeMap<>();
     private final Average outputBytes = new Average();
+    private final long startNanos;
     private Loop.@Nullable Timer timer;
     private @Nullable StandIn standIn;
     private long reviewedNanos;
@@ -79,7 +81,7 @@ public final class StageReplica {
         front = new Front(assignment, origins, spool, outcomes);
         backlist = new Backlist(assignment, origins, spool, front, outcomes);
         shelf = new SnapshotShelf(assignment);
-        reviewedNanos = loop.nanos();
+        startNanos = reviewedNanos = loop.nanos();
         reviewIn(0);
         front.startIfNew();
     }
@@ -101,6 +103,7 @@ public final class StageReplica {
     /** Makes it a replica that consumers have called and the catalog doesn't know of, or an ordinary one again. */
     public void standsIn(boolean standsIn) {
         standIn = standsIn ? new StandIn(loop) : null;
+        if (front.live() instanceof Run live) live.holdBack(standsIn);
     }
 
     /** Whether it stands in, and some consumer still calls for that. */
@@ -179,7 +182,7 @@ public final class StageReplica {
     /** Consumers take up to two windows to notice that a replica has restarted, and until then its twin is alone. */
     private boolean isProven(Run live) {
         boolean idle = live.next() > assignment.around.liveEdge() || live.next() >= assignment.limit();
-        return idle || digests.size() >= PROVING_WINDOWS;
+        return idle || (digests.size() >= PROVING_WINDOWS && loop.nanos() - startNanos >= PROVING_NANOS);
     }
 
     private void wanted(long window) {
@@ -200,8 +203,9 @@ public final class StageReplica {
         reviewedNanos = loop.nanos();
         if (woken) front.woken();
         boolean onTime = front.onTime();
-        boolean calm = onTime && backlist.idle();
-        if (!calm) recover(onTime);
+        boolean calm = onTime && backlist.idle() && !isOnCall();
+        if (calm) level = false;
+        else recover(onTime);
         Run live = front.live();
         if (live != null) {
             if (onTime) live.pace(Pace.STEADY);
@@ -213,20 +217,29 @@ public final class StageReplica {
         }
         spool.flush();
         shelf.tidy();
-        if (!calm) reviewIn(TROUBLED_REVIEW_NANOS);
+        if (!calm) reviewIn(isOnCall() ? StandIn.REVIEW_NANOS : TROUBLED_REVIEW_NANOS);
     }
 
     private void recover(boolean onTime) {
         Twins twins = Twins.ask(assignment, backlist.firstOwed());
         if (standIn != null) {
-            if (!standIn.mayStart(twins)) return;
+            if (!standIn.mayStart(twins) && !twins.answering().isEmpty()) return;
             twins = twins.withoutTheSilent();
         }
         if (!onTime) front.steer(twins);
+        Run live = front.live();
+        // The first few windows cost little, and open the paths to every producer while the twins may yet answer.
+        if (live != null) live.holdBack(isOnCall());
+        if (isOnCall()) return;
         backlist.review(twins);
         backlist.serveSpooled();
-        Run live = front.live();
+        live = front.live();
         level = live != null && live.stalled() && twins.settled() && twins.servingNext() <= live.next();
+    }
+
+    /** Whether it has been called to stand in, and is still giving its twins the time to answer. */
+    private boolean isOnCall() {
+        return standIn != null && !standIn.hasStarted();
     }
 
     private void trimSpool(long next) {

@@ -4,12 +4,15 @@ import dev.braid.platform.Loop;
 
 /** The terms of a replica that consumers have called, because those in the catalog are silent. */
 final class StandIn {
+    /** How often one that has not started looks at its twins. A site mate that is well has answered by then. */
+    static final long REVIEW_NANOS = 50_000_000;
+
     private static final long CALL_NANOS = 5_000_000_000L;
 
     /** A replica that is merely starved must not be given a rival, whose replay would starve the machines further. */
     private static final long SILENCE_NANOS = 600_000_000;
 
-    /** Reviews come every 200 ms. If this node is as slow as that, others' silence proves nothing. */
+    /** If this node is as slow as this, others' silence proves nothing. */
     private static final long STALL_NANOS = 300_000_000;
 
     private final Loop loop;
@@ -29,6 +32,10 @@ final class StandIn {
 
     boolean isCalled() {
         return loop.nanos() - calledNanos < CALL_NANOS;
+    }
+
+    boolean hasStarted() {
+        return started;
     }
 
     /** It takes no consumer's word, since that one may be the one that is cut off. */
