@@ -1,15 +1,15 @@
 # Checking the assumptions
 
-Two models that wrote none of the code read it against what it relies on, looking for lost data, wrong answers, leaked
+Three models that wrote none of the code read it against what it relies on, looking for lost data, wrong answers, leaked
 secrets and ways for one client to stop a node. Findings come from reading unless a run is mentioned.
 
 | Reading | Covered |
 | --- | --- |
 | First | `wire`, `storage`, `client`, the parsers in `frame`, the node's disk and UDP shell, most of `gateway`, and the overlay's datagrams, sessions and races |
 | Second | Nearly all of `sql`, the operators' expressions, joins, rankings and sliding groups, the finishing of aggregates, `runner`, the agent, exports, alerts, the overlay's coding, the plain JSON reader, and most of the console's `data/` |
+| Third | All of the main code of `wire`, `platform`, `frame`, `cluster`, `client`, `agent`, `sql`, `gateway`, `node`, `admin`, `cli` and the console's scripts; the operators' accumulators; and what changed in the other modules from `1efb5bc` to `79992af` |
 
-**Not read by either:** the operators' hash tables, accumulators and frame codec, which the comparisons with DuckDB cover, and the
-overlay's choice of paths and the console's views, which have only their authors' tests.
+**Not read by any:** the simulator's faults and operator since `1efb5bc`, and whatever changed after `79992af`, apart from the fixes below.
 
 ## What was compared
 
@@ -26,6 +26,9 @@ overlay's choice of paths and the console's views, which have only their authors
 | Calcite simplifies nothing, so its null and overflow rules never apply | The same, and runs | True: only its parser and validator run. Its types matter only in what they refuse. |
 | A pattern of `DateTimeFormatter` refuses an impossible date | What we knew of its resolver styles; a test now holds it | **By default it doesn't:** it moves 30 February to the month's last day. |
 | Any square part of a Cauchy matrix can be inverted | Our code alone | Repair and source indexes never meet, so no pivot is zero. A rebuilt frame is also checked against its digest. |
+| A try-with-resources can take any exception from `close` | A test | **Not the one that its body threw.** A refusal left `StreamWriter` as "Self-suppression not permitted". |
+| `HttpClient`'s connect timeout covers a WebSocket's handshake | A test | **It doesn't,** so the agent waited for ever on a server that accepted and said nothing. |
+| `tryLock` returns null for a file that is locked | A test | **Only if another process has it.** Within one process it throws. |
 | Tokens | Our code alone | HMAC under a key derived for that purpose, compared in constant time before anything is parsed. Expiry and revocation are checked on cached tokens and running streams too. A session can't prolong itself. |
 | An export that fails can't pass for a whole one | Our code alone | It ends with an error line and a reset. On a real trio, `braid run` over an export gave the 14 windows that the node had served. |
 
@@ -97,15 +100,33 @@ power cut. The tests were not run against the old code.
 | A damaged `catalog/vote` passed in silence for a lost one, and a rename on a full disk threw. | Damage is logged and recovered from peers, and the write reports failure. |
 | An Alertmanager password with a `/` or `^` was quoted in an exception. | The message leaves it out. |
 
+The third reading, and trying the manual's examples, found these. Each has a test that failed on the old code, except the two
+marked †, whose tests came with the fix.
+
+| Fault | Now |
+| --- | --- |
+| **One node's 421, 401 or 404 stopped a writer,** though the other two would have saved the batch. A replaced node answers 421. | Such a refusal is final only once every node has given it. A majority would fail sooner on a bad token while a node is down, but would stop a probe whose list had two replaced nodes. |
+| A listener that threw ended one of the four sending threads in silence. | The batch is settled, and the writer reports the listener's failure. |
+| A proxy's path prefix was dropped, and its error page was reported as bad JSON. | The prefix is kept, and the status is named. The page is still not final, since a proxy can be mended. |
+| A stream with a space or a comma in a column's name refused every batch of the Java client. † | The description is compared whole before it is parsed. |
+| The agent counted pings again from fping's cumulative intervals. | It stops once a target's count has grown in six intervals running. The test's input is made up, since fping 5.1 has no such mode. |
+| `braid_warning` left out the replicas' warnings. † | `Member` lists those of all its parts. |
+| Every replica and query version that had gone left an empty directory. | A directory goes with its last file. |
+
 ## Left as it is
 
-- A node that starts on an old disk accepts a token that was revoked since, until it gets the present catalog. It can't tell
+- A node that starts on an old or empty disk accepts a token that was revoked since, until it gets the present catalog. It can't tell
   that from being cut off, and a node that is cut off must go on taking batches.
 - A forged datagram costs a key derivation, with no limit on the rate. Opening one under the wrong secret took 3.4 to 8 µs once
   compiled, against 0.4 to 1.2 µs for a good one (three rounds of 100,000, in one process). Receiving it costs more than that here, and a
   limit would let forgeries crowd out real new sessions. Keep the peer port behind a firewall.
-- A session is never given a new key, and the cluster's secret opens all recorded traffic.
-- The agent would count pings again from fping's cumulative intervals, which look like the usual ones.
+- A session is never given a new key, and the cluster's secret opens all recorded traffic. Mending that takes a key exchange, which
+  old nodes don't speak.
+- The first five of fping's cumulative intervals are still counted, and all of them if some interval has no ping.
+- A column's name outside Latin-1 can't travel in the `Braid-Columns` header, so the Java client's batches for such a stream should be
+  refused and set aside. This was not run. JSON is not affected.
+- The warnings `reload-failed` and `alertmanager-failing` are in a node's log and metrics, but not in `braid status`.
+- The agent reads its token file once, so a new token needs a restart.
 
 ## Fault tests that changed
 
@@ -129,7 +150,8 @@ commands passed. The demo took 2.5 minutes with its build, with no wrong answer 
 
 A second run of the tests, at `6459c6e`, was stopped after 30 minutes in its last class, `ConsoleTest`, on a machine that kept pausing it. Two tests
 had failed, and both passed on later commits. One expected an old message. The other, `twinsThatDisagreeStopTheirQueryAndNoOther`, saw the query run
-two windows too long. It was not changed, and we didn't find out why it failed.
+two windows too long. That was a real fault, and no matter of timing: it fails at the parent of `1eb352c` and passes there, where a replica
+began to tell the final replicas of a dispute.
 
 The examples for sending, HTTP, `braid run` and SQL, and most of the operator's commands, ran from a
 release's archive, with three nodes where they needed a cluster. One was wrong: the Java example wrote and read with one token. `systemd-analyze verify` and `promtool` accept the unit, the rules
@@ -139,11 +161,14 @@ with a scrape.
 ## Style
 
 A search for repeated runs of eight lines found 96 pairs, 92 of them alike only in shape, as constructors are. A search for names that
-are used once found one dead method, which is gone.
+are used once found one dead method, which is gone. A later search of the bytecode for members that nothing uses found a few more.
 
 | Was | Now |
 | --- | --- |
 | HMAC set-up in two places, and the check for misspelt columns in two | `Hmac`, `UnknownFields` |
 | `StreamWriter` cut batches and delivered them. `RefusedException` also read replies. | `Courier`, `Replies` |
+| `Connection` held the operator's options, an HTTP client and TLS set-up. `--cluster` was declared three times, and a key made in two places. | `ControlClient`, `Trust`, `ClusterOption`; `token` and `keygen` are in `admin` |
+| Three tests each wrote a cluster file and found free ports. | `OneSite` |
+| `ArchitectureTest` had its own copy of the manual's layers, and allowed cycles inside a module. | It reads the manual's table, and forbids them between a module's packages. |
 | Locking and syncing a directory, in the node and in the client | Kept: each is a call or two of the JDK's, and the client can't depend on the node. |
 | Reading events, in the client and in the lab | Kept: the lab checks a node from outside, with none of the client's code. |
