@@ -26,6 +26,8 @@ These ran on 79992af, with 3 to 15 real nodes on loopback.
 | Restarting, adding, draining, replacing and removing nodes; suspending, resuming and releasing a site | As written |
 | Backup and restore; `catalog recover` with two of three members killed, which then came back on empty disks | As written |
 | `lab plan`, `serve`, `load`, `watch` and `check` on five loopback addresses; the demo's fault endpoint | The promises held |
+| `lab cost` and `simulate`, at small sizes | As written |
+| `lab run scenarios/crash.yaml`, seed 779321466 | **Failed.** Answers were exact, but one window of 70 took 2.6 s when a node was frozen. |
 | 238 resaved forms of CSV, JSON lines, RIS Live, fping, cluster and SQL files | No ordinary form was misread. RIS Live messages with an altered `type` are skipped in silence, and AS numbers written as `6939.0` give a null origin. The service sends neither. |
 
 ## What was wrong
