@@ -5,6 +5,7 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -130,9 +131,13 @@ final class Segment {
             return false;
         }
         in.u8();
+        // Unshared, the sources' names would be half of a page's memory.
+        var sources = new HashMap<SourceId, SourceId>();
         while (in.remaining() > 0) {
             int position = in.bounded(Integer.MAX_VALUE);
-            sink.accept(new Entry(Label.read(in), this, position));
+            Label label = Label.read(in);
+            SourceId source = sources.computeIfAbsent(label.source(), first -> first);
+            sink.accept(new Entry(label.with(source, label.marks()), this, position));
         }
         return true;
     }
