@@ -123,7 +123,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     100,
                     rig.failures.containsKey(self) ? 0 : rig.stateBytes / partition.slices(),
                     Math.max(0, next - 30),
-                    rig.failures.get(self)));
+                    rig.outgrown.test(partition) ? "too big" : rig.failures.get(self)));
         });
         return reports;
     }

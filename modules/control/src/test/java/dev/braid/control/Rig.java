@@ -35,6 +35,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleBiFunction;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
@@ -74,6 +75,9 @@ final class Rig {
 
     /** Nodes whose replicas report a failure. */
     final Map<NodeId, String> failures = new HashMap<>();
+
+    /** Partitions that are too big for any node. */
+    Predicate<Partition> outgrown = _ -> false;
 
     /** For each query name and window, the version that some gateway has handed out. */
     final Map<String, Long> handedOut = new HashMap<>();

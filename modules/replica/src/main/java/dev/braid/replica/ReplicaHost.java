@@ -104,9 +104,10 @@ public final class ReplicaHost implements Replicas {
     }
 
     public void catalog(Catalog catalog) {
+        Dataflow before = dataflow;
         dataflow = new Dataflow(catalog, self);
         failures.keySet().removeIf(query -> !running(query));
-        outgrown.keySet().removeIf(partition -> !isPlaced(partition));
+        if (before != null) outgrown.keySet().removeIf(partition -> mayFitNow(partition, before));
         code.keySet().removeIf(query -> !running(query));
         follow(dataflow);
         retired.keySet().removeIf(partition -> !running(partition.query()));
@@ -134,12 +135,13 @@ public final class ReplicaHost implements Replicas {
                     "that query gives no more windows",
                     "remove the cause, then replace the query"));
         for (Failure failure : outgrown.values())
-            warnings.add(new Warning(
-                    "stage-outgrown",
-                    "a stage of " + failure.query() + " is too big for " + self + ": " + failure.reason(),
-                    failure.sinceMillis(),
-                    "that query is late until the placer has split the stage",
-                    "if this lasts, see that the cluster has a placer"));
+            if (Objects.requireNonNull(dataflow).isHere(failure.partition()))
+                warnings.add(new Warning(
+                        "stage-outgrown",
+                        "a stage of " + failure.query() + " is too big for " + self + ": " + failure.reason(),
+                        failure.sinceMillis(),
+                        "that query is late until the placer has split the stage",
+                        "if this lasts, see that the cluster has a placer"));
         for (StageReplica replica : replicas.values()) replica.addWarnings(warnings);
         return warnings;
     }
@@ -293,11 +295,10 @@ public final class ReplicaHost implements Replicas {
         return usable ? Objects.requireNonNull(dataflow).query(partition.query()) : null;
     }
 
-    private boolean isPlaced(Partition partition) {
-        return Objects.requireNonNull(dataflow)
-                .replicas(partition.query(), partition.stage(), partition.zone())
-                .stream()
-                .anyMatch(replica -> replica.partition().equals(partition));
+    /** A slice that has taken over gets another try, since the replicas that it had to fit beside are gone. */
+    private boolean mayFitNow(Partition partition, Dataflow before) {
+        Dataflow now = Objects.requireNonNull(dataflow);
+        return !now.isHere(partition) || (now.isServed(partition) && !before.isServed(partition));
     }
 
     private boolean running(long query) {

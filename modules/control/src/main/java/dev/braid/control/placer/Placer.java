@@ -30,7 +30,7 @@ public final class Placer {
         final Heat heat = new Heat(loop, view, handovers, shelf.state());
         final Migrations migrations = new Migrations(loop, view, fitness, pacing, handovers);
         final Steering steering = new Steering(loop, view, fitness, trouble, pacing, heat, Placer.this::workSoon);
-        final Rescues rescues = new Rescues(loop, view, fitness, heat, handovers, Placer.this::workSoon);
+        final Rescues rescues = new Rescues(loop, view, fitness, heat, pacing, handovers, Placer.this::workSoon);
         final Upkeep upkeep = new Upkeep(loop, view, fitness, succession);
     }
 

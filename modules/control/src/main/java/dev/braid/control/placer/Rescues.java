@@ -2,19 +2,25 @@ package dev.braid.control.placer;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.control.placement.Rebalancer;
 import dev.braid.control.placement.Survey;
 import dev.braid.control.report.ClusterView;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
+import dev.braid.control.state.Copy;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Move;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,16 +40,26 @@ final class Rescues {
     private final ClusterView view;
     private final Fitness fitness;
     private final Heat heat;
+    private final Pacing pacing;
     private final Handovers handovers;
     private final Runnable planned;
     private List<Move> plan = List.of();
     private boolean planning;
+    private long rescuedInVersion;
 
-    Rescues(Loop loop, ClusterView view, Fitness fitness, Heat heat, Handovers handovers, Runnable planned) {
+    Rescues(
+            Loop loop,
+            ClusterView view,
+            Fitness fitness,
+            Heat heat,
+            Pacing pacing,
+            Handovers handovers,
+            Runnable planned) {
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
         this.heat = heat;
+        this.pacing = pacing;
         this.handovers = handovers;
         this.planned = planned;
     }
@@ -51,11 +67,14 @@ final class Rescues {
     /** Plans the splits off the loop. A new query is stopped instead, since it never fitted and may be meant not to. */
     void review(ClusterState state, Draft draft) {
         var needs = new ArrayList<Need>();
-        for (Replicas.Report report : outgrown(state)) {
-            Partition partition = report.partition();
+        Map<Copy, String> outgrown = outgrown(state);
+        for (Move move : List.copyOf(draft.moves)) callOffIfTooBig(state, draft, move, outgrown.keySet());
+        for (Replica replica : List.copyOf(draft.replicas)) {
+            Partition partition = replica.partition();
+            String reason = outgrown.get(Copy.of(replica));
+            if (reason == null || !draft.replicas.contains(replica)) continue;
             Query query = state.findQuery(partition.query());
-            if (query == null || !isCurrent(draft, partition) || hastenSplit(state, draft, partition)) continue;
-            String reason = Objects.requireNonNull(report.failure());
+            if (query == null || hastenSplit(state, draft, partition)) continue;
             int slices = Math.min(Heat.mostSlices(state), SPLIT_FACTOR * partition.slices());
             if (slices <= partition.slices() || heat.isOnProbation(query.id()))
                 handovers.stop(state, draft, query.id(), reason);
@@ -90,12 +109,16 @@ final class Rescues {
         plan = List.of();
     }
 
-    private List<Replicas.Report> outgrown(ClusterState state) {
-        var reports = new ArrayList<Replicas.Report>();
+    /** A node that has not heard of the last rescue may still hold what that has freed. */
+    private Map<Copy, String> outgrown(ClusterState state) {
+        var reasons = new HashMap<Copy, String>();
         for (Node node : state.topology().nodes())
-            if (view.report(node.id()) instanceof NodeReport report)
-                report.replicas().stream().filter(Replicas.Report::outgrown).forEach(reports::add);
-        return reports;
+            if (view.report(node.id()) instanceof NodeReport report && report.version() >= rescuedInVersion)
+                for (Replicas.Report replica : report.replicas())
+                    if (replica.outgrown())
+                        reasons.put(
+                                new Copy(replica.partition(), node.id()), Objects.requireNonNull(replica.failure()));
+        return reasons;
     }
 
     private static List<Move> plan(Survey survey, long now, List<Need> needs) {
@@ -106,13 +129,16 @@ final class Rescues {
                 .toList();
     }
 
-    /** A report may be older than the split that answered it. */
-    private static boolean isCurrent(Draft draft, Partition partition) {
-        return draft.replicas.stream().anyMatch(replica -> replica.partition().equals(partition));
+    /** A joiner that doesn't fit says nothing about the replicas that serve, and only a repair can't be done without. */
+    private void callOffIfTooBig(ClusterState state, Draft draft, Move move, Set<Copy> outgrown) {
+        if (move.cause() == Move.Cause.REPAIR || Collections.disjoint(move.joiners(), outgrown)) return;
+        LOG.info("Giving up the move of {}, which does not fit", state.describe(move.partition()));
+        draft.cancel(move);
+        pacing.ended(move, false);
     }
 
     /** A split that is under way has some of the history already. */
-    private static boolean hastenSplit(ClusterState state, Draft draft, Partition outgrown) {
+    private boolean hastenSplit(ClusterState state, Draft draft, Partition outgrown) {
         for (Move move : draft.moves)
             if (move.cause() == Move.Cause.RESLICE
                     && Draft.sameZone(move.partition(), outgrown)
@@ -123,13 +149,13 @@ final class Rescues {
         return false;
     }
 
-    private static void serveAtOnce(ClusterState state, Draft draft, Move move) {
+    private void serveAtOnce(ClusterState state, Draft draft, Move move) {
         LOG.warn(
-                "{} has outgrown a limit, and now runs as {} slices on {}: {}",
+                "{} and its other slices now run on {}, since the stage has outgrown a limit: {}",
                 state.describe(move.partition()),
-                move.partition().slices(),
                 Migrations.nodes(move.joiners()),
                 move.reason());
         draft.finish(move);
+        rescuedInVersion = draft.version;
     }
 }

@@ -62,6 +62,13 @@ public final class Dataflow {
         return placed.contains(query) && queries.containsKey(query);
     }
 
+    /** Whether the catalog puts a replica of it on this node. */
+    public boolean isHere(Partition partition) {
+        return replicas(partition.query(), partition.stage(), partition.zone()).stream()
+                .anyMatch(replica ->
+                        replica.partition().equals(partition) && replica.node().equals(self));
+    }
+
     public boolean isServed(Partition partition) {
         for (Replica replica : replicas(partition.query(), partition.stage(), partition.zone()))
             if (replica.serving() && replica.partition().equals(partition)) return true;
