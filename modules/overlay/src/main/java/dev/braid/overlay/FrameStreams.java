@@ -76,6 +76,9 @@ public interface FrameStreams {
         /** Frames below this window travel as catch-up, because a twin of the receiver has passed them. */
         void neededFrom(long window);
 
+        /** Says that catch-up is too slow. Senders then make it live traffic, on a narrow cable about a window a second of it. */
+        void insist(boolean insists);
+
         void senders(List<NodeId> senders);
 
         void close();

@@ -38,4 +38,14 @@ public interface Messenger {
 
     /** The measured round trip, or a guess for a peer that has not answered yet. */
     long roundTripNanos(NodeId peer);
+
+    /** Whether the way to a peer is so full that questions about a delay would add to it. */
+    default boolean jammed(NodeId peer) {
+        return false;
+    }
+
+    /** Whether the way to a peer has lately been shown to have little room. */
+    default boolean narrow(NodeId peer) {
+        return false;
+    }
 }

@@ -78,6 +78,16 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
     }
 
     @Override
+    public boolean jammed(NodeId peer) {
+        return messages.jammed(peer);
+    }
+
+    @Override
+    public boolean narrow(NodeId peer) {
+        return messages.narrow(peer);
+    }
+
+    @Override
     public long roundTripNanos(NodeId peer) {
         return messages.roundTripNanos(peer);
     }

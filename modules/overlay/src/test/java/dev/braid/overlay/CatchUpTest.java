@@ -64,6 +64,47 @@ class CatchUpTest {
         compare(1.3, 3, 180);
     }
 
+    /** One of the usual receivers needs more than the cable has to spare, just to keep up. */
+    @Test
+    void aReceiverThatInsistsGainsWithoutCrowdingOthersOut() {
+        var job = new Job(BadNetworkTest.SEED);
+        Globe globe = job.globe;
+        globe.cap(AMERICA, EUROPE, 1.3 * job.usualMegabits(AMERICA, EUROPE), 250);
+        globe.run(15);
+        var small = job.small.stream()
+                .filter(reader -> reader.crosses(AMERICA, EUROPE))
+                .toList();
+        var large = new ArrayList<>(job.large.stream()
+                .filter(reader -> reader.crosses(AMERICA, EUROPE))
+                .toList());
+        Traffic.Reader laggard = large.removeFirst();
+        long from = job.traffic.window();
+        globe.run(30);
+        long smallBefore = Traffic.percentile(Traffic.delays(small, from), 99);
+        long largeBefore = Traffic.percentile(Traffic.delays(large, from), 99);
+
+        laggard.end = laggard.next;
+        globe.run(35);
+        laggard.end = Long.MAX_VALUE;
+        globe.on(laggard.node, _ -> {
+            laggard.subscription.neededFrom(Long.MAX_VALUE);
+            laggard.subscription.insist(true);
+            laggard.subscription.allowBefore(laggard.next + laggard.ahead);
+        });
+        from = job.traffic.window();
+        globe.world.runUntil(() -> laggard.next >= job.traffic.window() - 2, Duration.ofSeconds(180));
+
+        long smallAfter = Traffic.percentile(Traffic.delays(small, from), 99);
+        long largeAfter = Traffic.percentile(Traffic.delays(large, from), 99);
+        System.out.printf(
+                "insisting: small p99 %d to %d, large %d to %d, %d s (Mbit/s %.1f)%n",
+                smallBefore, smallAfter, largeBefore, largeAfter, job.traffic.window() - from, job.megabits());
+        assertThat(laggard.next).isGreaterThanOrEqualTo(job.traffic.window() - 2);
+        assertThat(smallAfter).isLessThanOrEqualTo(smallBefore + 25);
+        // Large frames had shared out the time that it left unused, and take some windows to give it back.
+        assertThat(largeAfter).isLessThanOrEqualTo(largeBefore + 200);
+    }
+
     @Test
     void underALooseCap() {
         compare(4, 1, 30);

@@ -30,6 +30,23 @@ class FrameStreamsTest {
         assertThat(globe.bytes(Globe.AMERICA, Globe.EUROPE)).isLessThan((long) (20 * 200_000 * 1.12));
     }
 
+    /** As when its own input is paced over the cable that the far sender would use. */
+    @Test
+    void aNearSenderThatIsAlwaysLateIsWaitedFor() {
+        var reader = traffic.stream(50_000, "ams-1", "ams-2", "nyc-1");
+        long before = 0;
+        for (int second = 0; second < 20; second++) {
+            if (second == 5) before = globe.bytes("nyc", "ams");
+            traffic.stuck.add("ams-2");
+            globe.run(0.7);
+            traffic.stuck.remove("ams-2");
+            globe.on("ams-2", _ -> traffic.taps.get("ams-2").forEach(Traffic.Tap::answer));
+            globe.run(0.3);
+        }
+        assertThat(globe.bytes("nyc", "ams") - before).isLessThan(50_000);
+        assertThat(reader.worst(traffic.window() - 15)).isLessThan(1100);
+    }
+
     @Test
     void losingASenderCostsOneSlowWindowAndAStandbyTakesOver() {
         var reader = traffic.stream(100_000, "ams-1", "nyc-1", "sfo-1", "nyc-2");

@@ -26,9 +26,18 @@ final class Lanternet {
     private final Map<String, Double> usualMegabits = new HashMap<>();
 
     Lanternet(Globe globe) {
+        this(globe, false);
+    }
+
+    /** @param feeds whether two sites also send routing changes, with their bursts, to every region stage */
+    Lanternet(Globe globe, boolean feeds) {
         this.globe = globe;
         traffic = new Traffic(globe);
         traffic.staggerMillis = 80;
+        for (String feed : feeds ? List.of("ams", "nyc") : List.<String>of())
+            for (List<String> twins : TWINS)
+                for (String stage : on(twins, 3))
+                    traffic.swell(traffic.stream(660, stage, feed + "-3", feed + "-1"), 8200);
         for (List<String> twins : TWINS) {
             for (String site : FINALS) {
                 anomalies.add(traffic.stream(380, site + "-3", on(twins, 3)));

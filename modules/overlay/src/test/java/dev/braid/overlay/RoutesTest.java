@@ -9,6 +9,7 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,42 @@ class RoutesTest {
         globe.change("ams", "nyc", path -> path.delayNanos = 200_000_000);
         globe.run(15);
         assertThat(globe.overlay("nyc-1").links().getFirst().roundTripMicros()).isBetween(400_000L, 403_000L);
+    }
+
+    @Test
+    void theReasonFitsThePathsShown() {
+        var globe = new Globe(1, 5, 3);
+        var traffic = new Traffic(globe);
+        traffic.stream(500, "ams-1", "nyc-1");
+        traffic.stream(500, "nyc-1", "ams-1");
+        globe.run(10);
+        var reasons = new TreeSet<String>();
+        for (int round = 0; round < 8; round++) {
+            Runnable heal = round % 2 == 0 ? globe.cutOneWay("ams", "nyc") : globe.cut("ams", "nyc");
+            globe.after(2 + 2 * round, heal);
+            for (int look = 0; look < 600; look++) {
+                globe.run(0.1);
+                for (Routes.Flow flow : List.of(globe.flow("nyc-1", "ams-1"), globe.flow("ams-1", "nyc-1"))) {
+                    reasons.add(flow.reason());
+                    if (flow.paths().isEmpty()) continue;
+                    assertThat(flow.reason().startsWith("direct"))
+                            .as(flow.toString())
+                            .isEqualTo(flow.paths().equals(List.of(List.of())));
+                }
+            }
+        }
+        assertThat(reasons).contains("direct, with answers on a detour", "the usual path has missed an answer");
+    }
+
+    @Test
+    void lossIsReportedWhereOnlyVisitsCrossAPath() {
+        var globe = new Globe(1, 3, 1);
+        globe.change("ams", "nyc", path -> path.loss = 0.1);
+        globe.run(300);
+        assertThat(globe.overlay("nyc-1").links())
+                .filteredOn(link -> link.toSite().equals("ams"))
+                .singleElement()
+                .satisfies(link -> assertThat(link.loss()).isBetween(0.04, 0.2));
     }
 
     @Test

@@ -34,6 +34,7 @@ final class Traffic {
     int staggerMillis;
 
     private final Map<String, Integer> lagMillis = new HashMap<>();
+    private final Map<String, Integer> swollenBytes = new HashMap<>();
 
     Traffic(Globe globe) {
         this.globe = globe;
@@ -75,6 +76,11 @@ final class Traffic {
         return reader;
     }
 
+    /** Makes two frames in every 23 this large, as a burst of routing changes does. */
+    void swell(Reader reader, int bytes) {
+        swollenBytes.put(reader.key.name(), bytes);
+    }
+
     /** The delays of all readers' windows from one on, sorted. A frame that has not come counts with its age. */
     static long[] delays(Collection<Reader> readers, long from) {
         return readers.stream()
@@ -105,7 +111,9 @@ final class Traffic {
     }
 
     private byte[] frame(StreamKey key, long window) {
-        return Globe.noise(key.name().hashCode() * 1000L + window, frameBytes.get(key.name()));
+        int usual = frameBytes.get(key.name());
+        int bytes = window % 23 < 2 ? swollenBytes.getOrDefault(key.name(), usual) : usual;
+        return Globe.noise(key.name().hashCode() * 1000L + window, bytes);
     }
 
     final class Tap implements Source {

@@ -76,6 +76,10 @@ final class Neighbourhood {
         messenger.send(to, Messenger.Channel.RESULTS, priority, message.encode());
     }
 
+    boolean jammed(NodeId peer) {
+        return messenger.jammed(peer);
+    }
+
     long roundTripNanos(NodeId peer) {
         return messenger.roundTripNanos(peer);
     }

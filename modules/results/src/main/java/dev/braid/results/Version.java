@@ -274,12 +274,14 @@ final class Version implements Intake.Listener {
         if (peers.isEmpty()) return;
         turn %= Math.min(peers.size(), PEERS_POLLED);
         var fetch = new PeerMessage.Fetch(query.id(), next, HURRIED_WINDOWS, true);
-        around.send(peers.get(turn++), Messenger.Priority.CONTROL, fetch);
+        NodeId peer = peers.get(turn++);
+        if (!around.jammed(peer)) around.send(peer, Messenger.Priority.CONTROL, fetch);
     }
 
     private void answer(NodeId to, PeerMessage.Fetch fetch) {
         long from = fetch.from();
-        Messenger.Priority priority = fetch.urgent() ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
+        Messenger.Priority priority =
+                fetch.urgent() && !around.jammed(to) ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
         shelf.readStored(from, Math.min(next, from + fetch.most()), windows -> {
             long lacksBefore = windows.isEmpty() ? shelf.stretchEnd(false, from, next) : from;
             around.send(to, priority, new PeerMessage.Found(query.id(), from, windows, lacksBefore, next));

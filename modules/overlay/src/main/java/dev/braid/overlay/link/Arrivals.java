@@ -5,8 +5,6 @@ import java.util.Comparator;
 
 /** The receiving end of one of a peer's paths: what has come, and when that must be acknowledged. */
 final class Arrivals {
-    /** How long an acknowledgement may wait for a packet to ride on. */
-    static final long HOLD_NANOS = 25 * Nanos.MILLI;
     /** An acknowledgement covers 64 packets, so each packet is named in four. */
     private static final int MAX_UNACKNOWLEDGED = 16;
 

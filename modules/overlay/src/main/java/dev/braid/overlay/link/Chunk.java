@@ -80,6 +80,11 @@ public abstract class Chunk {
 
     protected void delivered() {}
 
+    /** Whether it is waiting for its turn to leave. */
+    protected final boolean waiting() {
+        return queued && pending();
+    }
+
     final boolean pending() {
         return !settled && !obsolete();
     }

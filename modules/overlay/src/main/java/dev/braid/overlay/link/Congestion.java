@@ -1,56 +1,56 @@
 package dev.braid.overlay.link;
 
 import dev.braid.overlay.link.Chunk.Lane;
-import dev.braid.platform.Network;
 import java.util.random.RandomGenerator;
 
 /** Decides when a path may take its next packet, and tells loss in a full queue from random loss. */
 final class Congestion {
-    private static final long MIN_WINDOW_BYTES = 8L * Network.MAX_DATAGRAM_BYTES;
-    private static final long MAX_WINDOW_BYTES = 16 << 20;
-    /** Two busy loops take about 12 ms to answer each other, in which a trio's copies can come to this much. */
-    private static final long MAX_SITE_WINDOW_BYTES = 2 << 20;
-
-    private static final long URGENT_EXTRA_BYTES = 64 << 10;
     private static final long QUEUE_IN_SIGHT_NANOS = 30 * Nanos.MILLI;
     private static final long OVERFLOW_QUEUE_NANOS = 150 * Nanos.MILLI;
     /** More than this is taken for overflow even with no queue in sight, since some bottlenecks hardly buffer. */
     private static final double MAX_RANDOM_LOSS = 0.35;
 
     private static final double HEAVY_LOSS = 0.08;
+    private static final long OVERLOAD_MEMORY_NANOS = 30 * Nanos.SECOND;
 
     private final Reach reach;
-    private final long initialWindowBytes;
     private final Timetable live;
+    private final boolean detour;
+    private final Cable firstCable;
     private final Weather weather;
     private final Spread spread;
     private final Leftovers leftovers;
     private final Pacer bulkPacer;
 
-    private long windowBytes;
+    private final FlightLimit flightLimit;
+    private final Loss loss = new Loss();
     private long overflowAt;
     private long overflowingSince;
     private long overloadAt;
-    private double loss;
-    private double randomLoss;
-    private int randomSamples;
 
-    Congestion(Reach reach, boolean detour, Timetable live, Weather weather, RandomGenerator random, long now) {
+    Congestion(
+            Reach reach,
+            boolean detour,
+            Timetable live,
+            Cable firstCable,
+            Weather weather,
+            RandomGenerator random,
+            long now) {
         this.weather = weather;
         this.live = live;
+        this.detour = detour;
+        this.firstCable = firstCable;
         this.reach = reach;
-        initialWindowBytes = reach == Reach.SITE ? 256 << 10 : 1 << 20;
-        windowBytes = initialWindowBytes;
+        flightLimit = new FlightLimit(reach);
         // A detour's traffic comes on top of what its cables carried before, so it starts with care.
-        spread = new Spread(reach != Reach.WORLD ? 0 : (detour ? 350 : 100) * Nanos.MILLI, now);
+        spread = new Spread(reach != Reach.WORLD ? 0 : (detour ? 350 : 100) * Nanos.MILLI, random, now);
         leftovers = new Leftovers(reach, live, random, now);
         bulkPacer = new Pacer(8 * Nanos.MILLI, now);
         overflowAt = overloadAt = now - Nanos.AGES;
     }
 
     boolean hasRoom(Lane lane, long flightBytes) {
-        if (lane == Lane.URGENT) return flightBytes < windowBytes + URGENT_EXTRA_BYTES;
-        return flightBytes < (lane == Lane.BULK ? windowBytes : windowBytes / 2);
+        return flightLimit.hasRoom(lane, flightBytes);
     }
 
     /** When the next packet of a burst that began at {@code burstAt} may leave. */
@@ -65,19 +65,21 @@ final class Congestion {
 
     /** Learns from the newest packet of an acknowledgement, the one whose delay it gives. */
     void timed(Packet packet, Delays delays, long now) {
+        if (packet.bytes > Chunk.MAX_BYTES / 2) delays.wasLarge(now);
         if (packet.lane != Lane.CATCH_UP) return;
-        long queue = delays.newestQueueNanos() - delays.peerStallNanos();
+        long queue = delays.newestQueueNanos() - delays.peerStallNanos() - delays.packetNanos();
         leftovers.sawQueue(packet.sentAt, spreads(now) ? Math.max(0, queue) : 0, now);
     }
 
     /**
-     * @param burstBytes this path's part of the flow's burst
+     * @param burst this path's part of the flow's burst
      * @param dueAt when the packet would have left, had this node not been busy
      */
-    void sent(Lane lane, int bytes, long burstBytes, long dueAt, long now) {
+    void sent(Lane lane, int bytes, Burst.Size burst, long dueAt, long now) {
         if (lane == Lane.BULK && spreads(now)) {
-            bulkPacer.spendSince(dueAt, bytes, spread.bytesPerSecond(burstBytes, now), now);
+            bulkPacer.spendSince(dueAt, bytes, spread.bytesPerSecond(burst, cableJammed(now), now), now);
             live.recur(now);
+            if (spread.usedShare() > 0.5) firstCable.spared(now);
             // While detours take two thirds of the load, a cable that needs a third of the time is still too narrow.
             if (overloaded(now) && spread.usedShare() > 0.33) overloadAt = now;
         }
@@ -86,29 +88,27 @@ final class Congestion {
 
     /** Inside a region a busy process is a likelier cause of delay than a queue, so only overflow counts there. */
     private boolean spreads(long now) {
-        return reach == Reach.WORLD || (reach == Reach.REGION && now - overflowAt < 30 * Nanos.SECOND);
+        return reach == Reach.WORLD || (reach == Reach.REGION && now - overflowAt < OVERLOAD_MEMORY_NANOS);
     }
 
     void arrived(Packet packet, long flightBytes, Delays delays, long now) {
         boolean queued = queueInSight(delays);
-        count(0, queued || jammed(now));
+        loss.count(false, queued || jammed(now));
         if (reach != Reach.SITE) weather.arrived();
         if (packet.lane == Lane.BULK && spreads(now))
             spread.sawQueue(delays.burstQueueNanos() - delays.peerStallNanos());
 
-        long ceiling = Math.max(initialWindowBytes, 3 * flightBytes);
-        if (reach == Reach.SITE)
-            ceiling = packet.lane == Lane.BULK ? Math.min(ceiling, MAX_SITE_WINDOW_BYTES) : initialWindowBytes;
-        if (packet.sentAt - overflowAt > 0 && windowBytes < Math.min(ceiling, MAX_WINDOW_BYTES))
-            windowBytes += packet.bytes / (queued ? 16 : 2);
+        if (packet.sentAt - overflowAt > 0) flightLimit.arrived(packet, flightBytes, queued);
     }
 
     void lost(Packet packet, long flightBytes, Delays delays, long now) {
-        // Inside a site what overflows is the peer's socket, which shows no queue first.
-        if (reach == Reach.SITE) windowBytes = Math.min(windowBytes, initialWindowBytes);
-        boolean overflow = queueInSight(delays) || loss > MAX_RANDOM_LOSS;
-        count(1, overflow || jammed(now));
+        flightLimit.lost();
+        boolean overflow = queueInSight(delays) || loss.share() > MAX_RANDOM_LOSS;
+        loss.count(true, overflow || jammed(now));
+        if (jammed(now)) weather.jam.lostPacket();
+        if (cableJammed(now) && !detour) firstCable.jam.lostPacket();
         if (!overflow) return;
+        if (reach == Reach.WORLD && queueInSight(delays)) firstCable.filled(now);
         if (packet.lane == Lane.CATCH_UP) leftovers.sawQueue(packet.sentAt, Nanos.SECOND / 4, now);
         // The queue would have grown longer than it could show.
         if (packet.lane == Lane.BULK) spread.sawQueue(delays.standingQueueNanos() + OVERFLOW_QUEUE_NANOS);
@@ -116,8 +116,7 @@ final class Congestion {
         if (!overflowedLately(now) || spread.usedShare() < 0.9) overflowingSince = now;
         overflowAt = now;
         if (now - overflowingSince > 2 * Nanos.SECOND) overloadAt = now;
-        windowBytes =
-                Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, Math.max(flightBytes, packet.flightBytes)) * 7 / 10);
+        flightLimit.overflowed(Math.max(flightBytes, packet.flightBytes));
     }
 
     /** A queue that appears all at once sets off timeouts, so late answers are often the only news of it. */
@@ -129,8 +128,26 @@ final class Congestion {
     }
 
     void answered(Delays delays, long now) {
-        if (reach == Reach.WORLD && queueInSight(delays))
-            weather.sawQueue(delays.standingQueueNanos() - delays.peerStallNanos(), now);
+        if (reach != Reach.WORLD) return;
+        if (!detour) firstCable.answered(now);
+        if (!queueInSight(delays)) return;
+        long queue = delays.standingQueueNanos() - delays.peerStallNanos();
+        weather.sawQueue(queue, now);
+        if (queue > OVERFLOW_QUEUE_NANOS) firstCable.filled(now);
+        if (!detour) firstCable.jam.sawQueue(queue, now);
+    }
+
+    /** Whether the cable that the path starts on is jammed, by the word of any flow. */
+    boolean cableJammed(long now) {
+        return reach == Reach.WORLD && firstCable.jam.holds(now);
+    }
+
+    boolean narrow(long now) {
+        return reach == Reach.WORLD && firstCable.narrow(now);
+    }
+
+    long cableSilenceNanos(long now) {
+        return firstCable.unansweredNanos(now);
     }
 
     boolean jammed(long now) {
@@ -146,6 +163,12 @@ final class Congestion {
         if (reach != Reach.SITE && !queueInSight(delays) && !overflowedLately(now)) weather.lostAtRandom(now);
     }
 
+    /** A quiet flow learns of nearly all its losses by timeout, and its path would otherwise be reported as sound. */
+    void timedOutAlone(Delays delays, long now) {
+        loss.count(true, true);
+        lostAlone(delays, now);
+    }
+
     /** Whether a second copy of a small frame is worth its bytes here. */
     boolean wantsDoubles(long now) {
         return reach != Reach.SITE && weather.lossy() && !overflowedLately(now);
@@ -157,31 +180,25 @@ final class Congestion {
 
     /** A delay that never drains may just be a longer path, unless it comes with heavy loss. */
     private boolean queueInSight(Delays delays) {
-        return (loss > HEAVY_LOSS ? delays.standingQueueNanos() : delays.burstQueueNanos()) > QUEUE_IN_SIGHT_NANOS;
-    }
-
-    private void count(int lost, boolean explained) {
-        loss += (lost - loss) / 64;
-        if (explained) return;
-        randomSamples = Math.min(randomSamples + 1, 400);
-        randomLoss += (lost - randomLoss) / Math.max(50, randomSamples);
+        return (loss.share() > HEAVY_LOSS ? delays.standingQueueNanos() : delays.burstQueueNanos())
+                > QUEUE_IN_SIGHT_NANOS;
     }
 
     /** Whether a queue has lately kept overflowing with bursts spread as far as they can be. */
     boolean overloaded(long now) {
-        return now - overloadAt < 30 * Nanos.SECOND;
+        return now - overloadAt < OVERLOAD_MEMORY_NANOS;
     }
 
     boolean knowsLoss() {
-        return randomSamples > 100;
+        return loss.known();
     }
 
     double loss() {
-        return loss;
+        return loss.share();
     }
 
     /** Zero while queues overflow, when more redundancy would make things worse. */
     double randomLoss(long now) {
-        return overflowedLately(now) || jammed(now) ? 0 : randomLoss;
+        return overflowedLately(now) || jammed(now) ? 0 : loss.randomShare();
     }
 }

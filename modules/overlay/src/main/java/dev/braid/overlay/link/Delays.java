@@ -2,6 +2,7 @@ package dev.braid.overlay.link;
 
 /** A path's round trip and queue. A paused process looks like one very slow packet, so no single sample is believed. */
 final class Delays {
+    private static final long MAX_PACKET_NANOS = 60 * Nanos.MILLI;
     private static final long MAX_SPIKE_NANOS = 300 * Nanos.MILLI;
 
     private long newest;
@@ -14,6 +15,7 @@ final class Delays {
     private final RecentPeak recentBest;
     private RecentPeak recentBase;
     private RecentPeak lastingBase;
+    private final RecentPeak fullPacketBase;
     private boolean hasOrigin;
     private int originMicros;
     private long newestOneWay;
@@ -26,6 +28,7 @@ final class Delays {
         recentBest = new RecentPeak(2 * Nanos.SECOND, now);
         recentBase = new RecentPeak(2 * Nanos.SECOND, now);
         lastingBase = new RecentPeak(15 * Nanos.SECOND, now);
+        fullPacketBase = new RecentPeak(15 * Nanos.SECOND, now);
     }
 
     void add(Ack ack, long now) {
@@ -50,6 +53,16 @@ final class Delays {
         peerStall = ack.stallMillis() * Nanos.MILLI;
         recentBase.add(-oneWay, now);
         lastingBase.add(-oneWay, now);
+    }
+
+    /** The newest packet was a large one. */
+    void wasLarge(long now) {
+        fullPacketBase.add(-newestQueueNanos(), now);
+    }
+
+    /** How much longer than a small packet a large one takes with no queue. A narrow cable needs tens of milliseconds to send it. */
+    long packetNanos() {
+        return fullPacketBase.value() == Long.MIN_VALUE ? 0 : Math.min(-fullPacketBase.value(), MAX_PACKET_NANOS);
     }
 
     /** The peer has restarted, and its clock with it. */

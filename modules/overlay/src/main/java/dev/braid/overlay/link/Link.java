@@ -14,6 +14,12 @@ public interface Link {
     /** Says that some queued chunks have changed their lane. */
     void sortAgain();
 
+    /** Says that so much queued catch-up has become live, and is part of this second's burst. */
+    void promoted(long bytes);
+
+    /** Whether the way has lately been shown to have little room. */
+    boolean narrow();
+
     /** For how long every path has been down, or zero. */
     long unreachableNanos();
 

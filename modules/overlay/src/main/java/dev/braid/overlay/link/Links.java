@@ -49,7 +49,7 @@ public final class Links {
     private final int self;
     private final Loopback loopback;
     private final Int2ObjectLinkedOpenHashMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
-    private final Map<String, Timetable> liveTimes = new HashMap<>();
+    private final Map<String, Cable> cables = new HashMap<>();
     private final Map<Chunk.Type, Reader> readers = new EnumMap<>(Chunk.Type.class);
     private final List<Consumer<NodeId>> restartListeners = new ArrayList<>();
     private final Metrics.Counter sentBytes;
@@ -181,9 +181,8 @@ public final class Links {
         }
     }
 
-    /** When this node sends live traffic to the peer's region. */
-    Timetable liveTimes(Node peer) {
-        return liveTimes.computeIfAbsent(geography.region(peer), _ -> new Timetable(loop.nanos()));
+    Cable cableTo(Node peer) {
+        return cables.computeIfAbsent(geography.region(peer), _ -> new Cable(loop.nanos()));
     }
 
     /** How late this node's timers have run lately. Datagrams wait as long to be read. */

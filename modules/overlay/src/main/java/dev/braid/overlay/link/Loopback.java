@@ -49,6 +49,14 @@ final class Loopback implements Link {
     public void sortAgain() {}
 
     @Override
+    public void promoted(long bytes) {}
+
+    @Override
+    public boolean narrow() {
+        return false;
+    }
+
+    @Override
     public long unreachableNanos() {
         return 0;
     }

@@ -13,36 +13,23 @@ final class Outbox {
     private static final Comparator<Chunk> BY_RANK =
             (a, b) -> a.rank() != b.rank() ? Long.compare(a.rank(), b.rank()) : Long.compare(a.order, b.order);
 
-    private static final long BURST_GAP_NANOS = 700 * Nanos.MILLI;
-
     private final Queue<Chunk> urgent = new ArrayDeque<>();
     private final Queue<Chunk> bulk = new PriorityQueue<>(BY_RANK);
     private final Queue<Chunk> catchUp = new PriorityQueue<>(BY_RANK);
-    private final RecentPeak burst;
+    final Burst burst;
     private long bulkBytes;
-    private final RecentPeak oneWindow;
-    private long windowBytes;
-    private long burstAt;
-    private long burstWindow = Long.MIN_VALUE;
     private long urgentBytes;
     private int pressing;
     private long nextOrder;
 
     Outbox(long now) {
-        burst = new RecentPeak(Nanos.SECOND, now);
-        oneWindow = new RecentPeak(2 * Nanos.SECOND, now);
-        burstAt = now - Nanos.AGES;
+        burst = new Burst(now);
     }
 
     void add(Chunk chunk, long now) {
         chunk.order = nextOrder++;
         enqueue(chunk);
-        if (chunk.window() < burstWindow || chunk.lane() != Lane.BULK) return;
-        windowBytes = (chunk.window() == burstWindow ? windowBytes : 0) + chunk.size();
-        oneWindow.add(windowBytes, now);
-        if (chunk.window() == burstWindow) return;
-        burstWindow = chunk.window();
-        if (now - burstAt > BURST_GAP_NANOS) burstAt = now;
+        if (chunk.lane() == Lane.BULK) burst.queued(chunk, now);
     }
 
     void resend(Chunk chunk) {
@@ -64,11 +51,6 @@ final class Outbox {
         return pressing == 0 && urgentBytes < Chunk.MAX_BYTES;
     }
 
-    /** When the first bulk of the newest window was queued. */
-    long burstAt() {
-        return burstAt;
-    }
-
     /** Takes one packet's worth. */
     List<Chunk> take(Lane lane) {
         Queue<Chunk> queue = queue(lane);
@@ -81,11 +63,9 @@ final class Outbox {
         return chunks;
     }
 
-    /** The most bulk that has waited at once lately: the size of a window's burst. */
-    long burstBytes(boolean jammed, long now) {
-        burst.add(bulkBytes, now);
-        // A backlog must not raise the rate into the queue that caused it.
-        return jammed && burstWindow != Long.MIN_VALUE ? Math.min(burst.value(), oneWindow.value()) : burst.value();
+    /** One stripe's part of the burst. The lane must have a chunk. */
+    Burst.Size burstSize(Lane lane, int stripes, boolean jammed, long now) {
+        return burst.size(queue(lane).element(), bulkBytes, stripes, jammed, now);
     }
 
     /** Puts each chunk in its present lane, and drops those that are obsolete. */

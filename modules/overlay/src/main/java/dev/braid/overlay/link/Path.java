@@ -21,7 +21,7 @@ final class Path {
     private static final int MAX_OVERDUE = 1024;
     private static final long BACKOFF_NANOS = 50 * Nanos.MILLI;
     private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
-    private static final long JAMMED_SILENCE_NANOS = 5 * Nanos.SECOND;
+    private static final long CUT_SILENCE_NANOS = 2500 * Nanos.MILLI;
     private static final long QUEUE_MEMORY_NANOS = 10 * Nanos.SECOND;
     private static final long SUSPECT_FLIGHT_BYTES = 4L * Chunk.MAX_BYTES;
 
@@ -38,6 +38,7 @@ final class Path {
 
     private final Sluggishness sluggishness;
     private final Outbox outbox;
+    private final Excuse excuse = new Excuse();
     private final ArrayDeque<Packet> flight = new ArrayDeque<>();
     /** Given up on, though a late acknowledgement can still save their resending. */
     private final ArrayDeque<Packet> overdue = new ArrayDeque<>();
@@ -54,6 +55,7 @@ final class Path {
     private long answeredSendAt;
     private long answeredAt;
     private long queuedAt;
+    private long lostInJamAt;
     private long sentAt;
     private long upSince;
 
@@ -73,7 +75,8 @@ final class Path {
         this.sluggishness = sluggishness;
         this.delays = delays;
         this.congestion = congestion;
-        struckAt = answeredSendAt = firstMissAt = lastMissAt = answeredAt = queuedAt = sentAt = now - Nanos.AGES;
+        struckAt = answeredSendAt =
+                firstMissAt = lastMissAt = answeredAt = queuedAt = lostInJamAt = sentAt = now - Nanos.AGES;
     }
 
     PathHeader nextHeader(Answer answer, long now) {
@@ -97,11 +100,11 @@ final class Path {
         answeredAt = now;
         answeredSendAt = now - delays.newestRoundTripNanos();
         boolean steady = wasMeasured && strikes < 2;
-        if (doubtedBytes == 0) prove(now);
+        if (doubtedBytes == 0 || (jammed(now) && excuse.cover(doubtedBytes, now))) prove(now);
         while (!overdue.isEmpty() && overdue.element().sequence <= ack.newest()) {
             Packet packet = overdue.remove();
             congestion.overdue(packet, ack.covers(packet.sequence), delays, now);
-            if (steady && ack.lacksOnly(packet.sequence)) congestion.lostAlone(delays, now);
+            if (steady && ack.lacksOnly(packet.sequence)) congestion.timedOutAlone(delays, now);
             if (!ack.covers(packet.sequence)) continue;
             // A jam, there and back, explains some lateness without a busy peer.
             if (wasMeasured && packet.sequence == ack.newest())
@@ -132,6 +135,7 @@ final class Path {
 
     private void arrived(Packet packet, long now) {
         for (int i = 0; i < packet.chunks.size(); i++) packet.chunks.get(i).settle();
+        excuse.arrived(packet.bytes + SIZE_TOLERANCE_BYTES);
         if (packet.bytes >= doubtedBytes - SIZE_TOLERANCE_BYTES) prove(now);
     }
 
@@ -142,9 +146,19 @@ final class Path {
         doubtedBytes = 0;
     }
 
-    /** Whether this path's own recent answers came through a jam. */
+    /** Whether the path still delivers, but through a jam. */
     boolean jammed(long now) {
-        return congestion.jammed(now) && now - answeredAt < JAMMED_SILENCE_NANOS && queuedLately(now);
+        long silence = forward.isDirect() && back.isDirect() ? congestion.cableSilenceNanos(now) : now - answeredAt;
+        return congested(now) && silence < CUT_SILENCE_NANOS && !(suspect() && excuse.wornOut(now));
+    }
+
+    private boolean congested(long now) {
+        return congestion.cableJammed(now) || (congestion.jammed(now) && queuedLately(now));
+    }
+
+    /** Whether it offers no way out of a jam. */
+    boolean full(long now) {
+        return congested(now) || now - lostInJamAt < QUEUE_MEMORY_NANOS;
     }
 
     boolean queuedLately(long now) {
@@ -152,12 +166,14 @@ final class Path {
     }
 
     private void strike(Packet missed, long now) {
+        if (congestion.jammed(now)) lostInJamAt = now;
+        int bytes = missed.bytes > SAFE_BYTES ? missed.bytes : 0;
         // A full queue explains the loss, and a detour would load two more cables.
-        if (strikes == 0 && jammed(now)) return;
+        if (jammed(now) && excuse.cover(bytes, now)) return;
         if (strikes++ == 0) firstMissAt = missed.sentAt;
         lastMissAt = missed.sentAt;
         struckAt = now;
-        if (missed.bytes > SAFE_BYTES) doubtedBytes = Math.max(doubtedBytes, missed.bytes);
+        doubtedBytes = Math.max(doubtedBytes, Math.max(bytes, excuse.largestBytes()));
     }
 
     private void resend(Packet packet) {

@@ -2,34 +2,29 @@ package dev.braid.overlay.link;
 
 import dev.braid.cluster.Node;
 import dev.braid.overlay.datagram.Route;
-import dev.braid.overlay.link.Chunk.Lane;
 import dev.braid.overlay.link.Detours.Purpose;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** The paths to one peer: added on suspicion, dropped on proof, and chosen for each packet. */
+/** The paths to one peer: added on suspicion, kept proven, and dropped on proof. */
 final class Paths {
     private static final int MAX_PATHS = 10;
     private static final int MAX_OCEAN_DETOURS = 4;
     private static final int BULK_STANDBYS = 2;
     private static final long CALM_AFTER_NANOS = 10 * Nanos.SECOND;
     private static final long RENOMINATE_NANOS = 3 * Nanos.SECOND;
-    /** Bulk is split over the detours whose round trip is within this of the best. */
-    private static final long STRIPE_SLACK_NANOS = 200 * Nanos.MILLI;
-
     private static final Comparator<Path> BY_COST = Comparator.comparingLong(Path::cost);
 
     final Path direct;
     final Primary primary;
+    final Choice choice;
     private final Links links;
     private final Node peer;
     private final Reach reach;
     private final Outbox outbox;
     private final List<Path> all = new ArrayList<>();
-    private final List<Path> justDirect;
     private final Sluggishness sluggishness = new Sluggishness();
     private final Claim claim = new Claim();
     private final Timetable liveTimes;
@@ -38,20 +33,17 @@ final class Paths {
     private long troubledAt;
     private long nominatedAt;
     private long workedAt;
-    private long racedAt;
-    private long guardedAt;
-    private long bulkAt;
 
     Paths(Links links, Node peer, Reach reach, Outbox outbox, long now) {
         this.links = links;
         this.peer = peer;
         this.reach = reach;
         this.outbox = outbox;
-        liveTimes = links.liveTimes(peer);
+        liveTimes = links.cableTo(peer).live;
         direct = create(Route.DIRECT, Route.DIRECT, now);
-        justDirect = List.of(direct);
         primary = new Primary(direct, now);
-        troubledAt = nominatedAt = racedAt = guardedAt = bulkAt = now - Nanos.AGES;
+        choice = new Choice(reach, all, primary, sluggishness, liveTimes, now);
+        troubledAt = nominatedAt = now - Nanos.AGES;
         workedAt = now;
         failingStandbys = new RecentPeak(3 * Nanos.SECOND, now);
     }
@@ -60,107 +52,8 @@ final class Paths {
         return all;
     }
 
-    private boolean well() {
-        return primary.isDirect() && direct.sound();
-    }
-
-    private boolean spills(long now) {
-        return reach == Reach.WORLD && direct.congestion.overloaded(now) && sluggishness.nanos(now) < Nanos.SECOND;
-    }
-
-    /** Probing detours for every flow on a jammed cable would take more bytes than their frames do. Only bulk looks for room. */
-    private boolean sitsOutJam(long now) {
-        return primary.isDirect() && direct.jammed(now) && now - bulkAt > CALM_AFTER_NANOS;
-    }
-
-    /** Whether the detours carry nothing but copies. */
-    private boolean standingBy(long now) {
-        return well() && !spills(now);
-    }
-
-    /** The path for an urgent packet: the best that works, or else one that has not yet fallen. */
-    @Nullable
-    Path lead(long now) {
-        // Inside a site a lost packet costs less than any detour, so there the direct path is never held down.
-        if (reach == Reach.SITE && direct.sound()) return direct;
-        if (primary.path().sound()) return primary.path();
-        Path lead = null;
-        for (Path path : all) if (standsIn(path, now) && (lead == null || path.cost() < lead.cost())) lead = path;
-        if (lead != null || !primary.path().down()) return lead != null ? lead : primary.path();
-        return direct.down() ? null : direct;
-    }
-
-    /** A standby takes over at the first silence, unless the peer has a habit of being slow: then it must prove itself. */
-    private boolean standsIn(Path path, long now) {
-        Path main = primary.path();
-        return path.sound()
-                && (main.sound()
-                        || main.failedBeside(path)
-                        || (reach == Reach.WORLD && !main.down() && !sluggishness.noticeable(now))
-                        || path == direct);
-    }
-
-    /** The paths that take a copy of a packet with small frames. */
-    List<Path> copies(Path lead, Chunk.Guard guard, long now) {
-        racedAt = now;
-        if (reach == Reach.WORLD) liveTimes.recur(now);
-        var copies = new ArrayList<Path>();
-        // The twin and the standby are farther, so a lost packet would cost the difference.
-        if (lead.congestion.wantsDoubles(now)) copies.add(lead);
-        // A direct path that comes and goes is the fastest whenever it is there.
-        if (lead != direct && direct.hasRoom(Lane.URGENT)) copies.add(direct);
-        if (guard != Chunk.Guard.CUTS) return copies;
-        guardedAt = now;
-        if (lead.congestion.jammed(now)) return copies;
-        Path spare = null;
-        for (Path path : all) {
-            if (path == lead || path == direct || path.down() || !path.hasRoom(Lane.URGENT)) continue;
-            if (path.sound()) spare = spare == null || path.cost() < spare.cost() ? path : spare;
-            else if (lead.suspect() && !sluggishness.noticeable(now)) copies.add(path);
-        }
-        if (spare != null) copies.add(spare);
-        return copies;
-    }
-
-    /** The paths that share paced packets. */
-    List<Path> stripes(long now) {
-        bulkAt = now;
-        return carriers(now);
-    }
-
-    /** A standby has had too few packets to tell, so each of its hops is taken to lose what the direct path does. */
-    double randomLoss(long now) {
-        double most = 0;
-        for (Path path : carriers(now)) {
-            double assumed = direct.congestion.randomLoss(now) * (1 + path.forward.relays());
-            most = Math.max(most, path.congestion.knowsLoss() ? path.congestion.randomLoss(now) : assumed);
-        }
-        return most;
-    }
-
     long unreachableNanos(long now) {
-        return lead(now) == null ? Math.max(1, now - workedAt) : 0;
-    }
-
-    /** The primary, then the other detours that share its load. */
-    List<Path> carriers(long now) {
-        boolean spills = spills(now);
-        if (well() && !spills) return justDirect;
-        Path lead = lead(now);
-        if (lead == null) return List.of();
-        boolean straight = lead == primary.path() && lead.forward.isDirect();
-        if (!lead.sound() || reach != Reach.WORLD || (straight && !spills)) return List.of(lead);
-        var carriers = new ArrayList<Path>();
-        if (straight || !lead.forward.isDirect()) carriers.add(lead);
-        long shortest = Nanos.AGES;
-        for (Path path : all) if (path.sound() && !path.forward.isDirect()) shortest = Math.min(shortest, path.cost());
-        for (Path path : all)
-            if (path != lead
-                    && standsIn(path, now)
-                    && !(straight && (path.congestion.overflowedLately(now) || path.queuedLately(now)))
-                    && !path.forward.isDirect()
-                    && path.cost() < shortest + STRIPE_SLACK_NANOS) carriers.add(path);
-        return carriers.isEmpty() ? List.of(lead) : carriers;
+        return choice.lead(now) == null ? Math.max(1, now - workedAt) : 0;
     }
 
     void acknowledged(Ack ack, long now) {
@@ -181,11 +74,11 @@ final class Paths {
 
     /** Reacts to a path's change of state. */
     void review(long now) {
-        if (lead(now) != null) workedAt = now;
-        if (well()) return;
+        if (choice.lead(now) != null) workedAt = now;
+        if (choice.well()) return;
         if (primary.path().suspect()) {
             widen(now);
-            Path lead = lead(now);
+            Path lead = choice.lead(now);
             if (lead != null && lead != primary.path()) primary.path().handOver();
         }
         primary.review(all, now);
@@ -193,7 +86,7 @@ final class Paths {
 
     /** The slow upkeep of a flow that is in use. */
     void tick(long now) {
-        if (lead(now) != null) workedAt = now;
+        if (choice.lead(now) != null) workedAt = now;
         primary.review(all, now);
         int failing = 0;
         for (int i = all.size() - 1; i > 0; i--) {
@@ -203,34 +96,36 @@ final class Paths {
         }
         failingStandbys.add(failing, now);
         boolean poor = direct.cost() > 2 * direct.delays.leastRoundTripNanos() + 100 * Nanos.MILLI;
-        if (lead(now) == null) gamble(now);
-        else if (sitsOutJam(now)) while (all.size() > 1) drop(all.getLast());
+        if (choice.lead(now) == null) gamble(now);
+        else if (primary.isDirect() && direct.jammed(now)) sitOutJam(now);
         else if (!primary.isDirect() || direct.suspect() || poor) widen(now);
         else keepStandbys(now);
     }
 
     /** Has the standbys ask their relays to keep room for equal parts of the flow. */
     void claim(double bytesPerSecond, long now) {
-        int grade = standingBy(now) && now - bulkAt < CALM_AFTER_NANOS
+        int grade = choice.standingBy(now) && choice.carriesBulk(now)
                 ? claim.grade(bytesPerSecond / BULK_STANDBYS, now)
                 : 0;
         for (int i = 1; i < all.size(); i++) all.get(i).claim = grade;
     }
 
-    boolean needsProof(Path path) {
+    boolean needsProof(Path path, long now) {
+        if (choice.pointless(path, now)) return false;
         return path.needsProof() || (path.sound() && path.untestedSinceFailureOf(primary.path()));
     }
 
     /** Data proves the primary. The others need a packet now and then, and a direct path that is out of use often. */
     boolean dueForProbe(Path path, long now) {
         if (!path.idle() || (path == primary.path() && path.sound())) return false;
+        if (choice.pointless(path, now)) return false;
         long gap = path == direct ? Nanos.SECOND / 3 : 2 * Nanos.SECOND;
         return path.congestion.jammed(now) ? path.quietNanos(now) > 2 * gap : path.down() || path.quietNanos(now) > gap;
     }
 
     private void widen(long now) {
         troubledAt = now;
-        if (now - nominatedAt < RENOMINATE_NANOS || sitsOutJam(now)) return;
+        if (now - nominatedAt < RENOMINATE_NANOS || (primary.isDirect() && direct.jammed(now))) return;
         nominate(reach == Reach.SITE ? 1 : reach == Reach.REGION ? 2 : MAX_OCEAN_DETOURS, now);
         nominatedAt = now;
         // If only the way back is cut, the data can still go straight.
@@ -240,8 +135,16 @@ final class Paths {
                 && all.stream().filter(p -> p.forward.isDirect()).count() == 1) add(Route.DIRECT, detour.back, now);
     }
 
+    /** Probing many detours for every flow on a jammed cable would take more bytes than their frames do. */
+    private void sitOutJam(long now) {
+        if (now - nominatedAt < RENOMINATE_NANOS) return;
+        nominatedAt = now;
+        if (!choice.spills(now)) troubledAt = now - Nanos.AGES;
+        keepStandbys(now);
+    }
+
     private void keepStandbys(long now) {
-        int standbys = now - bulkAt < CALM_AFTER_NANOS ? BULK_STANDBYS : now - guardedAt < CALM_AFTER_NANOS ? 1 : 0;
+        int standbys = choice.carriesBulk(now) ? BULK_STANDBYS : choice.guardsAgainstCuts(now) ? 1 : 0;
         // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
         if (standbys > 0 && !direct.congestion.jammed(now)) standbys += (int) failingStandbys.value();
         if (reach != Reach.WORLD) standbys = 0;
@@ -277,18 +180,18 @@ final class Paths {
     }
 
     private Purpose purpose(long now) {
-        return now - racedAt < CALM_AFTER_NANOS ? Purpose.SMALL_FRAMES : Purpose.BULK;
+        return choice.carriesSmallFrames(now) ? Purpose.SMALL_FRAMES : Purpose.BULK;
     }
 
     /** The peer got through this way, so it is worth a try when nothing else works. */
     void hint(Route arrivedBy, Route back, long now) {
-        if (!arrivedBy.isDirect() && lead(now) == null) add(back, arrivedBy, now);
+        if (!arrivedBy.isDirect() && choice.lead(now) == null) add(back, arrivedBy, now);
     }
 
     /** Replaces the paths through a relay that has no room for this flow. */
     void refusedBy(int relay, long now) {
         for (Path path : List.copyOf(all)) if (path.forward.passes(relay)) drop(path);
-        if (standingBy(now)) {
+        if (choice.standingBy(now)) {
             claim.refused(now);
             keepStandbys(now);
             return;
@@ -306,7 +209,10 @@ final class Paths {
     private Path create(Route forward, Route back, long now) {
         long guess =
                 (links.geography.guessNanos(forward, peer) + links.geography.guessNanos(back.reversed(), peer)) / 2;
-        var congestion = new Congestion(reach, !forward.isDirect(), liveTimes, links.weather, links.loop.random(), now);
+        List<Node> relays = links.geography.relays(forward);
+        Cable first = links.cableTo(relays.isEmpty() ? peer : relays.getFirst());
+        var congestion =
+                new Congestion(reach, !forward.isDirect(), liveTimes, first, links.weather, links.loop.random(), now);
         var path = new Path(
                 nextId++ & 0xfffff, forward, back, new Delays(guess, now), congestion, sluggishness, outbox, now);
         if (forward.isDirect() && !all.isEmpty()) path.shareDoubt(all.getFirst());

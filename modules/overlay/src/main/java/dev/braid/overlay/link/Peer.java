@@ -4,8 +4,6 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.datagram.Header;
-import dev.braid.overlay.link.Chunk.Guard;
-import dev.braid.overlay.link.Chunk.Lane;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +18,6 @@ public final class Peer implements Link {
 
     private static final long FORGET_NANOS = SESSION_SILENCE_NANOS + 10 * Nanos.SECOND;
 
-    private static final long STARVED_NANOS = 100 * Nanos.MILLI;
-    private static final long MAX_ARREARS_NANOS = 100 * Nanos.MILLI;
-
     /** What is known of the direct path. */
     public record Direct(boolean measured, boolean up, long roundTripNanos, double loss, long unansweredNanos) {}
 
@@ -33,15 +28,13 @@ public final class Peer implements Link {
     private final Outbox outbox;
     private final Paths paths;
     private final Packets packets;
-    private final Bundling bundling;
+    private final Dispatcher dispatcher;
     private final Runnable flushTask = this::flush;
     private final Alarm alarm;
     private boolean flushDue;
     private boolean closed;
     private long usedAt;
     private long heardAt;
-    private long bulkDueAt;
-    private long bytesSinceTick;
     private double bytesPerSecond;
 
     Peer(Links links, Node node) {
@@ -56,12 +49,11 @@ public final class Peer implements Link {
         outbox = new Outbox(now);
         paths = new Paths(links, node, reach, outbox, now);
         packets = new Packets(links, session);
-        bundling = new Bundling(now);
+        dispatcher = new Dispatcher(links, reach, outbox, paths, packets, now);
         // Through the deferred flush, so that after a pause the waiting acknowledgements are read before any timeout.
         alarm = new Alarm(links.loop, this::flushSoon);
         usedAt = now - Nanos.AGES;
         heardAt = now;
-        bulkDueAt = now + Nanos.AGES;
     }
 
     @Override
@@ -97,6 +89,17 @@ public final class Peer implements Link {
     }
 
     @Override
+    public void promoted(long bytes) {
+        outbox.burst.promoted(bytes, links.loop.nanos());
+        sortAgain();
+    }
+
+    @Override
+    public boolean narrow() {
+        return paths.primary.path().congestion.narrow(links.loop.nanos());
+    }
+
+    @Override
     public long unreachableNanos() {
         long now = links.loop.nanos();
         return inUse(now) ? paths.unreachableNanos(now) : 0;
@@ -109,7 +112,12 @@ public final class Peer implements Link {
 
     @Override
     public double randomLoss() {
-        return paths.randomLoss(links.loop.nanos());
+        return paths.choice.randomLoss(links.loop.nanos());
+    }
+
+    /** Whether packets wait in a full queue on the way there or back. */
+    public boolean jammed() {
+        return paths.primary.path().jammed(links.loop.nanos());
     }
 
     public Direct direct() {
@@ -128,11 +136,11 @@ public final class Peer implements Link {
         if (!inUse(now)) return null;
         Primary primary = paths.primary;
         var used = new ArrayList<List<NodeId>>();
-        for (Path path : paths.carriers(now))
+        for (Path path : paths.choice.carriers(now))
             used.add(links.geography.relays(path.forward).stream().map(Node::id).toList());
         long sinceMillis = links.loop.wallMillis() - (now - primary.changedAt()) / Nanos.MILLI;
-        String reason = used.isEmpty() ? "no path answers" : primary.reason();
-        return new Routes.Flow(id(), used, reason, sinceMillis, primary.changes(), Math.round(bytesPerSecond));
+        return new Routes.Flow(
+                id(), used, paths.choice.reason(now), sinceMillis, primary.changes(), Math.round(bytesPerSecond));
     }
 
     public void refusedBy(NodeId relay) {
@@ -176,12 +184,12 @@ public final class Peer implements Link {
     /** Returns false once the link has been idle for long enough to forget it. */
     boolean tick(long now) {
         packets.tick();
-        bytesPerSecond += (bytesSinceTick * ((double) Nanos.SECOND / Links.TICK_NANOS) - bytesPerSecond) / 8;
-        bytesSinceTick = 0;
+        bytesPerSecond +=
+                (dispatcher.takeSentBytes() * ((double) Nanos.SECOND / Links.TICK_NANOS) - bytesPerSecond) / 8;
         if (inUse(now)) {
             paths.tick(now);
             paths.claim(bytesPerSecond, now);
-            if (paths.lead(now) == null) outbox.sortAgain();
+            if (paths.choice.lead(now) == null) outbox.sortAgain();
             for (Path path : paths.all()) if (paths.dueForProbe(path, now)) packets.probe(path, now);
             flushSoon();
         }
@@ -212,92 +220,15 @@ public final class Peer implements Link {
                 all.get(i).timeOut(now);
         boolean inUse = inUse(now);
         if (inUse) paths.review(now);
-        long wakeAt = now + Nanos.AGES;
-        if (session.paired()) {
-            wakeAt = sendUrgent(now);
-            bulkDueAt = sendPaced(Lane.BULK, now);
-            wakeAt = Nanos.earlier(wakeAt, bulkDueAt);
-            wakeAt = Nanos.earlier(wakeAt, sendPaced(Lane.CATCH_UP, now));
-        }
+        long wakeAt = session.paired() ? dispatcher.send(now) : now + Nanos.AGES;
         for (int i = 0; i < all.size(); i++) {
             Path path = all.get(i);
-            if (inUse && (paths.needsProof(path) || (!session.paired() && path.idle() && !path.down())))
+            if (inUse && (paths.needsProof(path, now) || (!session.paired() && path.idle() && !path.down())))
                 packets.probe(path, now);
             if (!path.idle()) wakeAt = Nanos.earlier(wakeAt, path.timeoutAt(now));
         }
         wakeAt = Nanos.earlier(wakeAt, packets.acknowledgeDue(now));
         if (wakeAt - now < Nanos.AGES) alarm.needed(wakeAt, now);
         else alarm.cancel();
-    }
-
-    /** Returns when what it has left to wait for company must go. */
-    private long sendUrgent(long now) {
-        Path lead = outbox.has(Lane.URGENT) ? paths.lead(now) : null;
-        while (lead != null && outbox.has(Lane.URGENT) && lead.hasRoom(Lane.URGENT)) {
-            if (outbox.mayBundle()) {
-                if (bundling.readyAt() - now > 0) return bundling.readyAt();
-                bundling.sent(now);
-            }
-            List<Chunk> chunks = outbox.take(Lane.URGENT);
-            Guard guard = Guard.NONE;
-            for (int i = 0; i < chunks.size(); i++)
-                if (chunks.get(i).guard().compareTo(guard) > 0)
-                    guard = chunks.get(i).guard();
-            boolean raced = guard != Guard.NONE;
-            bytesSinceTick += packets.data(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
-            List<Path> copies = raced ? paths.copies(lead, guard, now) : List.of();
-            for (int i = 0; i < copies.size(); i++)
-                bytesSinceTick +=
-                        packets.data(copies.get(i), Lane.URGENT, chunks, urgentAnswer(copies.get(i), true), true, now);
-        }
-        return now + Nanos.AGES;
-    }
-
-    /** A raced frame has other ways to arrive. So has what a trio says, and a site's network seldom loses anything. */
-    private Answer urgentAnswer(Path path, boolean raced) {
-        if (path.crowded(Lane.URGENT)) return Answer.NOW;
-        return (reach == Reach.SITE ? path.packetsInFlight() < 2 : raced) ? Answer.LEISURELY : Answer.SOON;
-    }
-
-    /** Deals packets out to the paths in turn while they have room, and returns when a pacer will allow more. */
-    private long sendPaced(Lane lane, long now) {
-        long wakeAt = now + Nanos.AGES;
-        if (!outbox.has(lane) || (lane == Lane.CATCH_UP && outbox.has(Lane.BULK))) return wakeAt;
-        long dueAt = now - Math.clamp(now - bulkDueAt, 0, MAX_ARREARS_NANOS);
-        List<Path> stripes = paths.stripes(now);
-        long burstBytes = outbox.burstBytes(cableJammed(now), now) / Math.max(1, stripes.size());
-        for (boolean sent = true; sent; ) {
-            sent = false;
-            for (int i = 0; i < stripes.size() && outbox.has(lane); i++) {
-                Path path = stripes.get(i);
-                if (!path.hasRoom(lane) || readyAt(path, lane, now) - now > 0) continue;
-                List<Chunk> chunks = outbox.take(lane);
-                boolean ackNow = path.crowded(lane)
-                        ? !path.sound() || !outbox.has(lane)
-                        : reach != Reach.SITE && (lane == Lane.CATCH_UP || !outbox.has(lane));
-                int bytes = packets.data(path, lane, chunks, ackNow ? Answer.NOW : Answer.SOON, false, now);
-                path.congestion.sent(lane, bytes, burstBytes, dueAt, now);
-                bytesSinceTick += bytes;
-                sent = true;
-            }
-        }
-        for (Path path : stripes) {
-            if (!outbox.has(lane) || !path.hasRoom(lane)) continue;
-
-            wakeAt = Nanos.earlier(wakeAt, readyAt(path, lane, now));
-        }
-        return wakeAt;
-    }
-
-    /** Ends that stall look like a jam too, but their backlog must be sent in the moments when they run. */
-    private boolean cableJammed(long now) {
-        long stall = Math.max(links.stallMillis() * Nanos.MILLI, paths.direct.delays.peerStallNanos());
-        return paths.direct.congestion.jammed(now) && stall < STARVED_NANOS;
-    }
-
-    private long readyAt(Path path, Lane lane, long now) {
-        return lane == Lane.BULK
-                ? path.congestion.bulkReadyAt(outbox.burstAt(), now)
-                : path.congestion.catchUpReadyAt(now);
     }
 }

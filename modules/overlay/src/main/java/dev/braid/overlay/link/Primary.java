@@ -18,7 +18,7 @@ final class Primary {
 
     private final Path direct;
     private Path path;
-    private String reason = "direct";
+    private String reason = "";
     private long changes;
     private long changedAt;
     private final long[] lastChanges = new long[MOST_CHANGES_A_MINUTE];
@@ -40,6 +40,7 @@ final class Primary {
         return path == direct;
     }
 
+    /** Why the flow last left a path. */
     String reason() {
         return reason;
     }
@@ -55,7 +56,8 @@ final class Primary {
     void review(List<Path> paths, long now) {
         Path best = null;
         for (Path other : paths) {
-            boolean eligible = other != path && other.sound() && !heldDown(other, now);
+            boolean eligible =
+                    other != path && other.sound() && !heldDown(other, now) && !(path.jammed(now) && other.full(now));
             if (eligible && (best == null || other.cost() < best.cost())) best = other;
         }
         // The last working path is never held down.
@@ -67,13 +69,17 @@ final class Primary {
             leave(refuge, isDirect() ? "the direct path is silent" : "the last detour failed", now);
             return;
         }
+        // The flow left in the first moments of a jam, which look like a cut.
+        if (!isDirect() && direct.sound() && direct.jammed(now) && path.full(now) && recent < MOST_CHANGES_A_MINUTE) {
+            change(direct, now);
+            return;
+        }
         boolean gains = best != null && best.cost() * 3 / 2 + 30 * Nanos.MILLI < path.cost();
         if (!gains) noGainAt = now;
         Path home = home(paths, now);
         // A change of choice may force another, and the two must fit within four a minute.
         boolean mayChoose = recent + 2 <= MOST_CHANGES_A_MINUTE;
-        if (home != null && (mayChoose || path.forward.isDirect()))
-            change(home, "direct, with answers on a detour", now);
+        if (home != null && (mayChoose || path.forward.isDirect())) change(home, now);
         else if (mayChoose && best != null && now - noGainAt > GAIN_LASTS_NANOS)
             leave(best, "the " + (isDirect() ? "direct path" : "last detour") + " is slow or lossy", now);
     }
@@ -104,13 +110,13 @@ final class Primary {
             boolean relapse = changes > 0 && now - changedAt < MAX_HOLD_DOWN_NANOS;
             holdDownNanos = relapse ? Math.min(2 * holdDownNanos, MAX_HOLD_DOWN_NANOS) : FIRST_HOLD_DOWN_NANOS;
         }
-        change(next, why, now);
+        reason = why;
+        change(next, now);
     }
 
-    private void change(Path next, String why, long now) {
+    private void change(Path next, long now) {
         if (!next.forward.equals(path.forward)) lastChanges[(int) (changes++ % lastChanges.length)] = now;
         path = next;
-        reason = next == direct ? "direct" : why;
         changedAt = noGainAt = now;
     }
 }

@@ -10,18 +10,13 @@ final class Weather {
     /** Two losses in a run of samples reach this, and one doesn't. */
     private static final double NOTICEABLE_LOSS = 1.5 / LOSS_SAMPLES;
 
-    /** Five times what pacing aims at. */
-    private static final long JAM_NANOS = 100 * Nanos.MILLI;
-
-    private static final long JAM_LASTS_NANOS = 4 * Nanos.SECOND;
     private static final long MAX_ALLOWANCE_NANOS = 300 * Nanos.MILLI;
 
     private double loss;
-    private long jamNanos;
-    private long jamAt;
+    final Jam jam;
 
     Weather(long now) {
-        jamAt = now - Nanos.AGES;
+        jam = new Jam(now);
     }
 
     void arrived() {
@@ -33,10 +28,8 @@ final class Weather {
     }
 
     void sawQueue(long nanos, long now) {
-        if (nanos < JAM_NANOS) return;
-        jamNanos = jammed(now) ? Math.max(jamNanos, nanos) : nanos;
-        jamAt = now;
-        loss = 0;
+        jam.sawQueue(nanos, now);
+        if (jammed(now)) loss = 0;
     }
 
     boolean lossy() {
@@ -45,11 +38,11 @@ final class Weather {
 
     /** Whether some cable is so full that anything sent for safety's sake does harm. */
     boolean jammed(long now) {
-        return now - jamAt < JAM_LASTS_NANOS;
+        return jam.holds(now);
     }
 
     /** How much longer an answer may take because of queues that its own path has not met yet. */
     long allowanceNanos(long now) {
-        return jammed(now) ? Math.min(jamNanos, MAX_ALLOWANCE_NANOS) : 0;
+        return Math.min(jam.longestQueueNanos(now), MAX_ALLOWANCE_NANOS);
     }
 }

@@ -93,6 +93,18 @@ public final class Messages implements Messenger {
         return node == null ? Nanos.SECOND : geography.guessNanos(geography.self(), node);
     }
 
+    @Override
+    public boolean jammed(NodeId id) {
+        Peer peer = links.peer(id.code());
+        return peer != null && peer.jammed();
+    }
+
+    @Override
+    public boolean narrow(NodeId id) {
+        Peer peer = links.peer(id.code());
+        return peer != null && peer.narrow();
+    }
+
     /** Gives up on old messages for peers that no path reaches. */
     public void tick() {
         long now = loop.nanos();

@@ -11,11 +11,20 @@ import dev.braid.wire.WireWriter;
  * nothing else.
  *
  * @param feed the subscriber's number for this subscription at this sender
+ * @param insists whether the catch-up lane has proved too slow for this subscriber, which needs no window at once
  * @param strand which symbols are this sender's: even strands start at a block's front, odd ones at its back, and each
  *     has its own repair symbols
  */
 record Demand(
-        long feed, long version, StreamKey key, long cursor, long limit, long neededFrom, Share share, int strand) {
+        long feed,
+        long version,
+        StreamKey key,
+        long cursor,
+        long limit,
+        long neededFrom,
+        boolean insists,
+        Share share,
+        int strand) {
     static final int STRANDS = 4;
     /** However much the subscriber allows. */
     static final int MAX_WINDOWS_AHEAD = 256;
@@ -30,17 +39,32 @@ record Demand(
         long cursor = in.signedVarint();
         long limit = cursor + in.bounded(MAX_WINDOWS_AHEAD);
         long neededFrom = cursor + in.bounded(MAX_WINDOWS_AHEAD);
-        return new Demand(feed, version, key, cursor, limit, neededFrom, in.oneOf(SHARES), in.bounded(STRANDS - 1));
+        return new Demand(
+                feed,
+                version,
+                key,
+                cursor,
+                limit,
+                Math.min(neededFrom, limit),
+                neededFrom > limit,
+                in.oneOf(SHARES),
+                in.bounded(STRANDS - 1));
     }
 
     Note toNote() {
         WireWriter out =
                 Note.begin(Chunk.Type.SUBSCRIBE).varint(feed).varint(version).text(key.name());
-        out.signedVarint(cursor).varint(limit - cursor).varint(neededFrom - cursor);
+        // A first needed window beyond the limit means insisting, and to older releases plain catch-up.
+        long needed = insists ? Math.min(limit + 1, cursor + MAX_WINDOWS_AHEAD) : neededFrom;
+        out.signedVarint(cursor).varint(limit - cursor).varint(needed - cursor);
         return new Note(out.u8(share.ordinal()).u8(strand));
     }
 
     boolean asksTheSameAs(Demand other) {
-        return cursor == other.cursor && limit == other.limit && neededFrom == other.neededFrom && share == other.share;
+        return cursor == other.cursor
+                && limit == other.limit
+                && neededFrom == other.neededFrom
+                && insists == other.insists
+                && share == other.share;
     }
 }

@@ -5,6 +5,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.link.Chunk;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
+import dev.braid.overlay.link.Nanos;
 import dev.braid.overlay.link.Note;
 import dev.braid.overlay.link.Reach;
 import dev.braid.platform.Loop;
@@ -24,6 +25,7 @@ final class Feed {
     /** The newest window that the sender has shown that it has. */
     private long shown;
 
+    private long advancedAt;
     private boolean hasShown;
     private long version;
     private long toldAt;
@@ -32,6 +34,7 @@ final class Feed {
 
     Feed(Links links, long id, Race race, NodeId sender, int strand, long cursor, long now) {
         enlistedAt = now;
+        advancedAt = now - Nanos.AGES;
         this.links = links;
         this.id = id;
         this.race = race;
@@ -40,10 +43,15 @@ final class Feed {
         shown = cursor - 1;
     }
 
-    void showed(long window) {
+    void showed(long window, long now) {
+        if (window > shown) advancedAt = now;
         shown = Math.max(shown, window);
         hasShown = true;
         gone.remove(window);
+    }
+
+    long advancedAt() {
+        return advancedAt;
     }
 
     boolean hasShown(long window) {
@@ -79,8 +87,16 @@ final class Feed {
     }
 
     /** Sends the demand if it is news, or if the last was sent longer ago than {@code repeatNanos}. */
-    void tell(StreamKey key, long cursor, long limit, long neededFrom, Share share, long repeatNanos, long now) {
-        var demand = new Demand(id, version + 1, key, cursor, limit, neededFrom, share, strand);
+    void tell(
+            StreamKey key,
+            long cursor,
+            long limit,
+            long neededFrom,
+            boolean insists,
+            Share share,
+            long repeatNanos,
+            long now) {
+        var demand = new Demand(id, version + 1, key, cursor, limit, neededFrom, insists, share, strand);
         Link link = links.to(sender);
         if (link == null || (told != null && told.asksTheSameAs(demand) && now - toldAt < repeatNanos)) return;
         gone.headSet(cursor).clear();

@@ -8,6 +8,7 @@ final class Patience {
     private static final long START_NANOS = 250 * Nanos.MILLI;
     private static final long SYMBOL_NANOS = Nanos.SECOND;
     private static final long LONG_NANOS = 3 * Nanos.SECOND;
+    private static final long WARY_FOR_NANOS = 10 * Nanos.SECOND;
     private static final int WHOLE_FOR_WINDOWS = 3;
 
     private final Lineup lineup;
@@ -15,9 +16,11 @@ final class Patience {
     /** The last window at which it ran out. */
     private long lostAt;
 
+    private long falseAlarmAt;
     private long wholeBefore = Long.MIN_VALUE;
 
-    Patience(Lineup lineup, Alarm alarm) {
+    Patience(Lineup lineup, Alarm alarm, long now) {
+        falseAlarmAt = now - Nanos.AGES;
         this.lineup = lineup;
         this.alarm = alarm;
     }
@@ -36,20 +39,33 @@ final class Patience {
     void watch(long cursor, boolean hurried, long seenAt, long symbolAt, long now) {
         boolean divided = false;
         boolean allStarted = true;
+        long dueAt = seenAt;
         for (Feed feed : lineup.feeds()) {
             divided |= lineup.share(feed, cursor) != Share.WHOLE;
-            allStarted &= feed.hasShown(cursor) || !feed.keepsUp(cursor);
+            if (feed.hasShown(cursor) || !feed.keepsUp(cursor)) continue;
+            allStarted = false;
+            // A near sender's own input may be crawling over the very cable that the far one's copy would load.
+            if (!feed.far()) dueAt = Nanos.later(dueAt, feed.advancedAt() + usualGapNanos(now));
         }
         if (allStarted) wholeBefore = Math.min(wholeBefore, lostAt + 1);
         if (!divided || cursor < wholeBefore) return;
         // Once both have the frame, a delay is probably the network's, and twice the bytes would only add to it.
         long wait = !hurried ? LONG_NANOS : allStarted ? SYMBOL_NANOS : START_NANOS;
-        long deadline = (allStarted ? Nanos.later(seenAt, symbolAt) : seenAt) + wait;
+        long deadline = (allStarted ? Nanos.later(seenAt, symbolAt) : dueAt) + wait;
         if (deadline - now > 0) alarm.noLaterThan(deadline);
         else {
             lostAt = cursor;
             wholeBefore = cursor + WHOLE_FOR_WINDOWS;
         }
+    }
+
+    /** A sender has the frame after all. */
+    void shown(Feed feed, long window, long now) {
+        if (window == lostAt && !feed.far()) falseAlarmAt = now;
+    }
+
+    private long usualGapNanos(long now) {
+        return (now - falseAlarmAt < WARY_FOR_NANOS ? 2 : 1) * Nanos.SECOND;
     }
 
     void close() {

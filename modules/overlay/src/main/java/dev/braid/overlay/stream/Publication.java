@@ -97,7 +97,8 @@ final class Publication {
         @Override
         public boolean needed(long window) {
             for (Subscriber subscriber : subscribers)
-                if (subscriber.wants(window) && window >= subscriber.demand().neededFrom()) return true;
+                if (subscriber.wants(window)
+                        && (subscriber.getsLive(window) || subscriber.demand().insists())) return true;
             return false;
         }
 

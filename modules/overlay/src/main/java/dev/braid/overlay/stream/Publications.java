@@ -11,6 +11,7 @@ import dev.braid.overlay.link.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ public final class Publications {
     /** Subscribers repeat their demand every two seconds at most. */
     private static final long LEASE_NANOS = 6 * Nanos.SECOND;
 
+    private static final long FRAMES_READY_MILLIS = 20;
     private static final long REOPEN_NANOS = 200 * Nanos.MILLI;
 
     private final Loop loop;
@@ -35,6 +37,7 @@ public final class Publications {
     private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
     private final Alarm reopen;
+    private final Alarm rations;
     private Publisher publisher = (_, _) -> null;
 
     public Publications(Platform platform, Links links, Geography geography) {
@@ -43,6 +46,7 @@ public final class Publications {
         this.geography = geography;
         metrics = platform.metrics();
         reopen = new Alarm(loop, this::openAll);
+        rations = new Alarm(loop, this::issueRations);
         links.read(Chunk.Type.SUBSCRIBE, (from, in) -> subscribe(from, Demand.read(in)));
         links.read(Chunk.Type.UNSUBSCRIBE, (from, in) -> remove(index(from.id(), in.varint())));
         links.onRestart(node -> removeIf(subscriber -> subscriber.node.equals(node)));
@@ -74,6 +78,23 @@ public final class Publications {
             open(publication);
         }
         subscriber.publication.changed(subscriber);
+        if (demand.insists()) awaitRations();
+    }
+
+    /** Rations leave when live frames do, so that they are paced with them. */
+    private void awaitRations() {
+        // A timer may ring a little early by the wall clock, which must not make two rounds of one.
+        long wall = loop.wallMillis();
+        long due = Windows.endMillis(Windows.of(wall - FRAMES_READY_MILLIS / 2)) + FRAMES_READY_MILLIS;
+        rations.noLaterThan(loop.nanos() + (due - wall) * Nanos.MILLI);
+    }
+
+    private void issueRations() {
+        for (Subscriber subscriber : subscribers.values()) {
+            if (!subscriber.demand().insists()) continue;
+            subscriber.issueRation();
+            awaitRations();
+        }
     }
 
     private void meterRegionOf(NodeId node) {

@@ -60,6 +60,7 @@ final class Race implements FrameStreams.Subscription {
     private long reportedGone = Long.MIN_VALUE;
     private long waitingSince;
     private long symbolAt;
+    private boolean insists;
     private boolean small;
     private boolean roundDue;
     private boolean settleDue;
@@ -71,7 +72,7 @@ final class Race implements FrameStreams.Subscription {
         this.key = key;
         this.sink = sink;
         lineup = new Lineup(subscriptions, this);
-        patience = new Patience(lineup, new Alarm(loop, this::settleSoon));
+        patience = new Patience(lineup, new Alarm(loop, this::settleSoon), loop.nanos());
         cursor = limit = from;
         waitingSince = symbolAt = loop.nanos();
     }
@@ -100,6 +101,12 @@ final class Race implements FrameStreams.Subscription {
     }
 
     @Override
+    public void insist(boolean insists) {
+        if (insists != this.insists) settleSoon();
+        this.insists = insists;
+    }
+
+    @Override
     public void senders(List<NodeId> senders) {
         if (closed) return;
         lineup.senders(senders);
@@ -118,7 +125,8 @@ final class Race implements FrameStreams.Subscription {
     /** Notes a sender's digest, and returns whether it agrees with the first. */
     boolean digest(Feed feed, long window, Digest digest) {
         if (window < cursor - DIGESTS_KEPT || window >= Math.max(limit, cursor)) return false;
-        feed.showed(window);
+        if (!feed.hasShown(window)) patience.shown(feed, window, loop.nanos());
+        feed.showed(window, loop.nanos());
         Entry entry = entries.get(window);
         if (entry == null) {
             entries.put(window, new Entry(digest, feed.sender, loop.nanos()));
@@ -191,10 +199,12 @@ final class Race implements FrameStreams.Subscription {
         for (Feed feed : lineup.feeds()) {
             Share share = patience.share(feed, cursor);
             boolean doubt = stuck || !feed.keepsUp(cursor);
-            boolean routine = small && !doubt && feed.canWait(cursor, end) && feed.wasTold(cursor, needed, share);
+            boolean routine =
+                    small && !doubt && !insists && feed.canWait(cursor, end) && feed.wasTold(cursor, needed, share);
             // Asking again is also what uncovers a sender's restart.
             long repeatNanos = doubt && !subscriptions.jammed() ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
-            if (roundDue || !routine) feed.tell(key, cursor, end, needed, share, repeatNanos, now);
+            if (roundDue || !routine)
+                feed.tell(key, cursor, end, needed, insists && needed == end, share, repeatNanos, now);
         }
         roundDue = false;
     }

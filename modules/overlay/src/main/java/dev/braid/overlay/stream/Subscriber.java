@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscriber {
     final NodeId node;
     final Publication publication;
+    final Ration ration = new Ration();
     private final Links links;
     /** The windows that have been answered, with their transfer unless the answer was that they are gone. */
     private final TreeMap<Long, Optional<Transfer>> answered = new TreeMap<>();
@@ -53,6 +54,7 @@ final class Subscriber {
         Demand last = demand;
         demand = next;
         heardAt = now;
+        boolean rationChanged = ration.review(next.insists(), link);
         // A sender that lost the race still owes its digest, which checks it and shows that it keeps up.
         long passed = next.cursor() - 1;
         firstWanted = passed >= firstWanted && passed < last.limit() ? passed : next.cursor();
@@ -62,7 +64,23 @@ final class Subscriber {
             for (var transfer : answered.values())
                 if (transfer.isPresent()) transfer.get().send(link);
         boolean anyCatchUp = next.neededFrom() > next.cursor() || last.neededFrom() > next.cursor();
-        if (anyCatchUp && next.neededFrom() != last.neededFrom()) link.sortAgain();
+        if (rationChanged || (anyCatchUp && next.neededFrom() != last.neededFrom())) link.sortAgain();
+    }
+
+    boolean getsLive(long window) {
+        return window >= demand.neededFrom() || ration.unlimited();
+    }
+
+    void issueRation() {
+        Link link = links.to(node);
+        if (link == null) return;
+        if (ration.review(demand.insists(), link)) link.sortAgain();
+        if (!ration.unlimited())
+            ration.issue(
+                    answered.tailMap(demand.cursor()).values().stream()
+                            .flatMap(Optional::stream)
+                            .toList(),
+                    link);
     }
 
     void offer(Frame frame) {

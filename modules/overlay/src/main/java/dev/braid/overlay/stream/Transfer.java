@@ -7,6 +7,8 @@ import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Nanos;
 import dev.braid.overlay.link.Note;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * One sender's part of one frame for one subscriber. The sender sees to it that as many distinct symbols arrive as its
@@ -19,6 +21,7 @@ final class Transfer {
     private final Subscriber subscriber;
     private final Frame frame;
     private final Block[] blocks;
+    private final List<Symbol> symbols = new ArrayList<>();
     private boolean announced;
     private boolean cancelled;
 
@@ -58,7 +61,8 @@ final class Transfer {
             int index = fromFront ? i : sources - 1 - i;
             if ((block.sentSources >>> index & 1) != 0) continue;
             block.sentSources |= 1L << index;
-            link.send(new Symbol(blockIndex, index));
+            symbols.add(new Symbol(blockIndex, index));
+            link.send(symbols.getLast());
             added++;
         }
         if (added == 0 || frame.small() || !needed()) return;
@@ -80,12 +84,26 @@ final class Transfer {
         return (int) Math.ceil(expected + deviations * Math.sqrt(expected));
     }
 
+    /** The size of this sender's part, without repair symbols. */
+    long bytes() {
+        return symbols.isEmpty()
+                ? 0
+                : (long) symbols.size() * symbols.getFirst().size();
+    }
+
+    /** Makes waiting symbols live until they come to so many bytes, and returns what they came to. */
+    long promote(long bytes) {
+        long promoted = 0;
+        for (Symbol symbol : symbols) if (promoted < bytes && symbol.promote()) promoted += symbol.size();
+        return promoted;
+    }
+
     void cancel() {
         cancelled = true;
     }
 
     private boolean needed() {
-        return frame.window() >= subscriber.demand().neededFrom();
+        return subscriber.getsLive(frame.window());
     }
 
     private WireWriter heading(WireWriter out) {
@@ -97,10 +115,17 @@ final class Transfer {
     private final class Symbol extends Chunk {
         private final int block;
         private final int index;
+        private boolean promoted;
 
         Symbol(int block, int index) {
             this.block = block;
             this.index = index;
+        }
+
+        boolean promote() {
+            if (!waiting() || lane() != Lane.CATCH_UP) return false;
+            promoted = true;
+            return true;
         }
 
         @Override
@@ -115,11 +140,12 @@ final class Transfer {
                     .varint(block)
                     .u8(index);
             frame.writeSymbol(out, block, index);
+            if (lane() == Lane.CATCH_UP) subscriber.ration.sentAsCatchUp(size());
         }
 
         @Override
         protected Lane lane() {
-            return !needed() ? Lane.CATCH_UP : frame.small() ? Lane.URGENT : Lane.BULK;
+            return !needed() && !promoted ? Lane.CATCH_UP : frame.small() ? Lane.URGENT : Lane.BULK;
         }
 
         /** The oldest window first, and within it the smaller frame. */
@@ -130,7 +156,7 @@ final class Transfer {
 
         @Override
         protected long window() {
-            return frame.window();
+            return promoted ? Long.MAX_VALUE : frame.window();
         }
 
         /** Of two far senders, one copy on a detour is enough. */

@@ -166,7 +166,8 @@ final class Front {
             LOG.info("{} fetches a snapshot from {}", assignment, donor.node());
             fetch = new SnapshotFetch(assignment, donor.node());
         } else if (replayCost != Long.MAX_VALUE && replayCost <= budget) {
-            replayTo(target, urgency.pace(origins.startFor(target), target, twins));
+            if (live != null) headway.jump();
+            replayTo(target, headway.adjust(urgency.pace(origins.startFor(target), target, twins)));
         }
     }
 

@@ -14,11 +14,12 @@ final class Headway {
     private long sinceNanos;
     private long lagThen;
     private boolean starved;
+    private boolean jumped;
 
     /** Notes by how many windows the twin leads. A break in these calls means that the replica was on time, or paused. */
     void observe(long lag, long now) {
         if (now - observedNanos > BREAK_NANOS) {
-            starved = false;
+            starved = jumped = false;
             lagThen = 0;
         }
         observedNanos = now;
@@ -27,6 +28,12 @@ final class Headway {
             sinceNanos = now;
         }
         starved |= now - sinceNanos > PATIENCE_NANOS;
+    }
+
+    /** A replica with little history jumps ahead whenever it lags, which hides that it never arrives. */
+    void jump() {
+        starved |= jumped;
+        jumped = true;
     }
 
     /** The catch-up lane was found too slow in some other way. */

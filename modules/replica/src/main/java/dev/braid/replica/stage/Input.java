@@ -39,7 +39,7 @@ final class Input {
     private final List<Slice> slices = new ArrayList<>();
     private long window;
     private long allowedBefore;
-    private boolean spare;
+    private Pace pace = Pace.STEADY;
 
     Input(
             FrameStreams streams,
@@ -102,11 +102,10 @@ final class Input {
         for (Slice slice : slices) slice.subscription.allowBefore(end - edge.lagWindows());
     }
 
-    /** A spare input travels as catch-up. */
-    void spare(boolean spare) {
-        if (spare == this.spare) return;
-        this.spare = spare;
-        for (Slice slice : slices) slice.subscription.neededFrom(spare ? Long.MAX_VALUE : 0);
+    void pace(Pace changed) {
+        if (changed == pace) return;
+        pace = changed;
+        slices.forEach(Slice::tellPace);
     }
 
     void addHoldUps(Inquiry inquiry, Set<String> sites) {
@@ -135,8 +134,13 @@ final class Input {
                     ? new StreamName(producer.partition(), consumer.slice(), consumer.slices())
                     : StreamName.whole(producer.partition());
             subscription = streams.subscribe(name.key(), window - edge.lagWindows(), producer.senders(), this);
-            if (spare) subscription.neededFrom(Long.MAX_VALUE);
+            tellPace();
             if (allowedBefore > 0) subscription.allowBefore(allowedBefore - edge.lagWindows());
+        }
+
+        void tellPace() {
+            subscription.neededFrom(pace.urgent() ? 0 : Long.MAX_VALUE);
+            subscription.insist(pace == Pace.STARVED);
         }
 
         void follow(Producer changed) {

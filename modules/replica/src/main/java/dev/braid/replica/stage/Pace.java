@@ -10,10 +10,10 @@ enum Pace {
     HURRIED,
     /** Behind, and nobody is waiting for it: many windows at once, in the bandwidth that is left over. */
     SPARE,
-    /** Nobody is waiting for it, but what is left over is too little: a few windows ahead, as live traffic. */
+    /** Nobody is waiting for it, but what is left over is too little: a few windows ahead, and it insists on them. */
     STARVED;
 
-    /** Whether its input travels as catch-up. */
+    /** Whether it makes do with the bandwidth that is left over. */
     boolean spare() {
         return this == WAVERING || this == SPARE;
     }

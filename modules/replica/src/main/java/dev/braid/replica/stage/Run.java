@@ -121,7 +121,7 @@ final class Run implements Input.Listener {
         assignment.around.budget().paceChanged(pace, changed);
         pace = changed;
         for (Input input : inputs) {
-            input.spare(pace.spare());
+            input.pace(pace);
             allow(input, false);
         }
     }

@@ -15,6 +15,7 @@ final class SnapshotShelf {
     private static final long KEEP_NANOS = 6_000_000_000L;
 
     private static final int FRESH_WINDOWS = 3;
+    private static final int SHORT_HISTORY_WINDOWS = 120;
 
     /** The live run stands still for up to 15 ms a megabyte, and has half a second between two windows. */
     private static final long MOST_STATE_BYTES = 32 << 20;
@@ -37,7 +38,10 @@ final class SnapshotShelf {
     }
 
     /** How many windows of input weigh as much as a snapshot. None is offered that would make this replica late. */
-    int costInWindows() {
+    int costInWindows(NodeId reader) {
+        // Over a narrow cable a replay can be rationed, and a snapshot would crowd out live frames.
+        boolean shortHistory = !assignment.unbounded() && assignment.stage.historyWindows() <= SHORT_HISTORY_WINDOWS;
+        if (shortHistory && assignment.around.messenger().narrow(reader)) return Message.Status.NO_SNAPSHOT;
         if (assignment.stateBytes > MOST_STATE_BYTES && !assignment.unbounded()) return Message.Status.NO_SNAPSHOT;
         return (int)
                 Math.min(1e6, packing * (double) assignment.stateBytes / (double) (1 + assignment.inputBytes.mean()));

@@ -126,7 +126,7 @@ public final class StageReplica {
                                 from,
                                 ask.replyOn(),
                                 Messenger.Priority.CONTROL,
-                                status(ask.window()).encode());
+                                status(from, ask.window()).encode());
             case Message.Status _ -> reviewIn(0);
             case Message.Dispute dispute -> failed.accept(dispute.reason());
             case Message.StandIn _ -> {
@@ -251,7 +251,7 @@ public final class StageReplica {
         spool.dropBefore(keepFrom);
     }
 
-    private Message.Status status(long window) {
+    private Message.Status status(NodeId asker, long window) {
         Run live = front.live();
         boolean right = live != null && live.right();
         Run responsible = live != null && window < live.gives() ? backlist.rebuild() : live;
@@ -261,7 +261,7 @@ public final class StageReplica {
                 assignment.partition,
                 live != null && right ? live.next() : 0,
                 spool.has(window),
-                moving ? shelf.costInWindows() : Message.Status.NO_SNAPSHOT,
+                moving ? shelf.costInWindows(asker) : Message.Status.NO_SNAPSHOT,
                 responsible == null || window == Outlets.NONE ? List.of() : responsible.holdUps());
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks replicas how they are doing, for as long as somebody here keeps wanting to know. It has no timer of its own. */
 public final class Inquiry {
     private static final long ASK_EVERY_NANOS = 350_000_000;
+    private static final int JAM_STRETCH = 4;
     private static final long ANSWER_NANOS = 300_000_000;
     private static final long FRESH_NANOS = 1_500_000_000;
 
@@ -52,12 +53,18 @@ public final class Inquiry {
             exchange.askedNanos = now - ASK_EVERY_NANOS;
             exchanges.put(subject, exchange);
         }
-        if (now - exchange.askedNanos >= ASK_EVERY_NANOS) {
+        if (exchange.askedNanos == exchange.beganNanos - ASK_EVERY_NANOS
+                || now - exchange.askedNanos >= stretched(ASK_EVERY_NANOS, node)) {
             exchange.askedNanos = now;
             byte[] question = new Message.Ask(partition, window, replyOn).encode();
             messenger.send(node, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, question);
         }
-        return now - exchange.answeredNanos < FRESH_NANOS ? exchange.answer : null;
+        return now - exchange.answeredNanos < stretched(FRESH_NANOS, node) ? exchange.answer : null;
+    }
+
+    /** In a jam every consumer is late at once, and their questions would crowd out the frames that they wait for. */
+    private long stretched(long nanos, NodeId node) {
+        return messenger.jammed(node) ? JAM_STRETCH * nanos : nanos;
     }
 
     /** Whether a replica that was just asked has not had the time to answer yet. */
@@ -65,7 +72,8 @@ public final class Inquiry {
         Exchange exchange = exchanges.get(new Subject(node, partition));
         return exchange != null
                 && exchange.answer == null
-                && loop.nanos() - exchange.beganNanos < ANSWER_NANOS + 2 * messenger.roundTripNanos(node);
+                && loop.nanos() - exchange.beganNanos
+                        < stretched(ANSWER_NANOS + 2 * messenger.roundTripNanos(node), node);
     }
 
     /** True if this is the replica's first answer, which somebody may be waiting for. */

@@ -1,0 +1,71 @@
+package dev.braid.overlay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Cables that narrow all at once, under traffic with bursts of routing changes. */
+class NarrowCablesTest {
+    private final Globe globe = new Globe(BadNetworkTest.SEED, 20, 3);
+    private final Lanternet job = new Lanternet(globe, true);
+
+    private record Outcome(long smallP99, long smallWorst, long largeP95, double timesUsual) {}
+
+    private Outcome run(String name, int seconds) {
+        long from = job.traffic.window(), before = globe.bytesBetweenRegions();
+        globe.run(seconds);
+        double megabits = (globe.bytesBetweenRegions() - before) * 8e-6 / seconds;
+        long[] small = Traffic.delays(job.anomalies, from), large = Traffic.delays(job.large, from);
+        var outcome = new Outcome(
+                Traffic.percentile(small, 99),
+                Traffic.percentile(small, 100),
+                Traffic.percentile(large, 95),
+                megabits / job.usualMegabits());
+        System.out.printf("%s: %s, %.1f Mbit/s%n", name, outcome, megabits);
+        return outcome;
+    }
+
+    @Test
+    void everyCableHasAThirdToSpare() {
+        job.capAll(1.3);
+        Outcome first = run("all narrow, first 10 s", 10);
+        Outcome then = run("all narrow, then", 50);
+        assertThat(first.timesUsual).isLessThan(1.75);
+        assertThat(then.timesUsual).isLessThan(1);
+        assertThat(then.smallP99).isLessThan(500);
+        assertThat(then.largeP95).isLessThan(2000);
+    }
+
+    @Test
+    void smallFramesPassOneFullCableOnTheirDetours() {
+        globe.cap(Globe.EUROPE, Globe.AMERICA, 0.15, 250);
+        run("one full, first 10 s", 10);
+        Outcome then = run("one full, then", 50);
+        assertThat(then.smallWorst).isLessThan(400);
+        assertThat(then.largeP95).isLessThan(2000);
+    }
+
+    @Test
+    void twoMachinesAreCutApartWhileTheirCableIsJammed() {
+        var reader = job.traffic.stream(300, "ams-1", "syd-1");
+        job.capAll(1.3);
+        globe.run(15);
+        globe.cut("syd-1", "ams-1");
+        globe.run(15);
+        long from = job.traffic.window();
+        globe.run(15);
+        System.out.println("two machines in a jam: " + reader.worst(from - 15) + ", then " + reader.worst(from));
+        assertThat(reader.worst(from)).isLessThan(2000);
+    }
+
+    @Test
+    void aJammedCableIsCut() {
+        job.capAll(1.3);
+        globe.run(15);
+        globe.cut(Globe.ASIA, Globe.SOUTH);
+        Outcome first = run("cut in a jam, first 10 s", 10);
+        Outcome then = run("cut in a jam, then", 30);
+        assertThat(first.smallWorst).isLessThan(2000);
+        assertThat(then.smallWorst).isLessThan(2000);
+    }
+}
