@@ -100,7 +100,13 @@ final class ExportCheck {
                 .toList();
     }
 
-    /** Empty for a node that is gone for good, or no longer takes the site's ingest. */
+    private boolean mayHaveLeftItsTrio(Plan.Node node) {
+        return plan.sites().stream()
+                .filter(site -> site.nodes().contains(node))
+                .anyMatch(site -> node.spare() || site.nodes().size() > site.trio(0).size());
+    }
+
+    /** Empty for a node that no longer takes the site's ingest, or is down. One that died by itself has its own finding. */
     private OptionalLong readAll(
             HttpClient http, Plan.Node node, String stream, List<Long> ranges, ExportComparison comparison)
             throws InterruptedException {
@@ -118,7 +124,7 @@ final class ExportCheck {
             try {
                 HttpResponse<InputStream> response = http.send(request, HttpResponse.BodyHandlers.ofInputStream());
                 try (InputStream body = response.body()) {
-                    if (response.statusCode() == 421) return OptionalLong.empty();
+                    if (response.statusCode() == 421 && mayHaveLeftItsTrio(node)) return OptionalLong.empty();
                     if (response.statusCode() == 200) {
                         found += comparison.compare(node.name(), first, last, body);
                         i++;

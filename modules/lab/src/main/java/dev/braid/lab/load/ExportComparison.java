@@ -56,6 +56,7 @@ final class ExportComparison {
         long right = 0;
         try (var reader = new BufferedReader(new InputStreamReader(lines, StandardCharsets.UTF_8), 1 << 16)) {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+                if (line.startsWith("{\"error\"")) throw new IOException("the export broke off with " + line);
                 Matcher source = SOURCE.matcher(line);
                 Expected expected = source.find() ? byName.get(source.group(1)) : null;
                 if (expected == null) continue;

@@ -4,6 +4,7 @@ import dev.braid.lab.plan.Plan;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.OverlaySample;
+import dev.braid.lab.record.Promise;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ public final class Nodes implements AutoCloseable {
         logs = Files.createDirectories(setup.logs());
         for (Plan.Node node : plan.nodes())
             if (node.host().equals(host)) processes.put(node, new NodeProcess(node, setup, reaper, findings));
-        meter.scheduleAtFixedRate(this::measure, 1010 - System.currentTimeMillis() % 1000, 1000, TimeUnit.MILLISECONDS);
+        meter.scheduleAtFixedRate(this::measureOrComplain, 1010 - System.currentTimeMillis() % 1000, 1000, TimeUnit.MILLISECONDS);
     }
 
     public void start() throws IOException {
@@ -85,6 +86,15 @@ public final class Nodes implements AutoCloseable {
             process.liveHeapBytes().ifPresent(bytes -> heaps.put(process.node.name(), bytes));
         synchronized (this) {
             liveHeaps.add(heaps);
+        }
+    }
+
+    /** An exception would end the meter unnoticed, and the run would look cheap. */
+    private void measureOrComplain() {
+        try {
+            measure();
+        } catch (RuntimeException e) {
+            findings.add(Promise.EVIDENCE, "the meter of " + host + " failed: " + e);
         }
     }
 

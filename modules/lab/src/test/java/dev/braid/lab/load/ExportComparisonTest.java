@@ -1,6 +1,7 @@
 package dev.braid.lab.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.braid.lab.data.BatchEncoder;
 import dev.braid.lab.data.RowMaker;
@@ -72,6 +73,13 @@ class ExportComparisonTest {
         lines.set(0, lines.getFirst().replace("\"rows\"", "\"late_windows\":[" + START + "],\"rows\""));
         compare(0, lines);
         assertFound("as late in");
+    }
+
+    @Test
+    void takesAnExportThatBrokeOffForNoAnswer() {
+        List<String> lines = firstWindow(0);
+        lines.add("{\"error\":\"a file is damaged\"}");
+        assertThatIOException().isThrownBy(() -> compare(0, lines)).withMessageContaining("damaged");
     }
 
     private void assertFound(String flaw) {
