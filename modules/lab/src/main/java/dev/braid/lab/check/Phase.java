@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public record Phase(
         long mostResidentMib,
         double regionMbit,
         double trafficRatio,
+        long droppedPackets,
         int labLagMs,
         @Nullable OverlayFigures overlay) {
 
@@ -62,8 +64,8 @@ public record Phase(
                 Comparator.comparing(each -> each.getValue().during(span).getValueAtPercentile(99)));
         Timing timing = Objects.requireNonNull(timings.get(query));
         Histogram main = timing.during(span);
-        double mbit = regionMbit(evidence, span);
-        double otherMbit = regionMbit(evidence, against);
+        double mbit = regionMbit(evidence, span, wanted.cable());
+        double otherMbit = regionMbit(evidence, against, wanted.cable());
         Histogram receipts = evidence.receipts.between(span.from(), span.until());
         return new Phase(
                 name,
@@ -89,21 +91,28 @@ public record Phase(
                 resident,
                 mbit,
                 otherMbit == 0 ? 0 : mbit / otherMbit,
+                traffic(evidence, span)
+                        .mapToLong(ClusterRecord.Traffic::dropped)
+                        .sum(),
                 Lag.worst(evidence.lag, 1000 * (zero + span.from()), 1000 * (zero + span.until()) - 1),
                 OverlayFigures.of(evidence, span));
     }
 
     /** The emulator counts the bytes, and where there is none the nodes do. */
-    private static double regionMbit(Evidence evidence, Span span) {
+    private static double regionMbit(Evidence evidence, Span span, @Nullable String cable) {
         long from = evidence.clock.firstMeasuredWindow() + span.from();
         long until = evidence.clock.firstMeasuredWindow() + span.until();
-        long bytes = 0;
-        for (ClusterRecord cluster : evidence.records.clusters()) {
+        long bytes = traffic(evidence, span)
+                .mapToLong(second -> cable == null ? Costs.total(second.bytes().values()) : second.bytes().getOrDefault(cable, 0L))
+                .sum();
+        for (ClusterRecord cluster : evidence.records.clusters())
             for (ClusterRecord.Use use : cluster.use().subMap(from, until).values()) bytes += use.regionBytes();
-            for (ClusterRecord.Traffic traffic :
-                    cluster.traffic().subMap(from, until).values())
-                bytes += Costs.total(traffic.bytes().values());
-        }
         return 8e-6 * bytes / Math.max(1, until - from);
+    }
+
+    private static Stream<ClusterRecord.Traffic> traffic(Evidence evidence, Span span) {
+        return evidence.records.clusters().stream()
+                .flatMap(cluster -> cluster.traffic().values().stream())
+                .filter(traffic -> span.contains(traffic.second() - evidence.clock.firstMeasuredWindow()));
     }
 }

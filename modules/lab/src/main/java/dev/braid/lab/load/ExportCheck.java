@@ -103,7 +103,8 @@ final class ExportCheck {
     private boolean mayHaveLeftItsTrio(Plan.Node node) {
         return plan.sites().stream()
                 .filter(site -> site.nodes().contains(node))
-                .anyMatch(site -> node.spare() || site.nodes().size() > site.trio(0).size());
+                .anyMatch(site ->
+                        node.spare() || site.nodes().size() > site.trio(0).size());
     }
 
     /** Empty for a node that no longer takes the site's ingest, or is down. One that died by itself has its own finding. */

@@ -94,13 +94,15 @@ public record Scenario(
 
     /**
      * Some seconds that get figures of their own, and limits on those, by their names in the report. Delays are the main
-     * query's unless it names another, and it is compared {@code against} the first phase unless it names another.
+     * query's unless it names another, and it is compared {@code against} the first phase unless it names another. Its traffic
+     * is all that flows between regions, or that of one {@code cable}, such as {@code asia>europe}.
      */
     public record Phase(
             long from,
             long until,
             @Nullable String query,
             @Nullable String against,
+@Nullable String cable,
             Map<String, Double> atMost,
             Map<String, Double> atLeast) {
         public Phase {

@@ -48,7 +48,8 @@ public final class Nodes implements AutoCloseable {
         logs = Files.createDirectories(setup.logs());
         for (Plan.Node node : plan.nodes())
             if (node.host().equals(host)) processes.put(node, new NodeProcess(node, setup, reaper, findings));
-        meter.scheduleAtFixedRate(this::measureOrComplain, 1010 - System.currentTimeMillis() % 1000, 1000, TimeUnit.MILLISECONDS);
+        meter.scheduleAtFixedRate(
+                this::measureOrComplain, 1010 - System.currentTimeMillis() % 1000, 1000, TimeUnit.MILLISECONDS);
     }
 
     public void start() throws IOException {
