@@ -4,7 +4,7 @@ about: >
 extends: base.yaml
 warm_up: 25
 duration: 40
-cluster: {cities: [ams, lon, nyc, sin, sao, for, bom, tyo, syd], nodes_per_site: 1, java_options: -Xmx1g -XX:ActiveProcessorCount=4}
+cluster: {cities: [ams, lon, nyc, sin, sao, for, bog, per, syd], nodes_per_site: 1, java_options: -Xmx1g -XX:ActiveProcessorCount=4}
 probes: {rows_per_second: 150000, site_skew: 1.5, binary: true, naive_pct: 0, export_rows: 500000}
 data: {prefixes: 2000000, zipf: 0.5}
 queries: {lanternet: [region_health, worst_prefixes], generated: 10}
