@@ -41,7 +41,8 @@ public final class Check {
 
     /** Asks for the figures of some seconds on their own. */
     public void addPhase(String name, Span seconds) {
-        evidence.phases.put(name, new Scenario.Phase(seconds.from(), seconds.until(), null, null, null, Map.of(), Map.of()));
+        evidence.phases.put(
+                name, new Scenario.Phase(seconds.from(), seconds.until(), null, null, null, Map.of(), Map.of()));
     }
 
     /** The seconds whose windows the scenario wants compared with the oracle's: the last ones. */

@@ -103,7 +103,9 @@ public record Phase(
         long from = evidence.clock.firstMeasuredWindow() + span.from();
         long until = evidence.clock.firstMeasuredWindow() + span.until();
         long bytes = traffic(evidence, span)
-                .mapToLong(second -> cable == null ? Costs.total(second.bytes().values()) : second.bytes().getOrDefault(cable, 0L))
+                .mapToLong(second -> cable == null
+                        ? Costs.total(second.bytes().values())
+                        : second.bytes().getOrDefault(cable, 0L))
                 .sum();
         for (ClusterRecord cluster : evidence.records.clusters())
             for (ClusterRecord.Use use : cluster.use().subMap(from, until).values()) bytes += use.regionBytes();

@@ -102,7 +102,7 @@ public record Scenario(
             long until,
             @Nullable String query,
             @Nullable String against,
-@Nullable String cable,
+            @Nullable String cable,
             Map<String, Double> atMost,
             Map<String, Double> atLeast) {
         public Phase {
