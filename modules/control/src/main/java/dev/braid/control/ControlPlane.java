@@ -20,6 +20,9 @@ import dev.braid.control.report.Health;
 import dev.braid.control.report.Reporter;
 import dev.braid.control.report.Vitals;
 import dev.braid.control.state.ClusterState;
+import dev.braid.control.witness.Ceilings;
+import dev.braid.control.witness.Pledger;
+import dev.braid.control.witness.Witness;
 import dev.braid.ingest.Ingest;
 import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Messenger;
@@ -50,6 +53,8 @@ public final class ControlPlane implements Control {
     private final Voter voter;
     private final Succession succession;
     private final Founder founder;
+    private final Pledger pledger;
+    private final Witness witness;
     private final Vitals vitals;
     private final Reporter reporter;
     private final ClusterView view;
@@ -70,6 +75,7 @@ public final class ControlPlane implements Control {
             Ingest ingest,
             Replicas replicas,
             Results results,
+            Ceilings ceilings,
             long heapBytes) {
         loop = platform.loop();
         this.self = self;
@@ -82,7 +88,9 @@ public final class ControlPlane implements Control {
         var proposer = new Proposer(loop, post, shelf, voter, changes -> spreader.publish(changes, this::mayListen));
         succession = new Succession(loop, post, shelf, voter, proposer);
         founder = new Founder(loop, post, shelf, voter, proposer, succession, file, planner);
-        vitals = new Vitals(platform, self, routes, ingest, replicas, results, this::warnings, heapBytes);
+        pledger = new Pledger(loop, post, ceilings);
+        witness = new Witness(loop, post);
+        vitals = new Vitals(platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
         reporter = new Reporter(loop, post, vitals);
         placer = new Placer(loop, self, shelf, view, voter, proposer, succession);
         api = new Api(new Office(loop, post, shelf, spreader, view, placer, planner, routes, ingest, this::warnings));
@@ -148,6 +156,7 @@ public final class ControlPlane implements Control {
         voter.tick();
         succession.tick();
         if (shelf.edition() == null) founder.tick();
+        pledger.pledge();
         reporter.tick();
         placer.tick();
         long gapNanos = shelf.edition() == null ? FORMING_TICK_NANOS : TICK_NANOS;
@@ -163,6 +172,8 @@ public final class ControlPlane implements Control {
         if (!state.topology().contains(self)) return;
         LOG.info("Catalog version {}, with the placer on {}", state.catalog().version(), state.placer());
         catalog = state.catalog();
+        pledger.follow(state);
+        witness.follow(state);
         for (Consumer<Catalog> listener : List.copyOf(listeners)) listener.accept(state.catalog());
         reporter.follow(state);
     }

@@ -2,6 +2,7 @@ package dev.braid.control;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
+import dev.braid.control.witness.Ceilings;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
@@ -22,7 +23,18 @@ final class Peer implements Messenger {
         loop = platform.loop();
         topology = rig.file.topology();
         data = new DataPath(rig, id, loop);
-        control = new ControlPlane(platform, id, rig.file, new Plans(), this, data, data, data, data, rig.heapBytes);
+        control = new ControlPlane(
+                platform,
+                id,
+                rig.file,
+                new Plans(),
+                this,
+                data,
+                data,
+                data,
+                data,
+                new Ceilings(loop, id),
+                rig.heapBytes);
         control.watch(catalog -> {
             rig.witness(catalog);
             topology = catalog.topology();

@@ -4,6 +4,8 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
 import dev.braid.control.ControlPlane;
+import dev.braid.control.witness.Ceilings;
+import dev.braid.control.witness.GatedStreams;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.TrioIngest;
 import dev.braid.operators.Engine;
@@ -40,10 +42,13 @@ public record Member(
     public static Member start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
         var overlay = new Overlay(platform, self, file.topology(), file.secrets());
         var ingest = new TrioIngest(platform, self, overlay);
-        var replicas = new ReplicaHost(platform, self, overlay, overlay, ingest, Engine::compile, heapBytes);
-        var results = new ResultKeeper(platform, self, overlay, overlay, Engine::compile);
-        var control =
-                new ControlPlane(platform, self, file, planner, overlay, overlay, ingest, replicas, results, heapBytes);
+        ingest.announceStart(file.topology());
+        var ceilings = new Ceilings(platform.loop(), self);
+        var gated = new GatedStreams(overlay, ceilings);
+        var replicas = new ReplicaHost(platform, self, overlay, gated, ingest, Engine::compile, heapBytes);
+        var results = new ResultKeeper(platform, self, overlay, overlay, ceilings, Engine::compile);
+        var control = new ControlPlane(
+                platform, self, file, planner, overlay, overlay, ingest, replicas, results, ceilings, heapBytes);
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
             ingest.catalog(catalog);

@@ -26,12 +26,14 @@ final class Intake implements FrameStreams.Sink {
         void failed(String reason);
     }
 
+    private final Neighbourhood around;
     private final QueryCode code;
     private final Listener listener;
     private final Worker worker;
     private final boolean live;
     private final FrameStreams.Subscription subscription;
     private final TreeMap<Long, byte[]> frames = new TreeMap<>();
+    private final Runnable retry = this::pump;
     private Producer producer;
     private long next;
     private long allowedBefore;
@@ -39,6 +41,7 @@ final class Intake implements FrameStreams.Sink {
     private boolean busy;
 
     Intake(Neighbourhood around, QueryCode code, Producer producer, long from, boolean live, Listener listener) {
+        this.around = around;
         this.code = code;
         this.producer = producer;
         this.live = live;
@@ -74,7 +77,10 @@ final class Intake implements FrameStreams.Sink {
     }
 
     void pump() {
-        while (!busy && next < listener.limit() && frames.containsKey(next)) {
+        while (!busy
+                && next < listener.limit()
+                && frames.containsKey(next)
+                && around.mayTake(producer.partition(), next, retry)) {
             long window = next;
             byte[] frame = Objects.requireNonNull(frames.get(window));
             if (warm && frame.length <= SMALL_BYTES) {
@@ -85,7 +91,6 @@ final class Intake implements FrameStreams.Sink {
             worker.run(live, () -> Shelf.render(code, frame), stored -> {
                 busy = false;
                 warm = true;
-
                 if (window == next && next < listener.limit()) hand(window, stored);
                 pump();
             });

@@ -1,6 +1,7 @@
 package dev.braid.results;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -28,10 +29,12 @@ final class Neighbourhood {
     final SpareLane spareLane;
 
     private final Messenger messenger;
+    private final Gate gate;
     private @Nullable Dataflow dataflow;
     private List<NodeId> peers = List.of();
 
-    Neighbourhood(Platform platform, NodeId self, Messenger messenger, FrameStreams streams) {
+    Neighbourhood(Platform platform, NodeId self, Messenger messenger, FrameStreams streams, Gate gate) {
+        this.gate = gate;
         this.platform = platform;
         this.self = self;
         this.messenger = messenger;
@@ -70,6 +73,12 @@ final class Neighbourhood {
     @Nullable
     Producer finalStage(Query query) {
         return dataflow().finalStage(query);
+    }
+
+    /** Only a final stage that reads site stages can finish a window inside one site, and so leave no other trace of it. */
+    boolean mayTake(Partition last, long window, Runnable retry) {
+        Query query = dataflow().query(last.query());
+        return query == null || !Dataflow.finalStageReadsSites(query.plan()) || gate.opens(last, window, retry);
     }
 
     void send(NodeId to, Messenger.Priority priority, PeerMessage message) {

@@ -49,9 +49,10 @@ public final class ResultKeeper implements Results {
             NodeId self,
             Messenger messenger,
             FrameStreams streams,
+            Gate gate,
             Function<QueryPlan, CompiledQuery> compiler) {
         this.compiler = compiler;
-        around = new Neighbourhood(platform, self, messenger, streams);
+        around = new Neighbourhood(platform, self, messenger, streams, gate);
         messenger.listen(Messenger.Channel.RESULTS, this::receive);
     }
 

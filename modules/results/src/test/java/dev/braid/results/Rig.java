@@ -307,7 +307,7 @@ final class Rig {
                 new Program(
                         overlay,
                         new ReplicaHost(platform, self, overlay, overlay, ingest, compiler, 384L << 20),
-                        new ResultKeeper(platform, self, overlay, overlay, compiler)));
+                        new ResultKeeper(platform, self, overlay, overlay, (_, _, _) -> true, compiler)));
         tell(self.name());
     }
 

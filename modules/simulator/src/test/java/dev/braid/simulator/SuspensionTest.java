@@ -1,5 +1,6 @@
 package dev.braid.simulator;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
@@ -29,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts between versions that would lie in the past. {@link Deliveries} fails any test in which two consoles disagree. */
@@ -43,7 +45,7 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
 
     private static final Planner PLANNER = new RememberingPlanner();
 
-    private final Deliveries deliveries = new Deliveries();
+    private Deliveries deliveries;
     private final List<Console> consoles = new ArrayList<>();
     private final Predicate<Machine> inside = machine -> machine.name().startsWith("s0-");
     private SimulatedCluster cluster;
@@ -88,6 +90,103 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         awaitEveryConsole();
         assertThat(deliveries.of("by_region").values())
                 .allMatch(window -> window.leftOutSites().isEmpty());
+    }
+
+    /** What becomes of a node that is killed. */
+    enum Fate {
+        STAYS_DEAD,
+        KEPT_DISK,
+        OLD_DISK,
+        EMPTY_DISK
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itsMatesVouchForAnyConsoleNodeThatFailsDuringTheStall(Fate fate) {
+        for (int number = 1; number <= 3; number++) {
+            start(5);
+            world.runFor(Duration.ofSeconds(5));
+            Machine victim = world.machine("s1-" + number);
+            var oldDisk = victim.disk().copy();
+            Runnable heal = world.network().cut(inside, inside.negate());
+            world.runFor(Duration.ofSeconds(8));
+            fail(victim, fate, oldDisk);
+            world.runFor(Duration.ofSeconds(15));
+            assertThat(suspend(false).status()).as("without %s", victim).isEqualTo(200);
+            assertGoesOnWithoutTheSite(heal);
+        }
+    }
+
+    /**
+     * The site gets through to one node alone, which dies before the rest hear from it again. Its mates last knew it to be
+     * stalled, and its disk may say the same.
+     */
+    @ParameterizedTest
+    @CsvSource({"STAYS_DEAD,false", "OLD_DISK,false", "OLD_DISK,true", "EMPTY_DISK,true"})
+    void aNodeThatOnlyTheSiteCanReachShowsNothingBehindItsMatesBacks(Fate fate, boolean siteHears) {
+        for (int number = 1; number <= 3; number++) {
+            start(5);
+            world.runFor(Duration.ofMillis(6000 - world.millis() % 1000));
+            Machine victim = world.machine("s1-" + number);
+            Predicate<Machine> rest = inside.negate().and(machine -> !machine.equals(victim));
+            Runnable heal = siteHears ? world.network().cutOneWay(inside, rest) : world.network().cut(inside, rest);
+            Runnable leak = world.network().cutOneWay(inside, victim::equals);
+            world.runFor(Duration.ofSeconds(8));
+            var oldDisk = victim.disk().copy();
+            Runnable rejoin = world.network().cut(rest, victim::equals);
+            leak.run();
+            world.runFor(Duration.ofSeconds(6));
+            Runnable plug = world.network().cut(inside, victim::equals);
+            fail(victim, fate, oldDisk);
+            rejoin.run();
+            world.runFor(Duration.ofSeconds(15));
+            assertThat(suspend(false).status()).as("without %s", victim).isEqualTo(200);
+            plug.run();
+            assertGoesOnWithoutTheSite(heal);
+        }
+    }
+
+    /** The suspension is asked for every second, so it may be under way at any step. It may be refused, but never wrong. */
+    @ParameterizedTest
+    @ValueSource(longs = {11, 12, 13, 14, 15, 16})
+    void consolesAgreeWheneverANodeChangesSidesOrFails(long seed) {
+        start(seed);
+        var random = world.forkRandom();
+        world.runFor(Duration.ofMillis(random.nextInt(3000, 6000)));
+        List<Machine> outside = world.machines().stream().filter(inside.negate()).toList();
+        Machine victim = random.nextBoolean() ? world.machine("s1-" + random.nextInt(2, 4)) : outside.get(random.nextInt(2, outside.size()));
+        Predicate<Machine> rest = inside.negate().and(machine -> !machine.equals(victim));
+        Runnable heal = random.nextBoolean() ? world.network().cutOneWay(inside, rest) : world.network().cut(inside, rest);
+        int askFrom = random.nextInt(4, 25);
+        for (int second = askFrom; second < 40; second++)
+            world.after(Duration.ofSeconds(second), () -> send(suspension(false)));
+        var oldDisk = victim.disk().copy();
+        for (int step = 0; step < 6; step++) {
+            Runnable join = step % 2 == 0 ? world.network().cutOneWay(inside, victim::equals) : world.network().cut(rest, victim::equals);
+            world.runFor(Duration.ofMillis(random.nextInt(step == 0 ? 10_000 : 4000)));
+            if (random.nextBoolean()) oldDisk = victim.disk().copy();
+            victim.start();
+            if (random.nextBoolean()) fail(victim, Fate.values()[random.nextInt(Fate.values().length)], oldDisk);
+            world.runFor(Duration.ofMillis(random.nextInt(6000)));
+            join.run();
+        }
+        victim.start();
+        heal.run();
+        world.runFor(Duration.ofSeconds(10));
+        awaitEveryConsole();
+    }
+
+    @Test
+    void nobodyVouchesForTwoMatesThatRestart() {
+        start(5);
+        world.runFor(Duration.ofSeconds(5));
+        world.network().cut(inside, inside.negate());
+        for (String name : List.of("s1-2", "s1-3")) {
+            world.runFor(Duration.ofSeconds(10));
+            fail(world.machine(name), Fate.KEPT_DISK, Map.of());
+        }
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(suspend(false).status()).isEqualTo(409);
     }
 
     @Test
@@ -139,6 +238,8 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
 
     private void start(long seed) {
         world = new World(seed);
+        deliveries = new Deliveries();
+        consoles.clear();
         Topology topology = Geography.draw(5, world.forkRandom());
         cluster = new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), PLANNER, 150);
         world.machines().forEach(Machine::start);
@@ -147,24 +248,35 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
             StreamDefinition stream = cluster.catalog().findStream(Geography.MEASUREMENTS);
             new Source(cluster, site, stream, 0, Source.Manner.HEDGING).start();
             for (Query query : cluster.catalog().queries())
-                if (site.consoles())
-                    consoles.add(new Console(cluster, site, 0, query.name(), query.firstWindow(), deliveries));
+                for (int node = 0; site.consoles() && node < site.nodes().size(); node++)
+                    consoles.add(new Console(cluster, site, node, query.name(), query.firstWindow(), deliveries));
         }
         world.runFor(Duration.ofSeconds(5));
         awaitEveryConsole();
     }
 
-    private Control.Response suspend(boolean force) {
-        var request = new Control.Request(
+    private static void fail(Machine machine, Fate fate, Map<String, byte[]> oldDisk) {
+        machine.losePower();
+        if (fate == Fate.OLD_DISK) machine.disk().restore(oldDisk);
+        if (fate == Fate.EMPTY_DISK) machine.disk().wipe();
+        if (fate != Fate.STAYS_DEAD) machine.start();
+    }
+
+    private static Control.Request suspension(boolean force) {
+        return new Control.Request(
                 "POST", List.of("sites", "s0", "suspend"), Map.of("force", String.valueOf(force)), new byte[0]);
-        List<Control.Response> responses = send(request);
+    }
+
+    private Control.Response suspend(boolean force) {
+        List<Control.Response> responses = send(suspension(force));
         world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
         return responses.getFirst();
     }
 
     private List<Control.Response> send(Control.Request request) {
         var responses = new ArrayList<Control.Response>();
-        SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
+        SimulatedCluster.Running node =
+                cluster.running(new NodeId(world.machine("s1-1").isUp() ? "s1-1" : "s1-2"));
         node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
         return responses;
     }

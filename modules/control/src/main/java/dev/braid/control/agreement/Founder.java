@@ -97,14 +97,13 @@ public final class Founder {
     private void lookAround() {
         List<Node> mates = file.topology().siteOf(post.self()).nodes();
         List<Site> sites = file.topology().sites();
-        post.send(pick(mates).id(), Kind.HELLO);
+        post.greet(pick(mates).id());
         // Strangers far away are asked only now and then, since each costs the overlay a route.
         if (loop.random().nextInt(mates.size() > 1 ? 8 : 2) == 0)
-            post.send(
+            post.greet(
                     loop.random().nextBoolean()
                             ? pick(voter.members())
-                            : pick(pick(sites).nodes()).id(),
-                    Kind.HELLO);
+                            : pick(pick(sites).nodes()).id());
     }
 
     private <T> T pick(List<T> items) {

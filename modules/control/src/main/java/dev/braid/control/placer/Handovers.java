@@ -220,7 +220,7 @@ public final class Handovers {
             boolean waits = version.trios().stream()
                     .map(state.topology()::trio)
                     .anyMatch(trio -> sites.contains(trio.site()) && !sealsOnTime(trio));
-            String doubt = waits && version.isOpen() ? doubt(state, version.name()) : null;
+            String doubt = waits && version.isOpen() ? doubt(state, version.name(), true) : null;
             if (doubt != null) return doubt;
         }
         return null;
@@ -232,7 +232,7 @@ public final class Handovers {
     }
 
     private boolean mayCutShort(ClusterState state, String name) {
-        return silentConsoleSites(state).isEmpty() && doubt(state, name) == null;
+        return silentConsoleSites(state).isEmpty() && doubt(state, name, true) == null;
     }
 
     /** Whether a version whose end was planned ahead can't get there, because a site that it counts has failed since its suspension. */
@@ -313,7 +313,7 @@ public final class Handovers {
     private OptionalLong agreedEnd(ClusterState state, Handover handover) {
         List<Query> chain = chain(state, handover.name());
         if (!cuts.isConfirmed(state, chain, handover)) return OptionalLong.empty();
-        boolean doubted = handover.urgent() && doubt(state, handover.name()) != null;
+        boolean doubted = handover.urgent() && doubt(state, handover.name(), handover.successor() != null) != null;
         if (doubted && handover.successor() != null) return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
@@ -322,10 +322,10 @@ public final class Handovers {
     }
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
-    private @Nullable String doubt(ClusterState state, String name) {
+    private @Nullable String doubt(ClusterState state, String name, boolean byTestimony) {
         if (loop.nanos() - forcedUntilNanos < 0) return null;
         List<Query> chain = chain(state, name);
-        return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow(), false));
+        return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow(), false), byTestimony);
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long end) {

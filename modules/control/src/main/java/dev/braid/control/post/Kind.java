@@ -2,7 +2,7 @@ package dev.braid.control.post;
 
 /** The kinds of control message. Sent by ordinal: add at the end. */
 public enum Kind {
-    /** Nothing but the header, which tells that the sender lives and which version it has. */
+    /** Tells that the sender lives, and which version it has. See {@link Post#greet}. */
     HELLO,
     FETCH,
     UPDATE,
@@ -19,5 +19,7 @@ public enum Kind {
     GROUP_REPORT,
     POLL,
     CALL,
-    ANSWER
+    ANSWER,
+    PLEDGE,
+    PLEDGE_NOTED
 }

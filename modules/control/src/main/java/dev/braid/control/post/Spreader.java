@@ -81,6 +81,6 @@ public final class Spreader {
             fetchedNanos = loop.nanos();
             post.send(letter.from(), post.start(Kind.FETCH).varint(shelf.incomingVersion()));
         } else if (letter.version() < shelf.version() && letter.kind() != Kind.FETCH && letter.kind() != Kind.UPDATE)
-            post.send(letter.from(), Kind.HELLO);
+            post.greet(letter.from());
     }
 }

@@ -5,6 +5,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.control.post.Groups;
 import dev.braid.control.post.Kind;
 import dev.braid.control.post.Post;
 import dev.braid.control.post.Seconds;

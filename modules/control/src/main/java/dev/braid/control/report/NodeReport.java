@@ -1,6 +1,8 @@
 package dev.braid.control.report;
 
 import dev.braid.catalog.Partition;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.witness.Testimony;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
@@ -33,7 +35,8 @@ public record NodeReport(
         @Nullable Details details,
         long stallMillis,
         long heapBytes,
-        long upMillis) {
+        long upMillis,
+        List<Testimony> testimonies) {
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}
@@ -46,6 +49,11 @@ public record NodeReport(
 
     public Results.@Nullable Standing standing(long query) {
         for (Results.Standing standing : standings) if (standing.query() == query) return standing;
+        return null;
+    }
+
+    public @Nullable Testimony testimony(NodeId mate) {
+        for (Testimony testimony : testimonies) if (testimony.mate().equals(mate)) return testimony;
         return null;
     }
 }

@@ -1,12 +1,14 @@
 package dev.braid.control.report;
 
 import dev.braid.control.state.Fields;
+import dev.braid.control.witness.Testimony;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -41,6 +43,7 @@ final class ReportCodec {
         return out.varint(report.stallMillis())
                 .varint(report.heapBytes())
                 .varint(report.upMillis())
+                .list(report.testimonies(), Testimony::write)
                 .toBytes();
     }
 
@@ -61,7 +64,8 @@ final class ReportCodec {
                 Fields.readOptional(in, ReportCodec::readDetails),
                 in.remaining() > 0 ? in.varint() : 0,
                 in.remaining() > 0 ? in.varint() : ASSUMED_HEAP_BYTES,
-                in.remaining() > 0 ? in.varint() : 0);
+                in.remaining() > 0 ? in.varint() : 0,
+                in.remaining() > 0 ? in.list(Testimony::read) : List.of());
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

@@ -1,6 +1,7 @@
 package dev.braid.control.report;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.control.post.Groups;
 import dev.braid.control.post.Kind;
 import dev.braid.control.post.Post;
 import dev.braid.control.post.Seconds;
@@ -86,7 +87,7 @@ public final class Reporter {
         boolean reports = vitals.isAwaited() || now - reportedNanos >= periodNanos - SLACK_NANOS;
         NodeId head = head();
         for (NodeId mate : group.keySet())
-            if (!mate.equals(post.self()) && !(reports && mate.equals(head))) post.send(mate, Kind.HELLO);
+            if (!mate.equals(post.self()) && !(reports && mate.equals(head))) post.greet(mate);
         if (reports) report(vitals.isAwaited());
         boolean isHead = head.equals(post.self());
         if (isHead && (!wasHead || hasFreshLoss() || now - forwardedNanos >= periodNanos - SLACK_NANOS))

@@ -8,6 +8,7 @@ import dev.braid.control.post.Seconds;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Copy;
 import dev.braid.control.state.Move;
+import dev.braid.control.witness.Witness;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
@@ -37,6 +38,7 @@ public final class Vitals {
     private final Ingest ingest;
     private final Replicas replicas;
     private final Results results;
+    private final Witness witness;
     private final Supplier<List<Warning>> ownWarnings;
     private final long heapBytes;
     private final long startNanos;
@@ -54,6 +56,7 @@ public final class Vitals {
             Ingest ingest,
             Replicas replicas,
             Results results,
+            Witness witness,
             Supplier<List<Warning>> ownWarnings,
             long heapBytes) {
         this.heapBytes = heapBytes;
@@ -63,6 +66,7 @@ public final class Vitals {
         this.ingest = ingest;
         this.replicas = replicas;
         this.results = results;
+        this.witness = witness;
         this.ownWarnings = ownWarnings;
         startNanos = platform.loop().nanos();
     }
@@ -118,7 +122,8 @@ public final class Vitals {
                 detailed ? details() : null,
                 Seconds.toMillis(stallNanos),
                 heapBytes,
-                Seconds.toMillis(platform.loop().nanos() - startNanos));
+                Seconds.toMillis(platform.loop().nanos() - startNanos),
+                witness.testimonies());
     }
 
     private NodeReport.Details details() {

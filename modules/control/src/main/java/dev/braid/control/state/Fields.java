@@ -5,7 +5,9 @@ import dev.braid.cluster.NodeId;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,20 @@ public final class Fields {
     public static void writePartition(WireWriter out, Partition partition) {
         out.varint(partition.query()).varint(partition.stage()).text(partition.zone());
         out.varint(partition.slice()).varint(partition.slices());
+    }
+
+    /** A window for each partition. */
+    public static WireWriter writeWindows(WireWriter out, Map<Partition, Long> windows) {
+        return out.list(windows.entrySet(), (_, entry) -> {
+            writePartition(out, entry.getKey());
+            out.varint(entry.getValue());
+        });
+    }
+
+    public static Map<Partition, Long> readWindows(WireReader in) {
+        var windows = new LinkedHashMap<Partition, Long>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) windows.put(readPartition(in), in.varint());
+        return windows;
     }
 
     public static Partition readPartition(WireReader in) {

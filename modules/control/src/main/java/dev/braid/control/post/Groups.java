@@ -1,10 +1,9 @@
-package dev.braid.control.report;
+package dev.braid.control.post;
 
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.post.Seconds;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,7 +17,7 @@ public final class Groups {
 
     private Groups() {}
 
-    static List<List<NodeId>> of(Site site) {
+    public static List<List<NodeId>> of(Site site) {
         List<NodeId> nodes = site.nodes().stream().map(Node::id).sorted().toList();
         int count = Math.ceilDiv(nodes.size(), LARGEST);
         var groups = new ArrayList<List<NodeId>>();
@@ -27,15 +26,22 @@ public final class Groups {
         return groups;
     }
 
-    static List<NodeId> around(NodeId node, Topology topology) {
+    public static List<NodeId> around(NodeId node, Topology topology) {
         return of(topology.siteOf(node)).stream()
                 .filter(group -> group.contains(node))
                 .findFirst()
                 .orElseThrow();
     }
 
+    /** The rest of a node's group. */
+    public static List<NodeId> matesOf(NodeId node, Topology topology) {
+        return around(node, topology).stream()
+                .filter(mate -> !mate.equals(node))
+                .toList();
+    }
+
     /** How often a group with no news reports: more rarely in a large cluster, so that the placer's share is bounded. */
-    static long periodNanos(Topology topology) {
+    public static long periodNanos(Topology topology) {
         int groups = 0;
         for (Site site : topology.sites()) groups += Math.ceilDiv(site.nodes().size(), LARGEST);
         return Seconds.nanos(Math.max(2, Math.ceilDiv(groups, REPORTS_PER_SECOND)));

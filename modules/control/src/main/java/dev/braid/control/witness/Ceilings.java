@@ -1,0 +1,145 @@
+package dev.braid.control.witness;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Topology;
+import dev.braid.control.post.Groups;
+import dev.braid.control.post.Seconds;
+import dev.braid.control.state.ClusterState;
+import dev.braid.operators.plan.Stage;
+import dev.braid.platform.Loop;
+import dev.braid.replica.flow.Dataflow;
+import dev.braid.results.Gate;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * How far this node may go with each partition that it passes on. A ceiling stays ahead while windows flow, so none of them
+ * waits. In a stall it comes down to what has been given, and the next window waits for a round trip inside the site.
+ */
+public final class Ceilings implements Gate {
+    static final int AHEAD_WINDOWS = 5;
+
+    /** The windows ahead are given back once they have gone by unused. */
+    private static final long STALL_NANOS = Seconds.nanos(AHEAD_WINDOWS);
+
+    /** Each window here is the first that is not covered. */
+    private static final class Ceiling {
+        long given;
+        long asked;
+        long usedNanos;
+        long pledged;
+        long raisedInPledge;
+        long noted;
+    }
+
+    private final Loop loop;
+    private final NodeId self;
+    private final long life;
+    private final Map<Partition, Ceiling> ceilings = new LinkedHashMap<>();
+    private final Map<Long, Query> queries = new HashMap<>();
+    private final Set<Long> bound = new HashSet<>();
+    private final Set<Runnable> waiting = new LinkedHashSet<>();
+    private Runnable shortage = () -> {};
+    private boolean witnessed = true;
+    private long pledges;
+
+    public Ceilings(Loop loop, NodeId self) {
+        this.loop = loop;
+        this.self = self;
+        life = loop.random().nextLong();
+    }
+
+    /**
+     * Whether a node keeps to its ceilings for a query. It does where that could help a suspension, and where the query
+     * can't go on without the node's mates anyway, since they are most of a trio that it reads.
+     */
+    public static boolean binds(Topology topology, Query query, NodeId node) {
+        List<NodeId> mates = Groups.matesOf(node, topology);
+        return Dataflow.guards(topology, query, topology.node(node).site())
+                && topology.siteOf(node).trios().stream()
+                        .anyMatch(trio -> query.trios().contains(trio.name())
+                                && trio.members().stream()
+                                                .filter(mates::contains)
+                                                .count()
+                                        >= 2);
+    }
+
+    @Override
+    public boolean opens(Partition partition, long window, Runnable retry) {
+        Query query = queries.get(partition.query());
+        if (query == null || query.plan().stages().get(partition.stage()).scope() == Stage.Scope.SITE) return true;
+        Ceiling ceiling = ceilings.computeIfAbsent(partition, _ -> new Ceiling());
+        if (window >= ceiling.given) ceiling.usedNanos = loop.nanos();
+        if (window < ceiling.noted || !witnessed || !bound.contains(query.id())) {
+            ceiling.given = Math.max(ceiling.given, window + 1);
+            return true;
+        }
+        waiting.add(retry);
+        if (window >= ceiling.pledged && window < Dataflow.limit(query, partition.stage())) {
+            ceiling.asked = window + 1;
+            shortage.run();
+        }
+        return false;
+    }
+
+    /** Calls the listener when a window waits for a pledge that has not been made. */
+    void onShortage(Runnable listener) {
+        shortage = listener;
+    }
+
+    void follow(ClusterState state) {
+        queries.clear();
+        bound.clear();
+        for (Query query : state.running()) {
+            queries.put(query.id(), query);
+            if (binds(state.topology(), query, self)) bound.add(query.id());
+        }
+        ceilings.keySet().removeIf(partition -> !queries.containsKey(partition.query()));
+    }
+
+    /** Without witnesses nothing waits, and nobody can vouch for this node. */
+    void witnessed(boolean witnessed) {
+        this.witnessed = witnessed;
+    }
+
+    boolean isBound() {
+        return witnessed && !bound.isEmpty();
+    }
+
+    /** A lower ceiling holds at once, and a higher one when it has been noted. None passes a hold. */
+    Pledge pledge() {
+        pledges++;
+        var pledged = new LinkedHashMap<Partition, Long>();
+        ceilings.forEach((partition, ceiling) -> {
+            boolean stalled = loop.nanos() - ceiling.usedNanos >= STALL_NANOS;
+            long ahead = Math.max(ceiling.asked, ceiling.given) + AHEAD_WINDOWS;
+            long limit = Dataflow.limit(Objects.requireNonNull(queries.get(partition.query())), partition.stage());
+            long window = stalled ? ceiling.given : Math.max(ceiling.given, Math.min(ahead, limit));
+            if (window > ceiling.pledged) ceiling.raisedInPledge = pledges;
+            ceiling.pledged = window;
+            ceiling.noted = Math.min(ceiling.noted, window);
+            pledged.put(partition, window);
+        });
+        return new Pledge(life, pledges, pledged);
+    }
+
+    void noted(long pledgeLife, long number) {
+        if (pledgeLife != life) return;
+        for (Ceiling ceiling : ceilings.values()) if (ceiling.raisedInPledge <= number) ceiling.noted = ceiling.pledged;
+        retryAll();
+    }
+
+    void retryAll() {
+        List<Runnable> retries = List.copyOf(waiting);
+        waiting.clear();
+        retries.forEach(Runnable::run);
+    }
+}
