@@ -23,8 +23,8 @@ public final class Editor {
     private static final int MOST_WAITING = 64;
     private static final int MOST_TRIES = 3;
 
-    /** A change of members takes the placer out of charge for a moment. */
-    private static final long PATIENCE_NANOS = Seconds.nanos(4);
+    /** A change of members takes the placer out of charge: up to 3 s to merge if one is dead, and 3 s to settle. */
+    private static final long PATIENCE_NANOS = Seconds.nanos(8);
 
     private record Job(Consumer<Draft> edit, Runnable done, Consumer<Refusal> refused, int tries, long askedNanos) {}
 
@@ -79,7 +79,6 @@ public final class Editor {
         Edition base = Objects.requireNonNull(shelf.edition());
         var draft = new Draft(base.state());
         try {
-
             job.edit().accept(draft);
         } catch (Refusal refusal) {
             job.refused().accept(refusal);
