@@ -211,7 +211,7 @@ public final class PlacementTrials {
             for (Node node : topology.nodes())
                 world.add(node.id().name(), node.peer(), platform -> new AtomicFile(platform.disk(), "catalog/edition")
                         .write(platform.disk().exists("catalog/edition") ? new AtomicFile(platform.disk(), "catalog/edition").read() : edition,
-                                _ -> follow(node, Member.start(platform, file, node.id(), new SqlPlanner()))));
+                                _ -> follow(node, Member.start(platform, file, node.id(), new SqlPlanner(), 384L << 20))));
             world.network().change(path -> {
                 path.delayNanos = (long) (1e6 * delays.get(site(path.from) + " " + site(path.to)));
                 path.jitterNanos = site(path.from).equals(site(path.to)) ? 0 : 1_000_000;

@@ -30,14 +30,6 @@ public record Member(
         Control control,
         Routes routes,
         Consumer<List<byte[]>> secretsListener) {
-    /** What a virtual node counts on, whatever the JVM that runs it has. */
-    private static final long USUAL_HEAP_BYTES = 384L << 20;
-
-    /** For a virtual node. */
-    public static Member start(Platform platform, ClusterFile file, NodeId self, Planner planner) {
-        return start(platform, file, self, planner, USUAL_HEAP_BYTES);
-    }
-
     /** Call on the platform's loop. */
     public static Member start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
         var overlay = new Overlay(platform, self, file.topology(), file.secrets());
