@@ -294,6 +294,15 @@ class OperationsTest {
     }
 
     @Test
+    void aNewVersionIsBehindOnlyByTheWindowsThatItOwes() {
+        rig.lagWindows = (partition, _) -> partition.query() == 4 ? 200 : 0;
+        rig.ok("POST", "queries", "regional:young");
+        rig.run(10);
+        assertThat(rig.get("status").path("problems").toString())
+                .containsPattern("young stage 1 in [a-z]+ is [0-9]{1,2} windows behind");
+    }
+
+    @Test
     void releasesASiteThroughAnyMemberThatAnswers() {
         rig.machine(new NodeId("oceania1-1")).kill();
         assertThat(rig.ok("POST", "sites/oceania1/release", "").path("result").asText())

@@ -188,8 +188,11 @@ final class Diagnosis {
         partitions.forEach((partition, replicas) -> {
             List<NodeId> nodes = replicas.stream().map(Replica::node).toList();
             long live = nodes.stream().filter(node -> !isAway(node)).count();
+            // The history that a new version replays was never due.
+            long due = Windows.of(view.millis()) - query.firstWindow();
             long behind = replicas.stream()
                     .flatMapToLong(replica -> Progress.replicaBehind(view, query, Copy.of(replica)).stream())
+                    .map(windows -> Math.min(windows, due))
                     .min()
                     .orElse(0);
             if (isExplained(query)) return;

@@ -45,7 +45,7 @@ final class IngestOrders {
     /** Trio by trio, through the first member of each that answers. */
     private void release(Call call, Site site, int trio, int member, int sources) {
         if (trio == site.trios().size()) {
-            call.confirm(site.name() + " has stopped waiting for " + sources + " sources");
+            call.confirm(site.name() + " has stopped waiting for " + sources + (sources == 1 ? " source" : " sources"));
             return;
         }
         List<NodeId> members = site.trios().get(trio).members();
