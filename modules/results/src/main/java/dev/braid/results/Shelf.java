@@ -34,9 +34,7 @@ final class Shelf {
     private final WindowCache passing = new WindowCache(2 * READ_WINDOWS);
 
     Shelf(Platform platform, Query query) {
-
         store = new WindowStore(platform, directory(query));
-
         leftOutSites = query.leftOutSites();
     }
 

@@ -163,7 +163,6 @@ final class Version implements Intake.Listener {
                 for (int i = 0; i < found.windows().size(); i++)
                     if (found.from() + i == next && next < limit())
                         rendered(next, found.windows().get(i));
-
                 located |= found.next() >= next;
                 if (intake != null) intake.pump();
             }
@@ -247,7 +246,6 @@ final class Version implements Intake.Listener {
         long target = Math.min(window, limit());
         if (target <= next) return;
         next = target;
-
         arrivalNanos = around.loop.nanos();
         waitingFor = List.of();
         changed.run();

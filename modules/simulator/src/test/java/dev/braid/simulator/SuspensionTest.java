@@ -1,6 +1,5 @@
 package dev.braid.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
@@ -30,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -129,7 +129,9 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
             world.runFor(Duration.ofMillis(6000 - world.millis() % 1000));
             Machine victim = world.machine("s1-" + number);
             Predicate<Machine> rest = inside.negate().and(machine -> !machine.equals(victim));
-            Runnable heal = siteHears ? world.network().cutOneWay(inside, rest) : world.network().cut(inside, rest);
+            Runnable heal = siteHears
+                    ? world.network().cutOneWay(inside, rest)
+                    : world.network().cut(inside, rest);
             Runnable leak = world.network().cutOneWay(inside, victim::equals);
             world.runFor(Duration.ofSeconds(8));
             var oldDisk = victim.disk().copy();
@@ -153,16 +155,23 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         start(seed);
         var random = world.forkRandom();
         world.runFor(Duration.ofMillis(random.nextInt(3000, 6000)));
-        List<Machine> outside = world.machines().stream().filter(inside.negate()).toList();
-        Machine victim = random.nextBoolean() ? world.machine("s1-" + random.nextInt(2, 4)) : outside.get(random.nextInt(2, outside.size()));
+        List<Machine> outside =
+                world.machines().stream().filter(inside.negate()).toList();
+        Machine victim = random.nextBoolean()
+                ? world.machine("s1-" + random.nextInt(2, 4))
+                : outside.get(random.nextInt(2, outside.size()));
         Predicate<Machine> rest = inside.negate().and(machine -> !machine.equals(victim));
-        Runnable heal = random.nextBoolean() ? world.network().cutOneWay(inside, rest) : world.network().cut(inside, rest);
+        Runnable heal = random.nextBoolean()
+                ? world.network().cutOneWay(inside, rest)
+                : world.network().cut(inside, rest);
         int askFrom = random.nextInt(4, 25);
         for (int second = askFrom; second < 40; second++)
             world.after(Duration.ofSeconds(second), () -> send(suspension(false)));
         var oldDisk = victim.disk().copy();
         for (int step = 0; step < 6; step++) {
-            Runnable join = step % 2 == 0 ? world.network().cutOneWay(inside, victim::equals) : world.network().cut(rest, victim::equals);
+            Runnable join = step % 2 == 0
+                    ? world.network().cutOneWay(inside, victim::equals)
+                    : world.network().cut(rest, victim::equals);
             world.runFor(Duration.ofMillis(random.nextInt(step == 0 ? 10_000 : 4000)));
             if (random.nextBoolean()) oldDisk = victim.disk().copy();
             victim.start();

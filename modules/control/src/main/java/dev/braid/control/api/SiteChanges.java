@@ -74,7 +74,7 @@ final class SiteChanges {
                                 409,
                                 "the consoles at " + String.join(", ", silent)
                                         + " can't be reached either, and may have windows that the others lack; wait, or suspend them too");
-                    String doubt = office.placer().handovers().doubtAboutSuspending(office.state(), sites);
+                    String doubt = office.placer().roster().doubtAboutSuspending(office.state(), sites);
                     if (doubt != null && !call.isForced())
                         throw new Refusal(
                                 409,

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * can't vouch for are at one site, since no site finishes a window for its consoles alone (see {@link Dataflow#guards}).
  */
 final class Cuts {
-    /** A node that fell silent this long before a window never asked for it, since none looks so far ahead. */
+    /** A node that fell silent this long before a window never asked for it, since none asks for over 64 windows ahead. */
     private static final long LOOK_AHEAD_MILLIS = 66_000;
 
     private static final int MOST_NAMED = 6;

@@ -1,10 +1,8 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
-import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
-import dev.braid.cluster.Trio;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.report.ClusterView;
 import dev.braid.control.report.Health;
@@ -19,9 +17,7 @@ import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +40,6 @@ public final class Handovers {
 
     private static final int MOST_WARM_UP_WINDOWS = 120;
     private static final long PATIENCE_NANOS = Seconds.nanos(3.5);
-    private static final int ON_TIME_WINDOWS = 2;
-    private static final long STUCK_NANOS = Seconds.nanos(10);
     private static final long RETRY_NANOS = Seconds.nanos(30);
     private static final long FORCED_NANOS = Seconds.nanos(30);
 
@@ -75,45 +69,44 @@ public final class Handovers {
                     "the consoles at " + String.join(", ", silent)
                             + " can't be told of the change, and might go on with the old query; wait, or suspend the site");
         long from = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow());
-        hold(
-                state,
-                draft,
-                new Handover(
-                        old.name(),
-                        from,
-                        Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology),
-                        List.of(),
-                        null,
-                        false,
-                        draft.version));
+        Query successor = Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology);
+        hold(state, draft, Handover.planned(successor, from, List.of(), draft.version));
     }
 
     public void drop(ClusterState state, Draft draft, Query query) {
-        hold(
-                state,
-                draft,
-                new Handover(
-                        query.name(),
-                        chain(state, query.name()).getFirst().firstWindow(),
-                        null,
-                        List.of(),
-                        null,
-                        true,
-                        draft.version));
+        hold(state, draft, Handover.urgent(state.chain(query.name()).getFirst(), null, null, draft.version));
+    }
+
+    /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
+    void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
+        long lead = LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Dataflow.lookBack(query.plan()));
+        long end = Math.max(Windows.of(view.millis()) + lead, query.firstWindow());
+        hold(state, draft, Handover.planned(query, end, admits, draft.version));
+    }
+
+    /** Goes on with the draft's sites from the first window that is held up, if all consoles are sure to agree. */
+    void renewAtOnce(ClusterState state, Draft draft, Query query) {
+        if (mayCutShort(state, query.name()))
+            hold(state, draft, Handover.urgent(state.chain(query.name()).getFirst(), query, null, draft.version));
+    }
+
+    /** False while consoles might miss a planned change, and for a while after one was given up. */
+    boolean mayPlan(ClusterState state) {
+        return loop.nanos() - retryAtNanos >= 0 && silentConsoleSites(state).isEmpty();
+    }
+
+    long nanosSinceLastEnd() {
+        return loop.nanos() - concludedNanos;
     }
 
     void stop(ClusterState state, Draft draft, long id, String reason) {
         Query query = state.findQuery(id);
         Query newest = query == null ? null : state.newest(query.name());
         if (query == null || newest == null || !newest.isOpen() || isUnderWay(draft, query.name())) return;
-        List<Query> chain = chain(state, query.name());
+        List<Query> chain = state.chain(query.name());
         if (!chain.contains(query)) return;
         LOG.error("Stopping the query {}: {}", query.name(), reason);
-        hold(
-                state,
-                draft,
-                new Handover(
-                        query.name(), chain.getFirst().firstWindow(), null, List.of(), reason, true, draft.version));
+        hold(state, draft, Handover.urgent(chain.getFirst(), null, reason, draft.version));
     }
 
     /** The handovers that one version began end together, or not at all. */
@@ -137,93 +130,13 @@ public final class Handovers {
         });
     }
 
-    /**
-     * Opens the trios of new sites, once their nodes run. A trio takes rows only from the window at which every query counts
-     * it, so no receipt ever calls a row on time that some result leaves out.
-     */
-    void admitSites(ClusterState state, Draft draft) {
-        if (!draft.handovers.isEmpty() || !state.handovers().isEmpty() || loop.nanos() - retryAtNanos < 0) return;
-        List<String> newcomers = draft.topology.trios().stream()
-                .filter(trio -> !draft.isOpened(trio.name())
-                        && trio.members().stream().allMatch(member -> view.report(member) != null))
-                .map(Trio::name)
-                .toList();
-        if (newcomers.isEmpty() || !silentConsoleSites(state).isEmpty()) return;
-        List<Query> readers = readersOf(draft, newcomers);
-        if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()));
-        for (Query query : readers)
-            hold(
-                    state,
-                    draft,
-                    new Handover(query.name(), plannedEnd(query), query, newcomers, null, false, draft.version));
-    }
-
     /** False if a query that reads the group's new trios has been created meanwhile, and is not part of it. */
     private static boolean admit(Draft draft, List<Handover> group, long firstWindow) {
         List<String> newcomers = group.getFirst().admits();
         List<String> names = group.stream().map(Handover::name).toList();
-        if (!readersOf(draft, newcomers).stream().allMatch(query -> names.contains(query.name()))) return false;
+        if (!draft.readersOf(newcomers).stream().allMatch(query -> names.contains(query.name()))) return false;
         for (String trio : newcomers) draft.open(trio, firstWindow);
         return true;
-    }
-
-    private static List<Query> readersOf(Draft draft, List<String> trios) {
-        return draft.queries.stream()
-                .filter(query -> query.isOpen()
-                        && !trios.isEmpty()
-                        && !Collections.disjoint(Zones.trios(draft.topology, query.plan()), trios))
-                .toList();
-    }
-
-    /** Far enough ahead for the successor to gather its history as it happens, so that no catch-up competes with live frames. */
-    private long plannedEnd(Query query) {
-        long lead = LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Dataflow.lookBack(query.plan()));
-        return Math.max(Windows.of(view.millis()) + lead, query.firstWindow());
-    }
-
-    /** Starts a new version of each query whose sites have been suspended or resumed. */
-    public void followSites(ClusterState state, Draft draft) {
-        for (Query query : state.catalog().queries()) {
-            if (!query.isOpen() || isUnderWay(draft, query.name()) || state.findHandover(query.name()) != null)
-                continue;
-            List<String> wanted = draft.triosFor(query.plan());
-            if (wanted.isEmpty()) continue;
-            boolean changed = !wanted.equals(query.trios());
-            boolean plannable = changed
-                    && loop.nanos() - retryAtNanos >= 0
-                    && silentConsoleSites(state).isEmpty()
-                    && keepUp(state, wanted, query);
-            if (plannable)
-                hold(
-                        state,
-                        draft,
-                        new Handover(query.name(), plannedEnd(query), query, List.of(), null, false, draft.version));
-            else if ((!wanted.containsAll(query.trios()) || isStuckOnSuspendedSite(state, query.name()))
-                    && mayCutShort(state, query.name()))
-                hold(
-                        state,
-                        draft,
-                        new Handover(
-                                query.name(),
-                                chain(state, query.name()).getFirst().firstWindow(),
-                                query,
-                                List.of(),
-                                null,
-                                true,
-                                draft.version));
-        }
-    }
-
-    /** Why the queries can't all go on without these sites with the certainty that consoles agree, if they can't. */
-    public @Nullable String doubtAboutSuspending(ClusterState state, List<String> sites) {
-        for (Query version : state.running()) {
-            boolean waits = version.trios().stream()
-                    .map(state.topology()::trio)
-                    .anyMatch(trio -> sites.contains(trio.site()) && !sealsOnTime(trio));
-            String doubt = waits && version.isOpen() ? doubt(state, version.name(), true) : null;
-            if (doubt != null) return doubt;
-        }
-        return null;
     }
 
     /** An operator accepts that consoles may disagree about the windows at the cuts that are made now. */
@@ -233,22 +146,6 @@ public final class Handovers {
 
     private boolean mayCutShort(ClusterState state, String name) {
         return silentConsoleSites(state).isEmpty() && doubt(state, name, true) == null;
-    }
-
-    /** Whether a version whose end was planned ahead can't get there, because a site that it counts has failed since its suspension. */
-    private boolean isStuckOnSuspendedSite(ClusterState state, String name) {
-        if (state.suspendedSites().isEmpty() || loop.nanos() - concludedNanos < STUCK_NANOS) return false;
-        for (Query version : chain(state, name)) {
-            boolean waits = version.trios().stream()
-                    .map(state.topology()::trio)
-                    .anyMatch(trio -> state.suspendedSites().contains(trio.site()) && !sealsOnTime(trio));
-            OptionalLong behind = state.topology().sites().stream()
-                    .filter(Site::consoles)
-                    .flatMapToLong(site -> Progress.resultsBehind(view, site, version).stream())
-                    .min();
-            if (waits && behind.orElse(0) > ON_TIME_WINDOWS) return true;
-        }
-        return false;
     }
 
     void stopFailures(ClusterState state, Draft draft) {
@@ -263,18 +160,6 @@ public final class Handovers {
         }
     }
 
-    /** A change can be planned ahead only if the sites that come or go seal on time, or every console would wait for them. */
-    private boolean keepUp(ClusterState state, List<String> wanted, Query query) {
-        return state.topology().trios().stream()
-                .filter(trio -> wanted.contains(trio.name()) != query.trios().contains(trio.name()))
-                .allMatch(this::sealsOnTime);
-    }
-
-    private boolean sealsOnTime(Trio trio) {
-        return !trio.members().stream().allMatch(view::isOverdue)
-                && Progress.sealsBehind(view, trio).orElse(Long.MAX_VALUE) <= ON_TIME_WINDOWS;
-    }
-
     /** The console sites that might not hear of a change, and that no operator has given up on. */
     public List<String> silentConsoleSites(ClusterState state) {
         return state.topology().sites().stream()
@@ -285,25 +170,14 @@ public final class Handovers {
                 .toList();
     }
 
-    private static boolean isUnderWay(Draft draft, String name) {
+    static boolean isUnderWay(Draft draft, String name) {
         return draft.handovers.stream().anyMatch(handover -> handover.name().equals(name));
-    }
-
-    /** The running versions that follow each other without a gap up to the newest, oldest first. */
-    private static List<Query> chain(ClusterState state, String name) {
-        var chain = new ArrayList<Query>();
-        for (Query query : state.running().reversed()) {
-            if (!query.name().equals(name)) continue;
-            if (!chain.isEmpty() && chain.getFirst().firstWindow() != query.endWindow()) break;
-            chain.addFirst(query);
-        }
-        return chain;
     }
 
     private static void hold(ClusterState state, Draft draft, Handover handover) {
         if (isUnderWay(draft, handover.name()))
             throw new Refusal(409, handover.name() + " is being changed; try again in a few seconds");
-        List<Query> chain = chain(state, handover.name());
+        List<Query> chain = state.chain(handover.name());
         draft.queries.replaceAll(query -> chain.contains(query) && query.endWindow() > handover.earliestEnd()
                 ? query.holdingAt(Math.max(handover.earliestEnd(), query.firstWindow()))
                 : query);
@@ -311,7 +185,7 @@ public final class Handovers {
     }
 
     private OptionalLong agreedEnd(ClusterState state, Handover handover) {
-        List<Query> chain = chain(state, handover.name());
+        List<Query> chain = state.chain(handover.name());
         if (!cuts.isConfirmed(state, chain, handover)) return OptionalLong.empty();
         boolean doubted = handover.urgent() && doubt(state, handover.name(), handover.successor() != null) != null;
         if (doubted && handover.successor() != null) return OptionalLong.empty();
@@ -322,15 +196,16 @@ public final class Handovers {
     }
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
-    private @Nullable String doubt(ClusterState state, String name, boolean byTestimony) {
+    @Nullable
+    String doubt(ClusterState state, String name, boolean byTestimony) {
         if (loop.nanos() - forcedUntilNanos < 0) return null;
-        List<Query> chain = chain(state, name);
+        List<Query> chain = state.chain(name);
         return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow(), false), byTestimony);
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long end) {
         draft.handovers.remove(handover);
-        List<Query> chain = chain(state, handover.name());
+        List<Query> chain = state.chain(handover.name());
         for (Query query : chain) {
             int index = draft.queries.indexOf(query);
             // The first stays even if it is empty, so that its readers learn what became of it.
@@ -363,7 +238,7 @@ public final class Handovers {
         LOG.warn("Some gateway did not confirm the change of {} in time, so it stays as it was", handover.name());
         retryAtNanos = loop.nanos() + RETRY_NANOS;
         draft.handovers.remove(handover);
-        List<Query> chain = chain(state, handover.name());
+        List<Query> chain = state.chain(handover.name());
         draft.queries.replaceAll(query -> chain.contains(query) ? query.holdingAt(Query.OPEN) : query);
     }
 }

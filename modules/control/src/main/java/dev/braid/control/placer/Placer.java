@@ -27,6 +27,7 @@ public final class Placer {
         final Fitness fitness = new Fitness(loop, shelf, view, trouble);
         final Pacing pacing = new Pacing(loop, fitness, trouble);
         final Handovers handovers = new Handovers(loop, view);
+        final Roster roster = new Roster(view, handovers);
         final Heat heat = new Heat(loop, view, handovers, shelf.state());
         final Migrations migrations = new Migrations(loop, view, fitness, pacing, handovers);
         final Steering steering = new Steering(loop, view, fitness, trouble, pacing, heat, Placer.this::workSoon);
@@ -57,8 +58,7 @@ public final class Placer {
         this.shelf = shelf;
         this.view = view;
         this.succession = succession;
-        editor = new Editor(
-                loop, shelf, voter, proposer, this::isInCharge, () -> fitness().survey());
+        editor = new Editor(loop, shelf, voter, proposer, this::isInCharge, this::survey);
         view.onReport(() -> {
             if (!shelf.state().moves().isEmpty() || !shelf.state().handovers().isEmpty()) workSoon();
         });
@@ -87,6 +87,10 @@ public final class Placer {
 
     public Handovers handovers() {
         return Objects.requireNonNull(term).handovers;
+    }
+
+    public Roster roster() {
+        return Objects.requireNonNull(term).roster;
     }
 
     public Survey survey() {
@@ -127,8 +131,8 @@ public final class Placer {
                     now.rescues.apply(state, draft);
                     if (everything) {
                         now.handovers.stopFailures(state, draft);
-                        now.handovers.followSites(state, draft);
-                        now.handovers.admitSites(state, draft);
+                        now.roster.followSuspensions(state, draft);
+                        now.roster.admitNewSites(state, draft);
                         now.heat.measure(state, draft);
                         now.rescues.review(state, draft);
                         now.upkeep.advance(state, draft);

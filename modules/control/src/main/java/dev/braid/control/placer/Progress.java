@@ -17,6 +17,8 @@ import java.util.stream.LongStream;
 
 /** Reads from the reports how far behind things are. Empty means that nobody who would know has reported. */
 public final class Progress {
+    static final int ON_TIME_WINDOWS = 2;
+
     private static final long TOGETHER_NANOS = Seconds.nanos(1);
 
     private Progress() {}

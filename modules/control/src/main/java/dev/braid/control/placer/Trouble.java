@@ -19,7 +19,6 @@ import java.util.TreeSet;
 /** Remembers what has gone wrong lately, and where, so that moves don't add to it. */
 final class Trouble {
     private static final long CALM_NANOS = Seconds.nanos(30);
-    private static final int ON_TIME_WINDOWS = 2;
     private static final long STALL_MILLIS = 100;
     private static final int BUSY_PERCENT = 50;
     private static final int NODES_PER_CASUALTY = 10;
@@ -103,7 +102,7 @@ final class Trouble {
     /** A trio that is late but idle only waits for sources, and a catch-up takes nothing from it. */
     private boolean sealsLate(Site site) {
         return site.trios().stream()
-                .anyMatch(trio -> Progress.sealsBehind(view, trio).orElse(0) > ON_TIME_WINDOWS
+                .anyMatch(trio -> Progress.sealsBehind(view, trio).orElse(0) > Progress.ON_TIME_WINDOWS
                         && trio.members().stream().anyMatch(this::isBusy));
     }
 

@@ -74,7 +74,6 @@ public final class Vitals {
     /** Call once the components have been given this version. */
     void follow(ClusterState state) {
         version = state.catalog().version();
-
         compared.clear();
         for (Move move : state.moves()) for (Copy joiner : move.joiners()) compared.add(joiner.partition());
         running.clear();

@@ -9,6 +9,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.replica.flow.Dataflow;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +61,17 @@ public record ClusterState(
         return catalog.queries().stream()
                 .filter(query -> query.isOpen() || placed.contains(query.id()))
                 .toList();
+    }
+
+    /** The running versions that follow each other without a gap up to the newest, oldest first. */
+    public List<Query> chain(String name) {
+        var chain = new ArrayList<Query>();
+        for (Query query : running().reversed()) {
+            if (!query.name().equals(name)) continue;
+            if (!chain.isEmpty() && chain.getFirst().firstWindow() != query.endWindow()) break;
+            chain.addFirst(query);
+        }
+        return chain;
     }
 
     /** The oldest window that a new version can read, with a margin so that every trio hears of it before that input expires. */

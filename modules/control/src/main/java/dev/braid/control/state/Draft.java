@@ -12,6 +12,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -192,5 +193,14 @@ public final class Draft {
                 List.copyOf(moves),
                 List.copyOf(handovers),
                 List.copyOf(mishaps));
+    }
+
+    /** The open queries that can need some of these trios. */
+    public List<Query> readersOf(List<String> trios) {
+        return queries.stream()
+                .filter(query -> query.isOpen()
+                        && !trios.isEmpty()
+                        && !Collections.disjoint(Zones.trios(topology, query.plan()), trios))
+                .toList();
     }
 }

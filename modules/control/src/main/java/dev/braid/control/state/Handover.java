@@ -20,4 +20,16 @@ public record Handover(
         List<String> admits,
         @Nullable String stoppedBecause,
         boolean urgent,
-        long sinceVersion) {}
+        long sinceVersion) {
+
+    /** Ends a version at a window that lies ahead, so that nothing is held up. */
+    public static Handover planned(Query successor, long end, List<String> admits, long version) {
+        return new Handover(successor.name(), end, successor, admits, null, false, version);
+    }
+
+    /** Ends the versions from {@code oldest} on at the first window that no console has had. */
+    public static Handover urgent(
+            Query oldest, @Nullable Query successor, @Nullable String stoppedBecause, long version) {
+        return new Handover(oldest.name(), oldest.firstWindow(), successor, List.of(), stoppedBecause, true, version);
+    }
+}
