@@ -2,16 +2,19 @@ package dev.braid.control;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
+import dev.braid.control.post.Kind;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
+import java.util.Arrays;
 
 /** One start of a node in a {@link Rig}. */
 final class Peer implements Messenger {
     final NodeId id;
     final Loop loop;
     final DataPath data;
+    final Ceilings ceilings;
     final ControlPlane control;
     private final Rig rig;
     Topology topology;
@@ -23,18 +26,9 @@ final class Peer implements Messenger {
         loop = platform.loop();
         topology = rig.file.topology();
         data = new DataPath(rig, id, loop);
+        ceilings = new Ceilings(loop, id);
         control = new ControlPlane(
-                platform,
-                id,
-                rig.file,
-                new Plans(),
-                this,
-                data,
-                data,
-                data,
-                data,
-                new Ceilings(loop, id),
-                rig.heapBytes);
+                platform, id, rig.file, new Plans(), this, data, data, data, data, ceilings, rig.heapBytes);
         control.watch(catalog -> {
             rig.witness(catalog);
             topology = catalog.topology();
@@ -53,7 +47,11 @@ final class Peer implements Messenger {
 
     @Override
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
-        rig.carry(this, to, message);
+        Kind kind = Kind.values()[message[1]];
+        if (kind == Kind.UPDATE && rig.deafToCatalogs.contains(to)) return true;
+        if (!rig.predatingPledges.contains(id)) rig.carry(this, to, message);
+        else if (kind == Kind.HELLO) rig.carry(this, to, Arrays.copyOf(message, message.length - 1));
+        else if (kind != Kind.PLEDGE && kind != Kind.PLEDGE_NOTED) rig.carry(this, to, message);
         return true;
     }
 
