@@ -75,7 +75,7 @@ nobody given up on, and no catalog version to announce, which is now fixed when 
 
 I first required only that nobody had voted for another set. The model broke that in 18 steps: a damaged disk keeps a vote and
 loses its batch, a restarting peer inherits the vote, and it wins later. So a member takes part only in windows that no earlier
-life of it can have touched, which with batches up to 10 s ahead means from 12 s after its start. The model now has 6.2 million states.
+life of it can have touched, which with batches up to 10 s ahead means from 12 s after its start. The model then had 6.2 million states.
 
 **The proposer is the first of those that have judged,** not the first that answers. Two members always choose alike, and a
 slow one isn't waited for. A trace had shown a take-over that began 120 ms after the close, so a turn is now 15 ms and two
@@ -105,6 +105,34 @@ Real nodes gained much less. In one run of 45, windows took turns among five var
 So the speed-ups pay for the safer close, and little more. The last row should have been the quickest, which shows that a difference of 1 or 2 ms
 is noise. The load also has a period of 5 s, which may favour a variant. I had expected unanimity to save 12 ms, but it waits
 for the slowest of three members, and on a shared machine one is usually late. The scripts are in `experiments/seal-delay/`.
+
+## What the seal is made of
+
+Every step stamped, on 45 real nodes at 100,000 rows a second, with a load of about 20 on 32 cores. 840 seals at 79992af, in
+milliseconds after the window's end:
+
+| Median | First batch taken | Last batch taken | First judgement | First close | That close synced | First seal |
+| --- | --- | --- | --- | --- | --- | --- |
+| Any site | 3.1 | 12.6 | 14.2 | 16.4 | 20.7 | 29.6 |
+| The slowest of 15 | 4.9 | 22.8 | 26.1 | 29.8 | 34.2 | 48.0 |
+
+No timer is on the path, and the loop's rests come to 0.0 ms. A member syncs three times on the way, and `fdatasync` itself takes 1.5 ms.
+The rest looks like waiting for a processor: all 1,000 probes send at one instant, and each hop between threads or members takes about 2 ms.
+The last 9 to 14 ms are the wait for the slowest of the three members, or for two votes.
+
+We tried four changes. Windows took turns among them within a run, with 430 to 1,750 seals for each, on a machine with a load of 40 to 150.
+A console waits for the slowest site, so the table gives the change in that site's median, and in brackets in any site's.
+
+| Change, ms | Run 1 | Run 2 | Run 3 | Run 4 | Why not |
+| --- | --- | --- | --- | --- | --- |
+| Unchanged | 139 (73) | 113 (66) | 85 (52) | 91 (49) | |
+| Sync the close on the loop | -12 (0) | -7 (-6) | -5 (-3) | | A slow disk would stop the overlay and every replica on the node. |
+| Start the close's sync beside a running one | -2 (+4) | -10 (-13) | 0 (0) | | No steady gain |
+| The last batches wait up to 30 ms for the close's sync | +1 (+10) | -7 (-20) | -2 (-8) | +3 (-6) | It halves the syncs, and helps only the sites that nobody waits for. A window's slowest receipt goes from 37 to 45 ms. |
+| Sync before judging, [for safety](window-closing.md#the-last-known-late-sources) | +17 (+13) | +6 (+5) | | | It is slower. |
+
+None was shipped. Halfway through run 3 the third looked like a gain of 13 ms, and we built it properly for run 4. None was measured on an idle
+machine, or on one machine for each node. Run 1 was so starved that nodes stood still for over a second, and 6% of its windows missed the deadline.
 
 ## Cost
 

@@ -123,7 +123,7 @@ simulator's seeds and the test of vanishing requests showed the gap.
 | Seed 204449 | A member that was behind marked a new source with its own old window, and forgot it at a restart. | It keeps the taker's mark if that is later. |
 
 After the third fix, sweeps of 10,000, 6,000, 15,000, 15,000 and 10,000 fresh seeds on successive commits had two late sources: seed 204449,
-and seed 301398 below. None had a wrong window or a lost batch. The last 5,000, at `f2cc87d`, all passed.
+and seed 301398 [below](#the-last-known-late-sources). None had a wrong window or a lost batch. The last 5,000, at `f2cc87d`, all passed.
 
 The outside checker ran once for each scenario, on a busy machine, and all passed: `probe-churn` at `5f10fa3`, and `pause`, `disk-loss`,
 `site-restart`, `site-isolated`, `naive-probes` and `chaos` at `1dbfe91`. The worst window of `probe-churn` took 1,094 ms, but that run had
@@ -138,15 +138,54 @@ classes at random, 1,500 seeds gave no wrong window or lost batch, and two late 
 for sources that don't hedge (0.98 times). Hedging ones cost 2.44 times, for five times the requests, so that test now bounds the bytes
 for each distinct pair of batch and node. I first allowed no more than when healthy, measured 1.6% more, and allowed 10%.
 
-### What remains
+## The last known late sources
 
-- A loss that no node can see: under 0.2 s, or on the source's own path. A lost SYN costs a second however brief the cut.
-- A source that keeps going back to a failed node, and waits there for longer than the grace. The audit saw four such sources made
-  late by a node that accepted connections a second before it could answer. They are now waited for if three or more, and half of those
-  that left, fall silent together. Waiting for each one would cover the rest, but then every probe that died while a member was down
-  would hold its site for 10 s, and the failover grace is meant to end once a source has caught up elsewhere.
-- Seed 301398 of `RandomFaultsTest`, on the code before the last fix and after it. With one member dead, the other two judged a
-  window. One lost power before it had synced the last batch. The other's disk was then harmed, and it kept the close but not the batch, which had
-  no receipt yet. The resend was late, truthfully. Syncing before judging would mend it, and add a sync to every window.
+Six runs were left in which a source that kept the rules was late. They had three causes. Each has a test that sweeps its timing,
+and that failed before the fix. The five seeds pass with the fixes and the same faults, and so did 6,000 fresh seeds of `RandomFaultsTest`.
+
+### A brief cut of a whole trio
+
+Seed 6000372 of the simulator had seemed to be about a replaced member. That was a coincidence. Its region was cut from its clients for 482 ms,
+3 ms after a window's end, as in seeds 2309060, 2313047 and 2314410. Most sources had just covered the window. One had not, and all three of its
+tries waited for TCP's second retransmission, at 600 ms. The site gave up at 500 to 600.
+
+We had called this a fault on the source's own path. But it is an outage of the site, and the site could see it: the other sources' next batches were held up too.
+They were just not late enough for an outage, and were back by the end of the grace. Now, if half of the sources have had a gap of 100 ms more than
+their batch's length since the window ended, the grace is doubled. A gap, not an age, so that a steady lag doesn't count. A false alarm costs a dead
+source's window 500 ms, which is within the deadline.
+
+### A lone source that goes back to a starting member
+
+A starting node answers 503 as soon as it can answer at all. The trouble is the time in which it accepts connections and its loop is cold.
+It can't report waiting requests then, because it hasn't read them. So it tells its peers that it has started, first of all, and they
+give `failover_grace` to any source that had left it and falls silent between then and a second or two after it is ready. A probe that dies in those
+seconds costs 10 s. Waiting for such sources all the time that a member is down would cost that for every probe that died meanwhile.
+
+The message goes to the peers in the cluster file too, since an empty disk has no catalog. On three real nodes, with the starting one starved, that case had made
+a probe late for 12 windows. We then froze a starting node for 1.7 s, from 0 to 800 ms after its port opened, on kept and empty disks. The probe was on time in
+11 of 12 starts. The exception was frozen at 0 ms, before the message's one round trip.
+
+### A close that outlives its batch
+
+Seed 301398: with one member dead, the other two judged a window. One lost power before it had synced the last batch. The third inherited the
+other's close, and that one's disk was then lost. The batch had no receipt, and its resend met a closed window.
+
+| Option | Outcome |
+| --- | --- |
+| Sync before judging | Safe, but [6 to 17 ms](ingest-agreement.md#what-the-seal-is-made-of) on every window of a busy machine |
+| The same, only while a member is out (not built) | It would slow every single fault, to mend a triple one. |
+| A restarted member judges every closed, unsealed window again, and counts what comes meanwhile | It passed every test of the real code. **The model found two seals:** the three may have sealed it without a vote, and forgotten. |
+| The same, only with proof that a batch was lost (chosen) | No cost in time, and about 20 bytes in each vote on disk |
+
+A close now records the size of its on-time set, and a starting member inherits that. If it holds fewer after merging, the set was never on three disks, so no
+seal without a vote can exist. Any other seal is protected by its votes, and a larger union breaks no receipt. The model has the new step and checks the
+proof, in 7.0 million states.
+
+## What remains
+
+- A loss that no node can see: under 0.2 s, or on the source's own path. A lost SYN costs a second however brief the cut. A source that uses one
+  node at a time can be late after a cut of the whole trio that ends before most others' next batches are 100 ms overdue.
+- A lone source that catches up elsewhere, and goes back to a member that is still frozen or cut off, and waits there for longer than the grace.
+- A lost batch goes unproved if the close's own record is damaged too, if another batch makes up the number, or if a later window closed whole. The resend is then late.
 - The slow-clock rule is a heuristic. A brand-new source whose backlog drains at exactly real time, for reasons that no member
   sees, would be taken for one.
