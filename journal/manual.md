@@ -13,12 +13,13 @@ A fresh clone with an empty Maven cache and no `../shared`, kept to 2 cores. Chr
 
 ## The examples
 
-These ran on 79992af, with 3 to 15 real nodes on loopback.
+These ran on 79992af, with 3 to 15 real nodes on loopback. Getting started, the Java function on a cluster and the fixes to `--ca` and
+path prefixes ran on a later commit.
 
 | What | Result |
 | --- | --- |
 | `init`, `curl`, export, `braid run` against an export, every `GET` of the control API, the Java client | As written |
-| Every script in `examples/` and `sql.md` | Ran in `braid run`. All but the Java function and `regional-anomalies.sql`, which names other regions, also ran on a cluster. |
+| Every script in `examples/` and `sql.md` | Ran in `braid run`. All but `regional-anomalies.sql`, which names other regions, also ran on a cluster. |
 | The agent with fping, RIPE Atlas and bgpdump | As written |
 | RIS Live, against a local mock that replayed a recording and then hung up | All 12 rows saved, and the agent reconnected |
 | TLS with a private authority; renewing a certificate; changing the secret; revoking | Worked with no node restarted |
