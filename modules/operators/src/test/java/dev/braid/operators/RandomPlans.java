@@ -90,9 +90,7 @@ final class RandomPlans {
         int newest = random.nextInt(3);
         int oldest = newest + (choice == 1 ? 0 : random.nextInt(3));
         if (history != Stage.UNBOUNDED) history += oldest;
-        return choice == 1
-                ? plan.add(new Operator.Lag(in.index(), oldest), in.types(), in.calls())
-                : plan.slide(in, oldest, newest);
+        return plan.slide(in, oldest, newest);
     }
 
     private Rel latest(Rel in, List<Integer> keys) {

@@ -113,7 +113,6 @@ final class Reference {
                     out.addAll(rows(stage, site, slide.input(), w));
                 if (!out.isEmpty() && out.getFirst().getLast() instanceof Gathered) return merge(out, null);
             }
-            case Operator.Lag lag -> out.addAll(rows(stage, site, lag.input(), at - lag.windows()));
             case Operator.Finish finish -> {
                 List<AggregateCall> calls = callsOf(stage, finish.input());
                 for (List<Object> row : now.apply(finish.input()))
@@ -156,7 +155,6 @@ final class Reference {
             case Operator.Aggregate aggregate -> aggregate.calls();
             case Operator.Merge merge -> callsOf(stage, merge.input());
             case Operator.Slide slide -> callsOf(stage, slide.input());
-            case Operator.Lag lag -> callsOf(stage, lag.input());
             case Operator.Filter filter -> callsOf(stage, filter.input());
             case Operator.Union union -> callsOf(stage, union.inputs().getFirst());
             case Operator.Input in -> {
@@ -180,7 +178,6 @@ final class Reference {
             case Operator.Aggregate aggregate -> aggregate.keys().size();
             case Operator.Merge merge -> merge.keys().size();
             case Operator.Slide slide -> width(stage, slide.input());
-            case Operator.Lag lag -> width(stage, lag.input());
             case Operator.Finish finish ->
                 width(stage, finish.input()) + callsOf(stage, finish.input()).size();
             case Operator.Join join -> width(stage, join.left()) + (leftOnly(join) ? 0 : width(stage, join.right()));

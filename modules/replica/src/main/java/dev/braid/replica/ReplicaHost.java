@@ -11,7 +11,6 @@ import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.QueryPlan;
-import dev.braid.operators.plan.Stage;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.overlay.StreamKey;
@@ -42,24 +41,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs the replicas that the catalog puts on this node, and the site stages that consumers ask of it. */
 public final class ReplicaHost implements Replicas {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaHost.class);
-
     /** Upkeep is done at this time in each second: after the last window has passed, and between probes' batches. */
     private static final long BEAT_AT_MILLIS = 400;
 
     private static final int MOST_STAND_INS = 8;
     private static final double MOST_LOAD_TO_STAND_IN = 0.6;
-
-    private record Failure(Partition partition, String query, String reason, long sinceMillis) {
-        Report report(long stateBytes) {
-            return new Report(partition, 0, false, new TreeMap<>(), 0, 0, 0, stateBytes, 0, reason);
-        }
-    }
 
     private final Platform platform;
     private final NodeId self;
@@ -73,10 +62,7 @@ public final class ReplicaHost implements Replicas {
 
     private final Set<Partition> standIns = new LinkedHashSet<>();
     private final Map<String, SiteStages> trios = new TreeMap<>();
-    private final Map<Long, Failure> failures = new TreeMap<>();
-    /** Partitions that were too big to run here, until the placer has split them or stopped their query. */
-    private final Map<Partition, Failure> outgrown = new LinkedHashMap<>();
-
+    private final Failures failures;
     private Set<String> directories = new HashSet<>(List.of(""));
     private @Nullable Dataflow dataflow;
     private boolean beating;
@@ -93,6 +79,7 @@ public final class ReplicaHost implements Replicas {
         this.self = self;
         this.ingest = ingest;
         this.compiler = compiler;
+        failures = new Failures(platform.loop(), self);
         var inquiry = new Inquiry(platform.loop(), messenger, Messenger.Channel.REPLICA);
         var memory = new MemoryBudget(heapBytes, this::outgrow);
         around = new Surroundings(
@@ -106,8 +93,7 @@ public final class ReplicaHost implements Replicas {
     public void catalog(Catalog catalog) {
         Dataflow before = dataflow;
         dataflow = new Dataflow(catalog, self);
-        failures.keySet().removeIf(query -> !running(query));
-        if (before != null) outgrown.keySet().removeIf(partition -> mayFitNow(partition, before));
+        if (before != null) failures.follow(before, dataflow);
         code.keySet().removeIf(query -> !running(query));
         follow(dataflow);
         retired.keySet().removeIf(partition -> !running(partition.query()));
@@ -117,31 +103,15 @@ public final class ReplicaHost implements Replicas {
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
-        for (Failure failure : failures.values()) reports.add(failure.report(0));
-        for (Failure failure : outgrown.values()) reports.add(failure.report(1));
-        retired.forEach((partition, next) ->
-                reports.add(new Report(partition, next, false, new TreeMap<>(), 0, 0, 0, 0, 0, null)));
+        failures.addReports(reports);
+        retired.forEach((partition, next) -> reports.add(Report.ofRetired(partition, next)));
         return reports;
     }
 
     @Override
     public List<Warning> warnings() {
         var warnings = new ArrayList<Warning>();
-        for (Failure failure : failures.values())
-            warnings.add(new Warning(
-                    "query-stopped",
-                    "the query " + failure.query() + " stopped on " + self + ": " + failure.reason(),
-                    failure.sinceMillis(),
-                    "that query gives no more windows",
-                    "remove the cause, then replace the query"));
-        for (Failure failure : outgrown.values())
-            if (Objects.requireNonNull(dataflow).isHere(failure.partition()))
-                warnings.add(new Warning(
-                        "stage-outgrown",
-                        "a stage of " + failure.query() + " is too big for " + self + ": " + failure.reason(),
-                        failure.sinceMillis(),
-                        "that query is late until the placer has split the stage",
-                        "if this lasts, see that the cluster has a placer"));
+        if (dataflow != null) failures.addWarnings(dataflow, warnings);
         for (StageReplica replica : replicas.values()) replica.addWarnings(warnings);
         return warnings;
     }
@@ -256,49 +226,22 @@ public final class ReplicaHost implements Replicas {
         else if (message instanceof Message.StandIn) standIn(message.partition());
     }
 
-    /** Stops all of a query's work here. The placer hears of it in the reports, and stops the query everywhere. */
     private void fail(Partition partition, String reason) {
-        Query query = usable(partition);
-        if (query == null) return;
-        LOG.error("The query {} stops: {}", query.name(), reason);
-        failures.put(
-                query.id(),
-                new Failure(partition, query.name(), reason, platform.loop().wallMillis()));
+        if (!(usable(partition) instanceof Query query)) return;
+        failures.stop(query, partition, reason);
         follow(Objects.requireNonNull(dataflow));
     }
 
-    /** Gives up one partition, if slices could take over by replaying its history. The placer hears of it in the reports. */
     private void outgrow(Partition partition, String reason) {
-        Query query = usable(partition);
-        if (query == null) return;
-        Stage stage = query.plan().stages().get(partition.stage());
-        if (!stage.splittable() || stage.historyWindows() == Stage.UNBOUNDED) {
-            fail(partition, reason);
-            return;
-        }
-        LOG.warn(
-                "Stage {} of {} is too big to run here unless it is split: {}",
-                partition.stage(),
-                query.name(),
-                reason);
-        outgrown.put(
-                partition,
-                new Failure(partition, query.name(), reason, platform.loop().wallMillis()));
+        if (!(usable(partition) instanceof Query query)) return;
+        failures.outgrow(query, partition, reason);
         follow(Objects.requireNonNull(dataflow));
     }
 
-    /** The partition's query, unless it is unknown, over, or has failed here, or the partition is too big. */
+    /** The partition's query, unless that is unknown or over, or this node has given the partition up. */
     private @Nullable Query usable(Partition partition) {
-        boolean usable = running(partition.query())
-                && !failures.containsKey(partition.query())
-                && !outgrown.containsKey(partition);
+        boolean usable = running(partition.query()) && !failures.bars(partition);
         return usable ? Objects.requireNonNull(dataflow).query(partition.query()) : null;
-    }
-
-    /** A slice that has taken over gets another try, since the replicas that it had to fit beside are gone. */
-    private boolean mayFitNow(Partition partition, Dataflow before) {
-        Dataflow now = Objects.requireNonNull(dataflow);
-        return !now.isHere(partition) || (now.isServed(partition) && !before.isServed(partition));
     }
 
     private boolean running(long query) {

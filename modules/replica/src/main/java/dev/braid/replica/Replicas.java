@@ -5,6 +5,7 @@ import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The stage replicas that this node runs. */
@@ -29,6 +30,22 @@ public interface Replicas {
             long stateBytes,
             long safeBeforeWindow,
             @Nullable String failure) {
+        static Report ofRetired(Partition partition, long nextWindow) {
+            return idle(partition, nextWindow, 0, null);
+        }
+
+        static Report ofStopped(Partition partition, String reason) {
+            return idle(partition, 0, 0, reason);
+        }
+
+        static Report ofOutgrown(Partition partition, String reason) {
+            return idle(partition, 0, 1, reason);
+        }
+
+        private static Report idle(Partition partition, long nextWindow, long stateBytes, @Nullable String failure) {
+            return new Report(partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, stateBytes, 0, failure);
+        }
+
         /**
          * Whether the failure is only of size, so that more slices may cure it. Only such a failure comes with a state, and a
          * placer that doesn't know of this stops the query.
@@ -38,7 +55,7 @@ public interface Replicas {
         }
     }
 
-    /** Those that run come first. Those that have left this node follow, for as long as their query runs. */
+    /** Those that run come first. Those that have left this node follow while their query runs, even if they are back. */
     List<Report> reports();
 
     List<Warning> warnings();

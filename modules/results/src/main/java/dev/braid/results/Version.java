@@ -4,7 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Warning;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.talk.Message;
@@ -215,7 +215,7 @@ final class Version implements Intake.Listener {
 
     @Override
     public long limit() {
-        return failure == null ? Math.min(brokeOffAt, Dataflow.limit(query)) : next;
+        return failure == null ? Math.min(brokeOffAt, Horizons.limit(query)) : next;
     }
 
     @Override

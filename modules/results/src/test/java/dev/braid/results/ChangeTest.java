@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.platform.Warning;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -174,7 +174,7 @@ class ChangeTest {
         rig.publish();
         rig.run(10);
         long calm = rig.now();
-        long resumed = rig.end(suspended, rig.now() + 3 + Dataflow.lookBack(first.plan()), _ -> true);
+        long resumed = rig.end(suspended, rig.now() + 3 + Horizons.lookBack(first.plan()), _ -> true);
         rig.add(rig.without(first, resumed));
         rig.run(45);
         assertThat(rig.now()).isGreaterThan(resumed + 5);

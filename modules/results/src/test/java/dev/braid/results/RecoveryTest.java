@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Partition;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Warning;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -380,7 +380,7 @@ class RecoveryTest {
         rig.oldestInput = Math.min(
                         rig.report("a1-1", REGION_A).safeBeforeWindow(),
                         rig.report("a2-1", REGION_A).safeBeforeWindow())
-                - Dataflow.lookBack(rig.queries.getFirst().plan());
+                - Horizons.lookBack(rig.queries.getFirst().plan());
         assertThat(rig.oldestInput).isGreaterThan(Rig.FIRST + 100);
         rig.world.machines().forEach(Machine::losePower);
         rig.world.machine("b1-1").disk().wipe();

@@ -16,7 +16,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,7 +90,7 @@ final class Explanations {
         ObjectNode page = Json.object().put("name", query.name());
         CatalogPages.putColumns(page, query.plan().output());
         page.put("network_delay_ms", Math.round(trial.delayMillis()))
-                .put("look_back_windows", Dataflow.lookBack(query.plan()));
+                .put("look_back_windows", Horizons.lookBack(query.plan()));
         ArrayNode stages = page.putArray("stages");
         for (int index = 0; index < query.plan().stages().size(); index++)
             stages.add(explainStage(state, trial, index));

@@ -14,7 +14,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.Arrays;
@@ -79,7 +79,7 @@ public final class Handovers {
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
     void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
-        long lead = LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Dataflow.lookBack(query.plan()));
+        long lead = LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Horizons.lookBack(query.plan()));
         long end = Math.max(Windows.of(view.millis()) + lead, query.firstWindow());
         hold(state, draft, Handover.planned(query, end, admits, draft.version));
     }
@@ -219,7 +219,7 @@ public final class Handovers {
         Query successor = handover.successor();
         if (successor != null) {
             long inputFrom = Math.min(end, successor.inputFromWindow());
-            long needsFrom = Math.max(inputFrom, end - Dataflow.lookBack(successor.plan()));
+            long needsFrom = Math.max(inputFrom, end - Horizons.lookBack(successor.plan()));
             // State with no bound on its history is built again from the input, so it can reach back only as far as
             // that is kept.
             if (successor.plan().stages().stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED)) {

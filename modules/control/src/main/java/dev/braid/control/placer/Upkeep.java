@@ -16,7 +16,7 @@ import dev.braid.control.state.Copy;
 import dev.braid.control.state.Draft;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.HashMap;
@@ -126,7 +126,7 @@ final class Upkeep {
             safe = Math.min(safe, report.safeBeforeWindow());
         }
         long lookBack = 0;
-        for (Query query : running) lookBack = Math.max(lookBack, Dataflow.lookBack(query.plan()));
+        for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));
         if (safe - lookBack >= draft.safeBeforeWindow + draft.keepWindows / 4) draft.safeBeforeWindow = safe - lookBack;
     }
 

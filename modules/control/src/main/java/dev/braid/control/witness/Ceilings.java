@@ -10,6 +10,7 @@ import dev.braid.control.state.ClusterState;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Gate;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -83,7 +84,7 @@ public final class Ceilings implements Gate {
             return true;
         }
         waiting.add(retry);
-        if (window >= ceiling.pledged && window < Dataflow.limit(query, partition.stage())) {
+        if (window >= ceiling.pledged && window < Horizons.limit(query, partition.stage())) {
             ceiling.asked = window + 1;
             shortage.run();
         }
@@ -121,7 +122,7 @@ public final class Ceilings implements Gate {
         ceilings.forEach((partition, ceiling) -> {
             boolean stalled = loop.nanos() - ceiling.usedNanos >= STALL_NANOS;
             long ahead = Math.max(ceiling.asked, ceiling.given) + AHEAD_WINDOWS;
-            long limit = Dataflow.limit(Objects.requireNonNull(queries.get(partition.query())), partition.stage());
+            long limit = Horizons.limit(Objects.requireNonNull(queries.get(partition.query())), partition.stage());
             long window = stalled ? ceiling.given : Math.max(ceiling.given, Math.min(ahead, limit));
             if (window > ceiling.pledged) ceiling.raisedInPledge = pledges;
             ceiling.pledged = window;

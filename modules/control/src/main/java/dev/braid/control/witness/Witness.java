@@ -10,7 +10,7 @@ import dev.braid.control.post.Post;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.state.ClusterState;
 import dev.braid.platform.Loop;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,7 +74,7 @@ public final class Witness {
             heard.clear();
             leastVersion = state.catalog().version();
         }
-        Map<Long, Long> newLimits = state.running().stream().collect(Collectors.toMap(Query::id, Dataflow::limit));
+        Map<Long, Long> newLimits = state.running().stream().collect(Collectors.toMap(Query::id, Horizons::limit));
         if (!newLimits.equals(limits)) leastVersion = state.catalog().version();
         limits = newLimits;
         for (Mate mate : heard.values())

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Aggregation is in steps, so that it can be spread over stages. {@link Aggregate} gives a <i>partial</i> relation:
  * the keys, then one opaque state column for each call. A partial relation can be a stage's output, and the input of
- * {@link Merge}, {@link Slide}, {@link Finish}, {@link Lag}, {@link Union}, and of a {@link Filter} on its keys.
+ * {@link Merge}, {@link Slide}, {@link Finish}, {@link Union}, and of a {@link Filter} on its keys.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Operator {
@@ -45,9 +45,6 @@ public sealed interface Operator {
 
     /** Turns each state into its call's value. With no keys and no row, gives the one row of an empty aggregate. */
     record Finish(int input) implements Operator {}
-
-    /** The input as it was some windows ago, and empty until then. */
-    record Lag(int input, int windows) implements Operator {}
 
     /** The right side is the one that is indexed. Gives the left's columns, then, unless SEMI or ANTI, the right's. */
     record Join(JoinKind kind, int left, int right, Match match) implements Operator {}

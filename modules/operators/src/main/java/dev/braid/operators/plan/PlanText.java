@@ -53,7 +53,6 @@ public final class PlanText {
             case Operator.Slide(int input, int oldest, int newest) ->
                 "slide #%d from %d to %d s ago".formatted(input, oldest, newest);
             case Operator.Finish(int input) -> "finish #" + input;
-            case Operator.Lag(int input, int windows) -> "#%d as it was %d s ago".formatted(input, windows);
             case Operator.Join(var kind, int left, int right, Match match) ->
                 "%s join #%d #%d on %s".formatted(kind.name().toLowerCase(Locale.ROOT), left, right, match(match));
             case Operator.JoinAggregate(int left, int right, Match match, var calls) ->

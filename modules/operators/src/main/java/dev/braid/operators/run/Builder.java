@@ -84,7 +84,6 @@ final class Builder {
                 shape.aggregation() == null
                         ? add(new RecentNode(shape, slide.oldest(), slide.newest()), node(slide.input()))
                         : add(new SlideNode(shape, slide.oldest(), slide.newest()), merged(slide.input()));
-            case Operator.Lag lag -> add(new RecentNode(shape, lag.windows(), lag.windows()), node(lag.input()));
             case Operator.Join join -> join(join, demand.of(index));
             case Operator.JoinAggregate join -> joinAggregate(join);
             case Operator.Latest latest -> add(new LatestNode(shape, latest, context), node(latest.input()));

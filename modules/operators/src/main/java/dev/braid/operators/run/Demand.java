@@ -61,7 +61,6 @@ final class Demand {
             }
             case Operator.Merge merge -> all(merge.input());
             case Operator.Slide slide -> needed[slide.input()].or(wanted);
-            case Operator.Lag lag -> needed[lag.input()].or(wanted);
             case Operator.Finish finish -> all(finish.input());
             case Operator.Latest latest -> all(latest.input());
             case Operator.TopN top -> all(top.input());

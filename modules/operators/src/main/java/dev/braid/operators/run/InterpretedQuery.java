@@ -42,7 +42,7 @@ public final class InterpretedQuery implements CompiledQuery {
     @Override
     public SiteRunner siteRunner(int stage, String region, String site) {
         for (Operator it : prepare(stage).program().operators())
-            if (it instanceof Operator.Slide || it instanceof Operator.Lag || it instanceof Operator.Latest)
+            if (it instanceof Operator.Slide || it instanceof Operator.Latest)
                 throw new IllegalArgumentException("a site stage can't keep rows between windows");
         var context = new Context(region, site);
         return new SiteRunner() {

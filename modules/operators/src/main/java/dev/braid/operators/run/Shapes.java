@@ -56,7 +56,6 @@ final class Shapes {
                 yield new Shape(pick(input.types(), merge.keys()), input.partial());
             }
             case Operator.Slide slide -> earlier.get(slide.input());
-            case Operator.Lag lag -> earlier.get(lag.input());
             case Operator.Finish finish -> {
                 Shape input = earlier.get(finish.input());
                 yield joined(input.types(), input.partial().resultTypes());

@@ -14,7 +14,6 @@ import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One version of the catalog as a node's streams see it: who produces what, and for which windows. */
+/** One version of the catalog as a node's streams see it: who produces what. */
 public final class Dataflow {
     private record Zone(long query, int stage, String name) {}
 
@@ -88,29 +87,6 @@ public final class Dataflow {
         return query.id() + "-" + query.firstWindow();
     }
 
-    /** The first window that nobody may compute or hand out: the version's end, or the hold while that is undecided. */
-    public static long limit(Query query) {
-        return Math.min(query.endWindow(), query.holdWindow());
-    }
-
-    /**
-     * The same for a stage's frames. One that results read only a window late must stop a window earlier, or a replica that
-     * has missed the news could still finish the window at the limit.
-     */
-    public static long limit(Query query, int stage) {
-        long limit = limit(query);
-        return limit == Query.OPEN ? limit : limit - leastLag(query.plan(), stage);
-    }
-
-    private static long leastLag(QueryPlan plan, int stage) {
-        long[] lags = new long[plan.stages().size()];
-        Arrays.fill(lags, 0, lags.length - 1, Integer.MAX_VALUE);
-        for (int consumer = lags.length - 1; consumer > stage; consumer--)
-            for (Stage.Edge edge : plan.stages().get(consumer).inputs())
-                lags[edge.from()] = Math.min(lags[edge.from()], lags[consumer] + edge.lagWindows());
-        return lags[stage];
-    }
-
     /**
      * Whether a site is kept from finishing windows for its consoles alone. Its final replicas then read only replicas at
      * other sites, or, if they read site stages, its console nodes read only final replicas at other sites. So if it is cut
@@ -132,30 +108,6 @@ public final class Dataflow {
         return false;
     }
 
-    /** How many earlier windows of input a result depends on. A stage with unbounded history counts for none. */
-    public static long lookBack(QueryPlan plan) {
-        long most = 0;
-        for (int stage = 0; stage < plan.stages().size(); stage++) most = Math.max(most, lead(plan, stage, 0));
-        return most;
-    }
-
-    /** The first window of a stage that any consumer reads. */
-    public static long firstNeeded(Query query, int stage) {
-        return Math.max(query.inputFromWindow(), query.firstWindow() - lead(query.plan(), stage, Stage.UNBOUNDED));
-    }
-
-    /** How far before a result's window a stage's frames are read. */
-    private static long lead(QueryPlan plan, int stage, long unbounded) {
-        long[] leads = new long[plan.stages().size()];
-        for (int consumer = leads.length - 1; consumer > stage; consumer--) {
-            Stage spec = plan.stages().get(consumer);
-            long history = spec.historyWindows() == Stage.UNBOUNDED ? unbounded : spec.historyWindows();
-            for (Stage.Edge edge : spec.inputs())
-                leads[edge.from()] = Math.max(leads[edge.from()], leads[consumer] + history + edge.lagWindows());
-        }
-        return leads[stage];
-    }
-
     /** The first window for which a zone has frames. Earlier ones count as empty. */
     public long firstFrame(Query query, int stage, String zone) {
         long first = query.inputFromWindow();
@@ -170,13 +122,13 @@ public final class Dataflow {
     /** The slices that together give a zone's frames to a stage. Empty while the zone has no serving replica. */
     public List<Producer> producers(Query query, int stage, String zone, int consumerStage) {
         if (isSiteStage(query, stage)) return List.of(trioProducer(new Partition(query.id(), stage, zone, 0, 1)));
-        boolean last = consumerStage == query.plan().stages().size() - 1;
+        boolean last = consumerStage == query.finalStage();
         return placedProducers(query, stage, zone, last && !finalStageReadsSites(query.plan()));
     }
 
     /** What a console node reads. Null once the version has no replicas. */
     public @Nullable Producer finalStage(Query query) {
-        int last = query.plan().stages().size() - 1;
+        int last = query.finalStage();
         List<Producer> slices = placedProducers(query, last, "", finalStageReadsSites(query.plan()));
         return slices.isEmpty() ? null : slices.getFirst();
     }

@@ -5,6 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.Worker;
 import java.util.List;
@@ -65,7 +66,7 @@ final class Assignment {
 
     /** The first window that it may not compute. */
     long limit() {
-        return Dataflow.limit(query, partition.stage());
+        return Horizons.limit(query, partition.stage());
     }
 
     boolean unbounded() {

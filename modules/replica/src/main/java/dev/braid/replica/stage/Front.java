@@ -3,7 +3,7 @@ package dev.braid.replica.stage;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.replica.talk.Message;
 import dev.braid.wire.Windows;
@@ -70,7 +70,7 @@ final class Front {
 
     /** A query that is only just beginning has no history to ask anybody about. */
     void startIfNew() {
-        long first = Dataflow.firstNeeded(assignment.query(), assignment.partition.stage());
+        long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
         if (assignment.around.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0) replayTo(first, Pace.STEADY);
     }
 
@@ -153,7 +153,7 @@ final class Front {
 
     /** Takes the cheaper way to the target, if that costs no more than {@code budget} windows of input. */
     private void moveTo(long wish, long budget, Twins twins) {
-        long first = Dataflow.firstNeeded(assignment.query(), assignment.partition.stage());
+        long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
         long target = origins.firstReachable(Math.max(first, Math.min(wish, assignment.limit())));
         if (live != null && target <= live.next()) return;
         long replayCost = origins.reaches(target) ? target - origins.startFor(target) : Long.MAX_VALUE;

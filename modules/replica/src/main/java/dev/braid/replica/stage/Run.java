@@ -29,6 +29,13 @@ final class Run implements Input.Listener {
         void disputed(String reason);
     }
 
+    /** How far a hand-off takes the window, after any upkeep that is owed. */
+    private enum Goal {
+        UPKEEP,
+        FEED,
+        FINISH
+    }
+
     private final Assignment assignment;
     private final Loop loop;
     private final Listener listener;
@@ -79,7 +86,7 @@ final class Run implements Input.Listener {
         }
         pace(pace);
         connect();
-        perform(false, false);
+        perform(Goal.UPKEEP);
     }
 
     /** The first window that it has not finished. */
@@ -128,7 +135,7 @@ final class Run implements Input.Listener {
 
     /** Moves the last window into the history. That waits for a quiet time, since stages downstream may share the threads. */
     void upkeep() {
-        if (!busy && awaitsUpkeep()) perform(next < limit(), false);
+        if (!busy && awaitsUpkeep()) perform(next < limit() ? Goal.FEED : Goal.UPKEEP);
     }
 
     /** Has other nodes stand in for producers whose replicas are all silent. */
@@ -211,8 +218,8 @@ final class Run implements Input.Listener {
             if (bytes < 0) complete = false;
             else readyBytes += bytes;
         }
-        if (complete && (timedByInput || hasEnded())) perform(true, true);
-        else if (readyBytes >= FEED_BYTES && !awaitsUpkeep()) perform(true, false);
+        if (complete && (timedByInput || hasEnded())) perform(Goal.FINISH);
+        else if (readyBytes >= FEED_BYTES && !awaitsUpkeep()) perform(Goal.FEED);
         else if (timer == null && complete) wakeAtWindowsEnd();
     }
 
@@ -234,13 +241,18 @@ final class Run implements Input.Listener {
         });
     }
 
-    private void perform(boolean feed, boolean finish) {
+    private void perform(Goal goal) {
+        boolean finish = goal == Goal.FINISH;
         cancelTimer();
         boolean snapshot = advanceOwed && right() && !snapshotTakers.isEmpty();
         Computation.Ending ending =
                 !finish ? Computation.Ending.STAY_OPEN : right() ? Computation.Ending.FINISH : Computation.Ending.PASS;
         var step = new Computation.Step(
-                advanceOwed, snapshot, feed ? takeReady() : List.of(), ending, assignment.outlets.partCounts());
+                advanceOwed,
+                snapshot,
+                goal == Goal.UPKEEP ? List.of() : takeReady(),
+                ending,
+                assignment.outlets.partCounts());
 
         advanceOwed = false;
         busy = true;

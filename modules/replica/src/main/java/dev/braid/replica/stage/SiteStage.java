@@ -6,8 +6,8 @@ import dev.braid.cluster.Site;
 import dev.braid.ingest.SealedLog;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.replica.Coverage;
-import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.flow.Worker;
@@ -50,10 +50,10 @@ final class SiteStage {
         this.code = code;
         this.idle = idle;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
-        limit = Dataflow.limit(query, partition.stage());
+        limit = Horizons.limit(query, partition.stage());
         worker = new Worker(around.spareLane(), failed);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
-        firstNeeded = Dataflow.firstNeeded(query, partition.stage());
+        firstNeeded = Horizons.firstNeeded(query, partition.stage());
         runners = new SiteRunners(code, partition, site, around.memory());
         live = new Track();
         old = new Track();
@@ -65,7 +65,7 @@ final class SiteStage {
     }
 
     void update(Query query) {
-        limit = Dataflow.limit(query, partition.stage());
+        limit = Horizons.limit(query, partition.stage());
     }
 
     /** What the live track should compute now, if anything. */

@@ -140,6 +140,7 @@ public final class SiteStages {
         else cheapWindows += change;
     }
 
+    /** A read that waits for a mate's copy holds no batches yet, so it counts only from its reply. */
     private void start(Read read, List<SiteStage.Track> tracks, boolean urgent, boolean counted) {
         for (SiteStage.Track track : tracks) track.claim(read.window);
         log.read(

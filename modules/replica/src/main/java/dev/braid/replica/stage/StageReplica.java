@@ -289,9 +289,7 @@ public final class StageReplica {
         @Override
         public void disputed(String reason) {
             Query query = assignment.query();
-            for (Replica last : assignment
-                    .dataflow()
-                    .replicas(query.id(), query.plan().stages().size() - 1, ""))
+            for (Replica last : assignment.dataflow().replicas(query.id(), query.finalStage(), ""))
                 assignment.around.send(
                         last.node(), Messenger.Priority.CONTROL, new Message.Dispute(last.partition(), reason));
             failed.accept(reason);

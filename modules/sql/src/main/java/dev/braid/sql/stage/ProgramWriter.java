@@ -93,7 +93,6 @@ final class ProgramWriter {
             case Operator.Merge(var _, var keys) -> new Operator.Merge(first, keys);
             case Operator.Slide(var _, int oldest, int newest) -> new Operator.Slide(first, oldest, newest);
             case Operator.Finish _ -> new Operator.Finish(first);
-            case Operator.Lag(var _, int windows) -> new Operator.Lag(first, windows);
             case Operator.Join(var kind, var _, var _, var match) ->
                 new Operator.Join(kind, first, inputs.getLast(), match);
             case Operator.JoinAggregate(var _, var _, var match, var calls) ->
