@@ -261,10 +261,21 @@ class RecoveryTest {
         for (String node : List.of("a1-1", "a2-1")) rig.world.machine(node).pause();
         rig.run(1.2);
         for (String node : List.of("a1-1", "a2-1")) rig.world.machine(node).resume();
-        rig.run(8);
+        rig.run(1);
         assertThat(rig.knobs.get("a1-2").freshStarts).isOne();
-        assertThat(rig.report("a1-2", REGION_A).nextWindow()).isLessThan(Rig.FIRST + 30);
+        assertThat(rig.report("a1-2", REGION_A).nextWindow()).isZero();
+        rig.run(7);
         rig.assertCurrent();
+    }
+
+    /** The caller may be the one that is cut off. */
+    @Test
+    void aStandInWhoseSiteMateAnswersFetchesNothing() {
+        rig.start(HISTORY).run(80.5);
+        rig.world.machine("b1-3").run(() -> rig.callStandIn("b1-3", "a1-2", REGION_A));
+        rig.run(3);
+        assertThat(rig.report("a1-2", REGION_A)).isNotNull();
+        assertThat(rig.knobs.get("a1-2").freshStarts).isZero();
     }
 
     @Test

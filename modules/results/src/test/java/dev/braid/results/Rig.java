@@ -16,11 +16,13 @@ import dev.braid.cluster.Trio;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.FrameStreams;
+import dev.braid.overlay.Messenger;
 import dev.braid.overlay.Overlay;
 import dev.braid.platform.Platform;
 import dev.braid.replica.ReplicaHost;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.talk.Message;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -210,6 +212,18 @@ final class Rig {
 
     /** Reads a site stage as a consumer would that knows of no limit. */
     void subscribe(String node, Partition partition, long from, LongConsumer served) {
+        subscribe(node, partition, topology.trio(partition.zone()).members(), from, served);
+    }
+
+    /** Calls a stand-in and asks it for the present window, whatever the replicas are doing. */
+    void callStandIn(String node, String standIn, Partition partition) {
+        var called = new NodeId(standIn);
+        byte[] call = new Message.StandIn(partition).encode();
+        on(node).overlay().send(called, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, call);
+        subscribe(node, partition, List.of(called), now(), _ -> {});
+    }
+
+    private void subscribe(String node, Partition partition, List<NodeId> senders, long from, LongConsumer served) {
         var sink = new FrameStreams.Sink() {
             @Override
             public void frame(long window, byte[] frame) {
@@ -226,9 +240,8 @@ final class Rig {
                 throw new AssertionError(window + " is gone");
             }
         };
-        List<NodeId> members = topology.trio(partition.zone()).members();
         on(node).overlay()
-                .subscribe(StreamName.whole(partition).key(), from, members, sink)
+                .subscribe(StreamName.whole(partition).key(), from, senders, sink)
                 .allowBefore(from + 10);
     }
 

@@ -223,7 +223,11 @@ public final class StageReplica {
     private void recover(boolean onTime) {
         Twins twins = Twins.ask(assignment, backlist.firstOwed());
         if (standIn != null) {
-            if (!standIn.mayStart(twins) && !twins.answering().isEmpty()) return;
+            standIn.observe(twins);
+            if (!standIn.mayPrepare()) {
+                front.drop();
+                return;
+            }
             twins = twins.withoutTheSilent();
         }
         if (!onTime) front.steer(twins);

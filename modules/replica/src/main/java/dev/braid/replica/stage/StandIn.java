@@ -34,16 +34,20 @@ final class StandIn {
         return loop.nanos() - calledNanos < CALL_NANOS;
     }
 
+    /** Whether its site mate would have answered by now, if that were well. */
+    boolean mayPrepare() {
+        return started || askedNanos - silentSinceNanos >= REVIEW_NANOS;
+    }
+
     boolean hasStarted() {
         return started;
     }
 
     /** It takes no consumer's word, since that one may be the one that is cut off. */
-    boolean mayStart(Twins twins) {
+    void observe(Twins twins) {
         long now = loop.nanos();
         if (!twins.answering().isEmpty() || now - askedNanos > STALL_NANOS) silentSinceNanos = now;
         askedNanos = now;
         started |= now - silentSinceNanos >= SILENCE_NANOS;
-        return started;
     }
 }
