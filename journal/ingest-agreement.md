@@ -132,7 +132,8 @@ A console waits for the slowest site, so the table gives the change in that site
 | Sync before judging, [for safety](window-closing.md#the-last-known-late-sources) | +17 (+13) | +6 (+5) | | | It is slower. |
 
 None was shipped. Halfway through run 3 the third looked like a gain of 13 ms, and we built it properly for run 4. None was measured on an idle
-machine, or on one machine for each node. Run 1 was so starved that nodes stood still for over a second, and 6% of its windows missed the deadline.
+machine, or on one machine for each node. In runs 1 and 4 the machine was at times so starved that nodes stood still for a second or two.
+Run 1 missed the deadline in 6% of its windows. Run 4 fell behind in its last minute and had not caught up a minute later, when it was stopped. The trace leaves out seals after 240 ms.
 
 ## Cost
 

@@ -181,6 +181,13 @@ A close now records the size of its on-time set, and a starting member inherits 
 seal without a vote can exist. Any other seal is protected by its votes, and a larger union breaks no receipt. The model has the new step and checks the
 proof, in 7.0 million states.
 
+## Sources that had finished passed for an outage
+
+On a starved machine, `probe-churn` fell 20 to 60 s behind. When its probes then sent their last batches, the sites that were behind stopped sealing, and
+were still waiting a minute later. Stalls had excused every source, and one that has stopped is never current again. So half were "behind", which renewed the
+dead probes' excuses for the whole `outage_grace`. In the virtual world 79992af holds such a window for 307 s. A source that has covered all up to its
+last batch now counts as caught up.
+
 ## What remains
 
 - A loss that no node can see: under 0.2 s, or on the source's own path. A lost SYN costs a second however brief the cut. A source that uses one

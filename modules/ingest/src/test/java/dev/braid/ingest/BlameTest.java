@@ -223,6 +223,24 @@ class BlameTest {
     }
 
     @Test
+    void sourcesThatHaveSentTheirLastBatchAreNoOutage() {
+        for (long leaveMillis = 0; leaveMillis <= 6000; leaveMillis += 750) {
+            var other = new TestSite(leaveMillis).start();
+            other.addProbes(12, false);
+            other.run(3000).probes.getFirst().die();
+            other.world.after(Duration.ofMillis(1000 + leaveMillis), () -> other.probes.forEach(Probe::leave));
+            for (int stall = 0; stall < 3; stall++) {
+                other.run(200).world.machines().forEach(Machine::pause);
+                other.run(2000).world.machines().forEach(Machine::resume);
+            }
+            assertThat(other.run(12_000).windows().lastKey())
+                    .as("leaving after %d ms", leaveMillis)
+                    .isEqualTo(other.window() - 1);
+            Promises.check(other);
+        }
+    }
+
+    @Test
     void aSourceThatDiesLongAfterItsMemberCostsOnlyTheGrace() {
         site.addProbes(12, false);
         site.run(15_000).machine(2).kill();

@@ -46,7 +46,7 @@ final class Patience {
             long slack = source.stream.graceMillis() / 2;
             if (overdueMillis > slack && health.healthyMillisSince(health.nowMillis() - overdueMillis) > slack)
                 overdue++;
-            if (source.excuse.isGranted() && !source.isCurrent(nowMillis)) behind++;
+            if (isBehindWithExcuse(source, nowMillis)) behind++;
         }
         boolean outage = isHalf(behind);
         outageSinceAt = outage ? Math.min(outageSinceAt, health.nowMillis()) : NO_OUTAGE;
@@ -54,8 +54,7 @@ final class Patience {
         roster.blame().noteTrouble();
         for (Source source : roster.awaited()) {
             if (source.overdueMillis(nowMillis) > 0) source.excuse.grant(Blame.NOBODY, health.nowMillis());
-            if (outage && source.excuse.isGranted() && !source.isCurrent(nowMillis))
-                source.excuse.renew(Blame.NOBODY, health.nowMillis());
+            if (outage && isBehindWithExcuse(source, nowMillis)) source.excuse.renew(Blame.NOBODY, health.nowMillis());
         }
     }
 
@@ -110,6 +109,11 @@ final class Patience {
 
     boolean isHalf(int sources) {
         return sources > 0 && 2 * sources >= roster.awaitedCount();
+    }
+
+    /** A source that has sent all up to its last batch is never current again, and yet owes nothing. */
+    private boolean isBehindWithExcuse(Source source, long nowMillis) {
+        return source.excuse.isGranted() && !source.isCurrent(nowMillis) && !roster.hasFinished(source);
     }
 
     /** A member that is never healthy has excused its sources, so its clock need not run. */

@@ -200,6 +200,10 @@ public final class Roster {
         sources.values().removeIf(source -> !source.awaited && source.heardAt < horizon);
     }
 
+    boolean hasFinished(Source source) {
+        return source.reach(ledger.judgedBefore()) >= source.stopsUntil;
+    }
+
     boolean expectsABatchHere(long nowMillis) {
         for (Source source : awaited)
             if (source.reliesOn(Blame.THIS_MEMBER) && source.overdueMillis(nowMillis) > 0) return true;
