@@ -122,7 +122,7 @@ marked †, whose tests came with the fix.
   limit would let forgeries crowd out real new sessions. Keep the peer port behind a firewall.
 - A session is never given a new key, and the cluster's secret opens all recorded traffic. Mending that takes a key exchange, which
   old nodes don't speak.
-- The first five of fping's cumulative intervals are still counted, and all of them if some interval has no ping.
+- The first five of fping's cumulative intervals are still counted, and more if some interval has no ping.
 - A column's name outside Latin-1 can't travel in the `Braid-Columns` header, so the Java client's batches for such a stream should be
   refused and set aside. This was not run. JSON is not affected.
 - The warnings `reload-failed` and `alertmanager-failing` are in a node's log and metrics, but not in `braid status`.
