@@ -46,6 +46,44 @@ of the twin that another final needs, or two zones' twins on one node. The searc
 A penalty of 8 ms cured those, but the simulator found that it lost to the penalty for a crowded node. Now they share a node only
 if the site has no other, and `ok-to-stop` checks that some final keeps all its input.
 
+## What no placement can win
+
+The 15-site map's 23 ms above the floor are a third of what a healthy window may spend, so we looked again, exhaustively and with more
+replicas (`least_delay.py`). The figure is the worst console's delay above the floor through one region's stage.
+
+| Region | Two replicas at home, as placed | Three at home | Two anywhere | One at every site |
+| --- | --- | --- | --- | --- |
+| Asia, 15 sites | +23 | +23 | +20 | +18 |
+| Oceania | +16 | +16 | +14 | +11 |
+| South America | +10 | +10 | +10 | +10 |
+| Asia, 60 sites | +27 | +27 | +16 | +16 |
+
+At 15 sites, seven times the replicas would win 5 ms. A region's sites must meet somewhere, every hop costs 10 ms, and no site lies on the way from all
+three Asian sites to São Paulo. Only a replica at the console's own site reaches the floor. Its final replica may not read it, and every site's bulky
+frames would cross the oceans to every console site. Nothing was changed.
+
+## Small clusters
+
+With three sites, the outside checker's median had risen from 178 to 302 ms when final replicas stopped reading their own site. We took that for the price
+of [the rule](suspension.md). The rule costs 21 ms there: New York's rows must go to Amsterdam and back. The other 129 were the placer's.
+
+It judged each zone alone, by the quickest way to each console. Europe's twins stood in Amsterdam and Tokyo, and America's in New York and Tokyo.
+Europe's counted on New York's final replica to serve Amsterdam, and America's on Amsterdam's to serve New York. But each of those finals was waiting
+for its own rows to come back from Tokyo. Now, if the final stage has several inputs, a twin at a console site counts for nothing towards that
+site's healthy delay. For `anomalies`, in ms above the floor, healthy / with the worst node lost:
+
+| Sites, and those with consoles | Before | Now |
+| --- | --- | --- |
+| 3, 2 | +150 / +236 | +21 / +171 |
+| 3, 3 | +150 / a stall | +110 / +151 |
+| 4, 2 | +76 / +130 | +44 / +98 |
+| 5, 2 | +32 / +87 | +0 / +69 |
+| 5, 5 | +69 / a stall | +0 / +69 |
+| 6 to 60 sites, eight maps | | The same |
+
+On real processes, in two pairs of runs of `smoke` on a busy machine, the median went from 347 to 220 ms and from 310 to 200, and the p99 from 455 to 324 and
+from 345 to 299. Traffic between regions rose by 3%. A third pass over the stages gained nothing for `anomalies`, and was dropped.
+
 ## From a bad placement
 
 [experiments/placement](../experiments/placement) runs whole members in the virtual world, with empty windows. It starts from
@@ -133,6 +171,13 @@ link's least delay is kept for up to 40 s, so a lucky sample outlasts the 20 s t
 | Also five times the mean step between a link's measurements | 0, 0, 0 |
 
 That step is 0.2 ms on the steady network and 8 ms on the noisy one, where a gain must therefore be about 40 ms.
+
+## Whose fault is a lag?
+
+A replica that lags beside its twin points to its machine, since both read the same input. Final replicas don't: one may have a single sender. So a limping
+producer made a suspect of the final that it starved, and in a cluster of under 20 nodes two suspects keep the placer from acting at all. A final replica now
+counts as lagging only if, for every input, some replica that it may read is two windows ahead of it. A producer that is on time but has a slow uplink still
+gets its final blamed.
 
 ## Dead, or cut off?
 

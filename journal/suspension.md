@@ -52,7 +52,7 @@ that it can't store, and a killed one lost the newest, which was still in memory
 before it hands a window out, over the same twelve bytes each time. That needs no room, and is synced only when the window
 itself was not stored.
 
-That left the few milliseconds of the sync, and a lost disk. The last section replaced all of this.
+That left the few milliseconds of the sync, and a lost disk. The next section replaced all of this.
 
 ## What it costs
 
@@ -86,7 +86,7 @@ The cut is now also raised to what the final stage's inputs have all given, repl
 For forgetting, we first tried to make memory more durable, and gave up: an old disk looks current, so no restarted node can be
 believed. A node now reports how long it has run, and the placer refuses a cut that rests on a node younger than the window. That
 made the file of twelve bytes and the sync after every window needless, and they are gone. The price is a refusal where the first
-release guessed: for a whole region with consoles, or after a restart in mid-isolation. The operator can force it.
+release guessed: for a whole region with consoles, or [after a restart](#a-restart-during-the-stall). The operator can force it.
 
 **What the rule broke.** In 2 of 6 scripted cuts the suspension was safe and then hung or crawled. The only copy of the last window was
 at the one replica that the consumer was no longer allowed to read, and its twin could not compute it. A replica now takes such
@@ -107,3 +107,45 @@ Four more things came out of the simulator and a review:
 - **Input that is read late got round the hold.** In about one of 2,500 two-site seeds, a site that had missed a planned change
   finished the window at its end. The query read only earlier windows, so that needed no frame that the hold forbade. A stage now
   stops as many windows before the limit as results lag behind it.
+
+## A restart during the stall
+
+The audit's `suspend-faults` cuts a site off and kills the placer, a console node, 8 s later. The suspension was refused for as long as the cut lasted.
+The refusal was right on what the placer knew. The site might have got through to that one node, which might have shown a window and died.
+
+| Option | Why not |
+| --- | --- |
+| Keep "stalled at W" on disk, and sync before going on | A disk from a copy made during the stall says the same. And the suspension would wait for the node's return. |
+| Believe its last report, which said that it was stalled | Tried, by switching the gate below off. In `SuspensionTest` consoles then disagree, whether the node stays dead or comes back on an old or an empty disk. |
+| Doubt only nodes that run the last two stages | In a small cluster that is nearly every node. |
+| Have the placer hold every query when a site falls silent | Every heal would wait for a catalog change, and results would no longer flow without a placer. |
+| A mate confirms every window | A round trip and a second process on every window's path, twice. |
+| **Ceilings that mates note ahead of time, and that come down in a stall** | Chosen. |
+
+This is the "promise a few windows ahead" that was turned down above, with two differences. The promise is kept in the memory of running mates, not on a disk.
+And a stalled node takes the unused part back, so the cut can lie at the first window that is held up. A ceiling never raises a cut: if one would, the
+suspension is refused as before.
+
+What makes it hold:
+
+- A node that starts has no ceiling, so a life that its mates never hear of passes on nothing.
+- Any one mate may note a pledge, so the placer needs the word of all. A mate speaks only for windows from 7 s after it first heard the node, since it may
+  have noted pledges in an earlier life.
+- A mate notes no pledge that was made before a hold that it knows of, and no pledge passes a hold. So what it reports after the hold is final.
+- Replicas' frames pass the gate, and so do the windows that a console node takes from a final stage that reads site stages. Without the second gate,
+  consoles disagree when the cut is one-way.
+
+It costs two small messages and their answers a second for each node, inside the site. The first window after a start or a stall waits for one round trip there.
+The danger is to availability: a node with no mate passes on nothing. So pledges bind only where the mates are most of a trio that the query reads, and it
+would be stalled anyway. Beside a mate of an older release a node doesn't wait, and nobody vouches for it.
+
+| Evidence | Result |
+| --- | --- |
+| `suspend-faults`, unchanged, on real processes, once | Passed. The suspension was done 9 s after the kill, with the node still dead. |
+| `upgrade-rolling` from 79992af, once | Passed, with no late window |
+FUZZ
+| 300 default seeds of the simulator | All passed, with 127 suspensions confirmed. Their cuts are mostly too short for testimony to count. |
+
+A node that fails in the first 5 or 6 s of the stall, before its ceilings have come down, still holds the suspension up. So do two mates that both restart.
+
+The new tests also met a 503. A request that came just as a catalog member was replaced, with another one dead, waited 4 s for a placer that needs up to 6. It now waits 8.
