@@ -105,11 +105,12 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     .filter(other -> other.id() == partition.query())
                     .findFirst()
                     .orElseThrow();
-            boolean caughtUp = rig.world.millis() - started >= rig.catchUpMillis.applyAsLong(self);
-            long next = caughtUp
+            boolean running = rig.world.millis() - started >= rig.catchUpMillis.applyAsLong(self);
+            long next = running
                     ? Math.min(limit(query), rig.reachableBefore(self, query))
                             - rig.lagWindows.applyAsLong(partition, self)
                     : 0;
+            boolean caughtUp = running && rig.lagWindows.applyAsLong(partition, self) == 0;
             var digests = new TreeMap<Long, Digest>();
             for (long window = next - 3; caughtUp && window < next; window++)
                 digests.put(window, new Digest(window, rig.corrupt.contains(self) ? 1 : 0));

@@ -19,15 +19,21 @@ final class Maps {
 
     /** Sites are named after their region and numbered, such as {@code asia2}, and nodes {@code asia2-1}. */
     static Topology topology(int siteCount, int nodesPerSite, int consoleSites) {
+        return topology(siteCount, nodesPerSite, consoleSites, REGIONS.length);
+    }
+
+    static Topology topology(int siteCount, int nodesPerSite, int consoleSites, int regions) {
         var random = new SplittableRandom(siteCount);
         var sites = new ArrayList<Site>();
         for (int i = 0; i < siteCount; i++) {
-            String name = REGIONS[i % 5] + (i / 5 + 1);
+            String name = REGIONS[i % regions] + (i / regions + 1);
             var location = new Location(
-                    CENTRES[i % 5][0] + random.nextDouble(-14, 14), CENTRES[i % 5][1] + random.nextDouble(-25, 25));
+                    CENTRES[i % regions][0] + random.nextDouble(-14, 14),
+                    CENTRES[i % regions][1] + random.nextDouble(-25, 25));
             var nodes = new ArrayList<Node>();
             for (int n = 1; n <= nodesPerSite; n++) nodes.add(node(name, n));
-            sites.add(new Site(name, REGIONS[i % 5], location, List.of("pings"), i < consoleSites, nodes, List.of()));
+            sites.add(new Site(
+                    name, REGIONS[i % regions], location, List.of("pings"), i < consoleSites, nodes, List.of()));
         }
         var bare = new Topology(sites);
         sites.replaceAll(site -> Trios.form(site, List.of(List.of()), bare));

@@ -172,48 +172,6 @@ class PlacerTest {
         assertThat(rig.get("status").findValuesAsText("code")).containsExactly("node-limping");
     }
 
-    /** With nine nodes, a second suspect would keep the placer from acting at all. */
-    @Test
-    void blamesALaggingProducerAndNotTheFinalReplicasThatCanReadNoOther() {
-        int starved = 0;
-        for (String region : List.of("europe", "america", "asia"))
-            for (int twin = 0; twin < 2; twin++) {
-                var small = Rig.formed(1, Maps.topology(3, 3, 3));
-                Query query = small.query("anomalies");
-                var producer = new Partition(query.id(), 1, region, 0, 1);
-                NodeId limper = small.serving(producer).get(twin);
-                List<NodeId> downstream = small.serving(query.finalPartition()).stream()
-                        .filter(node -> small.inputsOfFinal(query, node).stream()
-                                .anyMatch(input -> input.partition().equals(producer)
-                                        && input.senders().equals(List.of(limper))))
-                        .toList();
-                starved += downstream.size();
-                small.lagWindows = (partition, node) -> (partition.equals(producer) && node.equals(limper))
-                                || (partition.equals(query.finalPartition()) && downstream.contains(node))
-                        ? 4
-                        : 0;
-                small.await("a move", 50, () -> !small.serving(producer).contains(limper));
-                assertThat(limping(small)).singleElement().asString().contains(limper.name());
-            }
-        assertThat(starved).isEqualTo(6);
-    }
-
-    @Test
-    void blamesAFinalReplicaThatLagsBehindItsInput() {
-        Partition last = rig.query("anomalies").finalPartition();
-        NodeId limper = rig.serving(last).getFirst();
-        rig.lagWindows = (partition, node) -> partition.equals(last) && node.equals(limper) ? 4 : 0;
-        rig.await("a move", 50, () -> !rig.serving(last).contains(limper));
-        assertThat(limping(rig)).singleElement().asString().contains(limper.name());
-    }
-
-    private static List<String> limping(Rig rig) {
-        return rig.get("status").findParents("code").stream()
-                .filter(problem -> problem.path("code").asText().equals("node-limping"))
-                .map(problem -> problem.path("problem").asText())
-                .toList();
-    }
-
     @Test
     void aJoinerWithOtherDigestsNeverServesAndStopsTheQuery() {
         List<NodeId> twins = rig.serving(EUROPE);

@@ -1,7 +1,6 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Partition;
-import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -11,11 +10,9 @@ import dev.braid.control.post.Shelf;
 import dev.braid.control.report.ClusterView;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
 import dev.braid.control.state.Mishap;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,8 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,9 +33,6 @@ public final class Fitness {
 
     private static final long LIMP_NANOS = Seconds.nanos(30);
     private static final long REST_NANOS = Seconds.nanos(600);
-    private static final long LIMP_WORK_NANOS = Seconds.nanos(0.15);
-    private static final int LIMP_WORK_RATIO = 4;
-    private static final int LIMP_WINDOWS = 2;
 
     private static final double FORGOTTEN_SCORE = 0.05;
     private static final int MOST_MISHAPS = 200;
@@ -54,16 +46,18 @@ public final class Fitness {
     private final Shelf shelf;
     private final ClusterView view;
     private final Trouble trouble;
+    private final Laggards laggards;
     private final Map<NodeId, Long> slowSince = new HashMap<>();
     private final SortedMap<NodeId, Long> limpingSince = new TreeMap<>();
     private final SortedMap<NodeId, Mishap> mishaps = new TreeMap<>();
     private final Set<NodeId> failed = new HashSet<>();
 
-    Fitness(Loop loop, Shelf shelf, ClusterView view, Trouble trouble) {
+    Fitness(Loop loop, Shelf shelf, ClusterView view, Trouble trouble, Gains gains) {
         this.loop = loop;
         this.shelf = shelf;
         this.view = view;
         this.trouble = trouble;
+        laggards = new Laggards(view, gains);
         for (Mishap mishap : shelf.state().mishaps()) mishaps.put(mishap.node(), mishap);
     }
 
@@ -164,7 +158,8 @@ public final class Fitness {
     }
 
     private void findLimpers(ClusterState state) {
-        Set<NodeId> slow = slowNodes(state);
+        Set<NodeId> slow = laggards.nodes(state);
+        slow.addAll(trouble.stallingNodes());
         slowSince.keySet().retainAll(slow);
         limpingSince
                 .entrySet()
@@ -187,43 +182,5 @@ public final class Fitness {
             limpingSince.put(node, loop.nanos());
             noteFailure(node);
         }
-    }
-
-    /** Twins do the same work, so a replica that lags or toils beside its twin points to its machine. So do stalls. */
-    private Set<NodeId> slowNodes(ClusterState state) {
-        record Pace(Replica replica, long behind, long workNanos) {}
-        var paces = new HashMap<Partition, List<Pace>>();
-        for (Replica replica : state.catalog().replicas()) {
-            Replicas.Report report = view.report(Copy.of(replica));
-            if (report == null || !replica.serving() || report.nextWindow() == 0) continue;
-            paces.computeIfAbsent(replica.partition(), _ -> new ArrayList<>())
-                    .add(new Pace(
-                            replica,
-                            view.windowsBehind(replica.node(), report.nextWindow()),
-                            report.workNanosPerWindow()));
-        }
-        var slow = new TreeSet<>(trouble.stallingNodes());
-        for (List<Pace> twins : paces.values())
-            for (Pace pace : twins)
-                for (Pace twin : twins) {
-                    boolean lags = twin.behind() <= 1
-                            && pace.behind() >= twin.behind() + LIMP_WINDOWS
-                            && !isStarved(state, pace.replica(), pace.behind());
-                    boolean toils = pace.workNanos() > LIMP_WORK_NANOS
-                            && pace.workNanos() > LIMP_WORK_RATIO * twin.workNanos()
-                            && twin.workNanos() > 0;
-                    if (lags || toils) slow.add(pace.replica().node());
-                }
-        return slow;
-    }
-
-    /** Only final replicas differ in what they may read, so one can lag beside its twins through a producer's fault. */
-    private boolean isStarved(ClusterState state, Replica replica, long behind) {
-        Query query = state.findQuery(replica.partition().query());
-        if (query == null || !replica.partition().equals(query.finalPartition())) return false;
-        Predicate<Replica> ahead = producer -> Progress.replicaBehind(view, query, Copy.of(producer)).stream()
-                .anyMatch(producerBehind -> producerBehind + LIMP_WINDOWS <= behind);
-        return state.inputsOfFinal(query, replica.node()).stream()
-                .anyMatch(twins -> twins.stream().noneMatch(ahead));
     }
 }

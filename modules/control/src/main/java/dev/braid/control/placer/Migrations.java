@@ -2,6 +2,7 @@ package dev.braid.control.placer;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.report.ClusterView;
@@ -17,6 +18,8 @@ import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,15 +36,17 @@ final class Migrations {
     private final Loop loop;
     private final ClusterView view;
     private final Fitness fitness;
+    private final Gains gains;
     private final Pacing pacing;
     private final Handovers handovers;
     private final Map<Copy, Long> caughtUpSince = new HashMap<>();
 
-    Migrations(Loop loop, ClusterView view, Fitness fitness, Pacing pacing, Handovers handovers) {
+    Migrations(Loop loop, ClusterView view, Fitness fitness, Gains gains, Pacing pacing, Handovers handovers) {
         this.pacing = pacing;
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
+        this.gains = gains;
         this.handovers = handovers;
     }
 
@@ -60,7 +65,10 @@ final class Migrations {
             }
             boolean ready = true;
             for (Copy joiner : move.joiners()) ready &= mayServe(joiner, move, state, draft);
-            if (!ready) continue;
+            if (!ready) {
+                if (isRace(move, state)) settleRace(move, state, draft);
+                continue;
+            }
             LOG.info(
                     "{} now runs on {}, in place of {}",
                     state.describe(move.partition()),
@@ -75,20 +83,59 @@ final class Migrations {
         return copies.stream().map(Copy::node).toList();
     }
 
-    private boolean isBack(Copy leaver) {
-        Replicas.Report report = view.report(leaver);
-        return fitness.isUsable(leaver.node())
-                && view.reportAgeNanos(leaver.node()) < FRESH_NANOS
-                && report != null
-                && report.caughtUp();
+    /** The report of a leaver whose node is sound again, if it is fresh. */
+    private Replicas.@Nullable Report reportIfBack(Copy leaver) {
+        return fitness.isUsable(leaver.node()) && view.reportAgeNanos(leaver.node()) < FRESH_NANOS
+                ? view.report(leaver)
+                : null;
+    }
+
+    private boolean isLevelAgain(Copy leaver) {
+        Replicas.Report report = reportIfBack(leaver);
+        return report != null && report.caughtUp();
+    }
+
+    /** Whether a node has returned while its replacement catches up, so that two do it where a twin needs only one. */
+    private boolean isRace(Move move, ClusterState state) {
+        if (move.cause() != Move.Cause.REPAIR
+                || move.leavers().size() != 1
+                || move.joiners().size() != 1) return false;
+        Replicas.Report returned = reportIfBack(move.leavers().getFirst());
+        return returned != null
+                && returned.nextWindow() > 0
+                && state.replicasOf(move.partition()).stream()
+                        .filter(Replica::serving)
+                        .map(twin -> view.report(Copy.of(twin)))
+                        .anyMatch(report -> report != null && report.caughtUp());
+    }
+
+    /** A narrow cable has room for one catch-up. The joiner stays only if it is clearly ahead, and must still prove itself. */
+    private void settleRace(Move move, ClusterState state, Draft draft) {
+        Copy leaver = move.leavers().getFirst();
+        Replicas.Report returned = Objects.requireNonNull(view.report(leaver));
+        Replicas.Report joiner = view.report(move.joiners().getFirst());
+        boolean keepJoiner = joiner != null
+                && joiner.nextWindow() >= returned.nextWindow() + Gains.CLEAR_WINDOWS
+                && !hasUnboundedHistory(state, move.partition());
+        LOG.info(
+                "{} is back, and only {} goes on catching up with {}",
+                leaver.node(),
+                nodes(keepJoiner ? move.joiners() : move.leavers()),
+                state.describe(move.partition()));
+        draft.cancel(move);
+        if (!keepJoiner) return;
+        draft.replicas.remove(leaver.serving(true));
+        draft.begin(new Move(move.joiners(), List.of(), move.cause(), move.reason(), move.sinceMillis()));
     }
 
     private boolean isPointless(Move move, ClusterState state) {
         for (Copy joiner : move.joiners())
             if (fitness.isLost(joiner.node()) || state.draining().contains(joiner.node())) return true;
         if (move.cause() == Move.Cause.REPAIR)
-            return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isBack);
-        return pacing.mustYield(state, move) || view.millis() - move.sinceMillis() > GIVE_UP_MILLIS;
+            return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isLevelAgain);
+        return pacing.mustYield(state, move)
+                || (view.millis() - move.sinceMillis() > GIVE_UP_MILLIS
+                        && move.joiners().stream().noneMatch(gains::isGaining));
     }
 
     private boolean mayServe(Copy joiner, Move move, ClusterState state, Draft draft) {

@@ -24,12 +24,13 @@ public final class Placer {
     /** The chores' memory, which lasts for one term of office. */
     private final class Term {
         final Trouble trouble = new Trouble(loop, shelf, view);
-        final Fitness fitness = new Fitness(loop, shelf, view, trouble);
+        final Gains gains = new Gains(loop, view);
+        final Fitness fitness = new Fitness(loop, shelf, view, trouble, gains);
         final Pacing pacing = new Pacing(loop, fitness, trouble);
         final Handovers handovers = new Handovers(loop, view);
         final Roster roster = new Roster(view, handovers);
         final Heat heat = new Heat(loop, view, handovers, shelf.state());
-        final Migrations migrations = new Migrations(loop, view, fitness, pacing, handovers);
+        final Migrations migrations = new Migrations(loop, view, fitness, gains, pacing, handovers);
         final Steering steering = new Steering(loop, view, fitness, trouble, pacing, heat, Placer.this::workSoon);
         final Rescues rescues = new Rescues(loop, view, fitness, heat, pacing, handovers, Placer.this::workSoon);
         final Upkeep upkeep = new Upkeep(loop, view, fitness, succession);
@@ -106,6 +107,7 @@ public final class Placer {
         view.tick();
         if (term == null) term = new Term();
         term.trouble.tick();
+        term.gains.tick(shelf.state());
         term.fitness.tick();
         work(true);
     }
