@@ -177,7 +177,13 @@ That step is 0.2 ms on the steady network and 8 ms on the noisy one, where a gai
 A replica that lags beside its twin points to its machine, since both read the same input. Final replicas don't: one may have a single sender. So a limping
 producer made a suspect of the final that it starved, and in a cluster of under 20 nodes two suspects keep the placer from acting at all. A final replica now
 counts as lagging only if, for every input, some replica that it may read is two windows ahead of it. A producer that is on time but has a slow uplink still
-gets its final blamed.
+gets its final blamed, if both are in one region.
+
+Over a cable with little to spare, a catch-up gains a window in five seconds and takes minutes. The placer took such a node for limping, and its cure
+put a second catch-up on the same cable. So a lag is excused while it has shrunk by three windows in 30 s, or if the replica has under 150 ms of work and
+reads another region. The price is that such a replica stays on a machine whose own uplink is the trouble. A move for a gain or a split used to be
+given up after five minutes, and now lasts as long as a joiner gains. When a node returns during its repair, the one of the two that is further on stays.
+These rules have been tested only against `LagTest`'s model and the simulator.
 
 ## Dead, or cut off?
 

@@ -143,7 +143,8 @@ would be stalled anyway. Beside a mate of an older release a node doesn't wait, 
 | --- | --- |
 | `suspend-faults`, unchanged, on real processes, once | Passed. The suspension was done 9 s after the kill, with the node still dead. |
 | `upgrade-rolling` from 79992af, once | Passed, with no late window |
-FUZZ
+| `suspend-doubt`, whose node fails 3 s into the stall, once | Still refused, as it expects |
+| 400 seeds of `SuspensionTest`'s node that changes sides and fails at random | All consoles agreed. Two thirds were suspended. |
 | 300 default seeds of the simulator | All passed, with 127 suspensions confirmed. Their cuts are mostly too short for testimony to count. |
 
 A node that fails in the first 5 or 6 s of the stall, before its ceilings have come down, still holds the suspension up. So do two mates that both restart.
