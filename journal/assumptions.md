@@ -7,9 +7,9 @@ secrets and ways for one client to stop a node. Findings come from reading unles
 | --- | --- |
 | First | `wire`, `storage`, `client`, the parsers in `frame`, the node's disk and UDP shell, most of `gateway`, and the overlay's datagrams, sessions and races |
 | Second | Nearly all of `sql`, the operators' expressions, joins, rankings and sliding groups, the finishing of aggregates, `runner`, the agent, exports, alerts, the overlay's coding, the plain JSON reader, and most of the console's `data/` |
-| Third | All of the main code of `wire`, `platform`, `frame`, `cluster`, `client`, `agent`, `sql`, `gateway`, `node`, `admin`, `cli` and the console's scripts; the operators' accumulators; and what changed in the other modules from `1efb5bc` to `79992af` |
+| Third | All of the main code of `wire`, `platform`, `frame`, `cluster`, `client`, `agent`, `sql`, `gateway`, `node`, `admin`, `cli` and the console's scripts; the operators' accumulators; and what changed in the other modules from `1efb5bc` to `9c8d5a8`, apart from `lab` after `79992af` |
 
-**Not read by any:** the simulator's faults and operator since `1efb5bc`, and whatever changed after `79992af`, apart from the fixes below.
+**Not read by any:** the simulator's faults and operator since `1efb5bc`, `lab` since `79992af`, and whatever changed after `9c8d5a8`.
 
 ## What was compared
 
