@@ -101,8 +101,7 @@ class CatchUpTest {
                 smallBefore, smallAfter, largeBefore, largeAfter, job.traffic.window() - from, job.megabits());
         assertThat(laggard.next).isGreaterThanOrEqualTo(job.traffic.window() - 2);
         assertThat(smallAfter).isLessThanOrEqualTo(smallBefore + 25);
-        // Large frames had shared out the time that it left unused, and take some windows to give it back.
-        assertThat(largeAfter).isLessThanOrEqualTo(largeBefore + 200);
+        assertThat(largeAfter).isLessThanOrEqualTo(largeBefore + 25);
     }
 
     @Test

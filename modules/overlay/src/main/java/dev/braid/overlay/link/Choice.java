@@ -139,6 +139,8 @@ final class Choice {
         if (straight || !lead.forward.isDirect()) carriers.add(lead);
         long shortest = Nanos.AGES;
         for (Path path : all) if (path.sound() && !path.forward.isDirect()) shortest = Math.min(shortest, path.cost());
+        // A shorter detour that comes back must not push out those that carry the load.
+        if (!lead.forward.isDirect()) shortest = Math.max(shortest, lead.cost());
         for (Path path : all)
             if (path != lead
                     && standsIn(path, now)

@@ -146,6 +146,11 @@ final class Congestion {
         return reach == Reach.WORLD && firstCable.narrow(now);
     }
 
+    /** The longest queue that the last second's bulk met. */
+    long bulkQueueNanos() {
+        return spread.recentQueueNanos();
+    }
+
     long cableSilenceNanos(long now) {
         return firstCable.unansweredNanos(now);
     }

@@ -46,14 +46,18 @@ final class Leftovers {
 
     void sent(int bytes, long now) {
         if (now - sentAt > FORGET_NANOS) {
-            // Where live traffic needs most of the second, the cable is known to be narrow.
-            boolean narrow = live.takenShare(now) > 0.75;
+            boolean narrow = narrow(now);
             bytesPerSecond = narrow ? initial / 2 : initial;
             if (narrow) slowedAt = now;
             changedAt = now;
         }
         sentAt = now;
         pacer.spend(bytes, bytesPerSecond, now);
+    }
+
+    /** Where live traffic needs most of the second, the cable is known to be narrow. */
+    private boolean narrow(long now) {
+        return live.takenShare(now) > 0.75;
     }
 
     /** Learns from the queue that a catch-up packet met. */
@@ -69,7 +73,7 @@ final class Leftovers {
             changedAt = slowedAt = now;
         }
         // Near the limit, a rate must hold through a whole second's gap before it may grow.
-        boolean near = now - slowedAt < FORGET_NANOS || roundQueue > queueLimitNanos / 3;
+        boolean near = now - slowedAt < FORGET_NANOS || roundQueue > queueLimitNanos / 3 || narrow(now);
         if (near ? now - changedAt < Nanos.SECOND : packetSentAt - changedAt < Timetable.SLOT_NANOS) return;
         if (pacer.heldBack() && roundQueue < queueLimitNanos) bytesPerSecond *= near ? 1.15 : 1.7;
         roundQueue = 0;

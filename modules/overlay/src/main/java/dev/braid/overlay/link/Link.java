@@ -20,6 +20,12 @@ public interface Link {
     /** Whether the way has lately been shown to have little room. */
     boolean narrow();
 
+    /** Whether packets wait in a full queue on the way there or back. */
+    boolean jammed();
+
+    /** The longest queue that the last second's bulk met. */
+    long bulkQueueNanos();
+
     /** For how long every path has been down, or zero. */
     long unreachableNanos();
 

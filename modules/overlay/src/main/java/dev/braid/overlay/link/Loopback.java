@@ -57,6 +57,16 @@ final class Loopback implements Link {
     }
 
     @Override
+    public boolean jammed() {
+        return false;
+    }
+
+    @Override
+    public long bulkQueueNanos() {
+        return 0;
+    }
+
+    @Override
     public long unreachableNanos() {
         return 0;
     }

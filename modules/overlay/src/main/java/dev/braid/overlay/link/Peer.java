@@ -115,7 +115,14 @@ public final class Peer implements Link {
         return paths.choice.randomLoss(links.loop.nanos());
     }
 
-    /** Whether packets wait in a full queue on the way there or back. */
+    @Override
+    public long bulkQueueNanos() {
+        Path path = paths.primary.path();
+        // A packet takes its own time on the cable, and often follows one of its twin's.
+        return path.congestion.bulkQueueNanos() - 2 * path.delays.packetNanos();
+    }
+
+    @Override
     public boolean jammed() {
         return paths.primary.path().jammed(links.loop.nanos());
     }

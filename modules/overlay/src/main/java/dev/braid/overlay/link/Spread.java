@@ -29,6 +29,7 @@ final class Spread {
     private long atBurstStart;
     private long burstStart;
     private long peakQueue;
+    private long lastPeakQueue;
     private long packetGapNanos = JAMMED_HEAD_START_NANOS;
     private double haste = 1;
     private int calmBursts;
@@ -43,6 +44,10 @@ final class Spread {
 
     void sawQueue(long queueNanos) {
         peakQueue = Math.max(peakQueue, queueNanos);
+    }
+
+    long recentQueueNanos() {
+        return Math.max(peakQueue, lastPeakQueue);
     }
 
     /** How much of the longest spread is in use, from 0 to 1. */
@@ -80,6 +85,7 @@ final class Spread {
         atBurstStart = Math.clamp(atBurstStart + change, 0, MAX_NANOS);
         narrow = atBurstStart > 0 && (narrow || peakQueue > TARGET_QUEUE_NANOS);
         burstStart = now;
+        lastPeakQueue = peakQueue;
         peakQueue = 0;
     }
 }

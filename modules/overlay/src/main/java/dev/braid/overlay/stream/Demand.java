@@ -11,7 +11,7 @@ import dev.braid.wire.WireWriter;
  * nothing else.
  *
  * @param feed the subscriber's number for this subscription at this sender
- * @param insists whether the catch-up lane has proved too slow for this subscriber, which needs no window at once
+ * @param need for the windows before {@code neededFrom}
  * @param strand which symbols are this sender's: even strands start at a block's front, odd ones at its back, and each
  *     has its own repair symbols
  */
@@ -22,7 +22,7 @@ record Demand(
         long cursor,
         long limit,
         long neededFrom,
-        boolean insists,
+        Need need,
         Share share,
         int strand) {
     static final int STRANDS = 4;
@@ -30,6 +30,7 @@ record Demand(
     static final int MAX_WINDOWS_AHEAD = 256;
 
     static final int MAX_KEY_BYTES = 1024;
+    private static final Need[] NEEDS = Need.values();
     private static final Share[] SHARES = Share.values();
 
     static Demand read(WireReader in) {
@@ -39,6 +40,7 @@ record Demand(
         long cursor = in.signedVarint();
         long limit = cursor + in.bounded(MAX_WINDOWS_AHEAD);
         long neededFrom = cursor + in.bounded(MAX_WINDOWS_AHEAD);
+        Need need = NEEDS[Math.clamp(neededFrom - limit, 0, NEEDS.length - 1)];
         return new Demand(
                 feed,
                 version,
@@ -46,7 +48,7 @@ record Demand(
                 cursor,
                 limit,
                 Math.min(neededFrom, limit),
-                neededFrom > limit,
+                need,
                 in.oneOf(SHARES),
                 in.bounded(STRANDS - 1));
     }
@@ -54,8 +56,9 @@ record Demand(
     Note toNote() {
         WireWriter out =
                 Note.begin(Chunk.Type.SUBSCRIBE).varint(feed).varint(version).text(key.name());
-        // A first needed window beyond the limit means insisting, and to older releases plain catch-up.
-        long needed = insists ? Math.min(limit + 1, cursor + MAX_WINDOWS_AHEAD) : neededFrom;
+        // The need is sent as a first needed window beyond the limit, which older releases take for plain catch-up.
+        long needed =
+                neededFrom + need.ordinal() - cursor > MAX_WINDOWS_AHEAD ? neededFrom : neededFrom + need.ordinal();
         out.signedVarint(cursor).varint(limit - cursor).varint(needed - cursor);
         return new Note(out.u8(share.ordinal()).u8(strand));
     }
@@ -64,7 +67,7 @@ record Demand(
         return cursor == other.cursor
                 && limit == other.limit
                 && neededFrom == other.neededFrom
-                && insists == other.insists
+                && need == other.need
                 && share == other.share;
     }
 }

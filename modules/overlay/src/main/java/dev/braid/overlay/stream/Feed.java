@@ -60,8 +60,12 @@ final class Feed {
 
     /** Whether the sender answers, and is at most two windows behind the fastest. */
     boolean keepsUp(long cursor) {
+        return shown >= cursor - 3 && mayHave(cursor);
+    }
+
+    boolean mayHave(long window) {
         Link link = links.to(sender);
-        return link != null && link.unreachableNanos() == 0 && shown >= cursor - 3 && !gone.contains(cursor);
+        return link != null && link.unreachableNanos() == 0 && !gone.contains(window);
     }
 
     boolean far() {
@@ -92,11 +96,11 @@ final class Feed {
             long cursor,
             long limit,
             long neededFrom,
-            boolean insists,
+            Need need,
             Share share,
             long repeatNanos,
             long now) {
-        var demand = new Demand(id, version + 1, key, cursor, limit, neededFrom, insists, share, strand);
+        var demand = new Demand(id, version + 1, key, cursor, limit, neededFrom, need, share, strand);
         Link link = links.to(sender);
         if (link == null || (told != null && told.asksTheSameAs(demand) && now - toldAt < repeatNanos)) return;
         gone.headSet(cursor).clear();

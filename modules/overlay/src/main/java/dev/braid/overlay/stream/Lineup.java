@@ -12,6 +12,7 @@ final class Lineup {
     static final int ALL = Integer.MAX_VALUE;
 
     private static final int RACERS = 2;
+    private static final long ALIVE_NANOS = 6 * Nanos.SECOND;
     private static final long LEAST_STAY_NANOS = 5 * Nanos.SECOND;
 
     private final Subscriptions subscriptions;
@@ -64,6 +65,19 @@ final class Lineup {
             if (other.strand % 2 != feed.strand % 2) share = Share.HALF;
         }
         return share;
+    }
+
+    /** Whether this sender is far, and one in the receiver's region answers and has lately had a new frame. */
+    boolean hasLiveNearer(Feed feed, long cursor, long now) {
+        if (!feed.far()) return false;
+        for (Feed other : feeds)
+            if (!other.far() && other.mayHave(cursor) && now - other.advancedAt() < ALIVE_NANOS) return true;
+        return false;
+    }
+
+    boolean hasSource(long window) {
+        for (Feed feed : feeds) if (feed.hasShown(window) && feed.mayHave(window)) return true;
+        return false;
     }
 
     boolean allSayGone(long window) {

@@ -8,7 +8,6 @@ final class Patience {
     private static final long START_NANOS = 250 * Nanos.MILLI;
     private static final long SYMBOL_NANOS = Nanos.SECOND;
     private static final long LONG_NANOS = 3 * Nanos.SECOND;
-    private static final long WARY_FOR_NANOS = 10 * Nanos.SECOND;
     private static final int WHOLE_FOR_WINDOWS = 3;
 
     private final Lineup lineup;
@@ -16,11 +15,9 @@ final class Patience {
     /** The last window at which it ran out. */
     private long lostAt;
 
-    private long falseAlarmAt;
     private long wholeBefore = Long.MIN_VALUE;
 
-    Patience(Lineup lineup, Alarm alarm, long now) {
-        falseAlarmAt = now - Nanos.AGES;
+    Patience(Lineup lineup, Alarm alarm) {
         this.lineup = lineup;
         this.alarm = alarm;
     }
@@ -45,10 +42,10 @@ final class Patience {
             if (feed.hasShown(cursor) || !feed.keepsUp(cursor)) continue;
             allStarted = false;
             // A near sender's own input may be crawling over the very cable that the far one's copy would load.
-            if (!feed.far()) dueAt = Nanos.later(dueAt, feed.advancedAt() + usualGapNanos(now));
+            if (!feed.far()) dueAt = Nanos.later(dueAt, feed.advancedAt() + Nanos.SECOND);
         }
         if (allStarted) wholeBefore = Math.min(wholeBefore, lostAt + 1);
-        if (!divided || cursor < wholeBefore) return;
+        if (!divided || cursor < wholeBefore || (allStarted && !hurried)) return;
         // Once both have the frame, a delay is probably the network's, and twice the bytes would only add to it.
         long wait = !hurried ? LONG_NANOS : allStarted ? SYMBOL_NANOS : START_NANOS;
         long deadline = (allStarted ? Nanos.later(seenAt, symbolAt) : dueAt) + wait;
@@ -57,15 +54,6 @@ final class Patience {
             lostAt = cursor;
             wholeBefore = cursor + WHOLE_FOR_WINDOWS;
         }
-    }
-
-    /** A sender has the frame after all. */
-    void shown(Feed feed, long window, long now) {
-        if (window == lostAt && !feed.far()) falseAlarmAt = now;
-    }
-
-    private long usualGapNanos(long now) {
-        return (now - falseAlarmAt < WARY_FOR_NANOS ? 2 : 1) * Nanos.SECOND;
     }
 
     void close() {

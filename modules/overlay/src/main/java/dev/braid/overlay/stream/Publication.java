@@ -97,8 +97,7 @@ final class Publication {
         @Override
         public boolean needed(long window) {
             for (Subscriber subscriber : subscribers)
-                if (subscriber.wants(window)
-                        && (subscriber.getsLive(window) || subscriber.demand().insists())) return true;
+                if (subscriber.wants(window) && subscriber.awaits(window)) return true;
             return false;
         }
 

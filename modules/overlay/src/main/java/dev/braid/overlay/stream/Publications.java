@@ -78,7 +78,7 @@ public final class Publications {
             open(publication);
         }
         subscriber.publication.changed(subscriber);
-        if (demand.insists()) awaitRations();
+        if (demand.need() != Need.LEFTOVERS) awaitRations();
     }
 
     /** Rations leave when live frames do, so that they are paced with them. */
@@ -91,7 +91,7 @@ public final class Publications {
 
     private void issueRations() {
         for (Subscriber subscriber : subscribers.values()) {
-            if (!subscriber.demand().insists()) continue;
+            if (subscriber.demand().need() == Need.LEFTOVERS) continue;
             subscriber.issueRation();
             awaitRations();
         }

@@ -72,7 +72,7 @@ final class Race implements FrameStreams.Subscription {
         this.key = key;
         this.sink = sink;
         lineup = new Lineup(subscriptions, this);
-        patience = new Patience(lineup, new Alarm(loop, this::settleSoon), loop.nanos());
+        patience = new Patience(lineup, new Alarm(loop, this::settleSoon));
         cursor = limit = from;
         waitingSince = symbolAt = loop.nanos();
     }
@@ -125,7 +125,6 @@ final class Race implements FrameStreams.Subscription {
     /** Notes a sender's digest, and returns whether it agrees with the first. */
     boolean digest(Feed feed, long window, Digest digest) {
         if (window < cursor - DIGESTS_KEPT || window >= Math.max(limit, cursor)) return false;
-        if (!feed.hasShown(window)) patience.shown(feed, window, loop.nanos());
         feed.showed(window, loop.nanos());
         Entry entry = entries.get(window);
         if (entry == null) {
@@ -177,12 +176,14 @@ final class Race implements FrameStreams.Subscription {
         settleDue = false;
         if (closed) return;
         long now = loop.nanos();
-        long waited = cursor < limit ? now - Nanos.later(waitingSince, symbolAt) : 0;
+        Entry awaited = entries.get(cursor);
+        // Catch-up that a sender has begun may be slow by design, and more senders would only share its cable.
+        boolean begun = awaited != null && cursor < needed(now) && lineup.hasSource(cursor);
+        long waited = cursor < limit && !begun ? now - Nanos.later(waitingSince, symbolAt) : 0;
         lineup.review(
                 cursor,
                 waited > ASK_ALL_NANOS && !subscriptions.jammed() ? Lineup.ALL : waited > STUCK_NANOS ? 1 : 0,
                 now);
-        Entry awaited = entries.get(cursor);
         boolean hurried = cursor >= needed(now) && !subscriptions.jammed();
         if (awaited != null) patience.watch(cursor, hurried, awaited.seenAt, symbolAt, now);
         tellSenders(waited > STUCK_NANOS, now);
@@ -203,8 +204,19 @@ final class Race implements FrameStreams.Subscription {
                     small && !doubt && !insists && feed.canWait(cursor, end) && feed.wasTold(cursor, needed, share);
             // Asking again is also what uncovers a sender's restart.
             long repeatNanos = doubt && !subscriptions.jammed() ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
-            if (roundDue || !routine)
-                feed.tell(key, cursor, end, needed, insists && needed == end, share, repeatNanos, now);
+            if (!roundDue && routine) continue;
+            if (needed == cursor && !small && share != Share.NONE && lineup.hasLiveNearer(feed, cursor, now))
+                feed.tell(key, cursor, end, end, Need.HEDGES, share, repeatNanos, now);
+            else
+                feed.tell(
+                        key,
+                        cursor,
+                        end,
+                        needed,
+                        insists && needed == end ? Need.INSISTS : Need.LEFTOVERS,
+                        share,
+                        repeatNanos,
+                        now);
         }
         roundDue = false;
     }

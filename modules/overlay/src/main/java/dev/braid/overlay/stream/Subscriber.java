@@ -54,7 +54,7 @@ final class Subscriber {
         Demand last = demand;
         demand = next;
         heardAt = now;
-        boolean rationChanged = ration.review(next.insists(), link);
+        boolean rationChanged = ration.review(next.need(), link);
         // A sender that lost the race still owes its digest, which checks it and shows that it keeps up.
         long passed = next.cursor() - 1;
         firstWanted = passed >= firstWanted && passed < last.limit() ? passed : next.cursor();
@@ -64,18 +64,26 @@ final class Subscriber {
             for (var transfer : answered.values())
                 if (transfer.isPresent()) transfer.get().send(link);
         boolean anyCatchUp = next.neededFrom() > next.cursor() || last.neededFrom() > next.cursor();
-        if (rationChanged || (anyCatchUp && next.neededFrom() != last.neededFrom())) link.sortAgain();
+        if (rationChanged || next.share() != last.share() || (anyCatchUp && next.neededFrom() != last.neededFrom()))
+            link.sortAgain();
     }
 
-    boolean getsLive(long window) {
-        return window >= demand.neededFrom() || ration.unlimited();
+    /** Whether it may be waiting for the window, though the cable may not let it have that at once. */
+    boolean awaits(long window) {
+        return window >= demand.neededFrom() || demand.need() != Need.LEFTOVERS;
+    }
+
+    boolean getsLive(Frame frame) {
+        if (frame.small() && demand.need() == Need.HEDGES) return true;
+        if (!frame.small() && demand.share() == Share.NONE) return false;
+        return frame.window() >= demand.neededFrom() || ration.unlimited();
     }
 
     void issueRation() {
         Link link = links.to(node);
         if (link == null) return;
-        if (ration.review(demand.insists(), link)) link.sortAgain();
-        if (!ration.unlimited())
+        if (ration.review(demand.need(), link)) link.sortAgain();
+        if (demand.need() == Need.INSISTS && !ration.unlimited())
             ration.issue(
                     answered.tailMap(demand.cursor()).values().stream()
                             .flatMap(Optional::stream)

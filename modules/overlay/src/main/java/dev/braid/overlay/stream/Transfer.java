@@ -84,11 +84,14 @@ final class Transfer {
         return (int) Math.ceil(expected + deviations * Math.sqrt(expected));
     }
 
-    /** The size of this sender's part, without repair symbols. */
+    /** The size of this sender's present share, without repair symbols. */
     long bytes() {
-        return symbols.isEmpty()
-                ? 0
-                : (long) symbols.size() * symbols.getFirst().size();
+        long whole = (long) frame.layout().symbols() * symbolBytes();
+        return frame.small() || subscriber.demand().share() == Share.WHOLE ? whole : whole / 2;
+    }
+
+    private int symbolBytes() {
+        return SYMBOL_HEADER_BYTES + frame.layout().symbolBytes();
     }
 
     /** Makes waiting symbols live until they come to so many bytes, and returns what they came to. */
@@ -103,7 +106,7 @@ final class Transfer {
     }
 
     private boolean needed() {
-        return subscriber.getsLive(frame.window());
+        return subscriber.getsLive(frame);
     }
 
     private WireWriter heading(WireWriter out) {
@@ -130,7 +133,7 @@ final class Transfer {
 
         @Override
         protected int size() {
-            return SYMBOL_HEADER_BYTES + frame.layout().symbolBytes();
+            return symbolBytes();
         }
 
         @Override

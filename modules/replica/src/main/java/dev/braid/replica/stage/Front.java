@@ -86,7 +86,7 @@ final class Front {
             endFetch();
         }
         long wanted = frontWant(live == null ? 0 : live.gives());
-        urgency.observe(wanted);
+        urgency.observe(wanted, outlets.needed(wanted));
         Run before = live;
         if (before == null) {
             long target = twins.next() > 0 ? twins.next() : wanted;

@@ -26,6 +26,7 @@ final class Urgency {
     private long wokenNanos;
     private long wanted = Outlets.NONE;
     private long wantedSinceNanos;
+    private boolean wantedIsNeeded;
 
     Urgency(Surroundings around) {
         this.around = around;
@@ -38,8 +39,13 @@ final class Urgency {
         wokenNanos = around.loop().nanos();
     }
 
-    /** Notes the lowest window that a live consumer waits for. A break in these calls starts the judgement afresh. */
-    void observe(long lowestWanted) {
+    /**
+     * Notes the lowest window that a live consumer waits for. A break in these calls starts the judgement afresh.
+     *
+     * @param needed whether that consumer is in a hurry itself
+     */
+    void observe(long lowestWanted, boolean needed) {
+        wantedIsNeeded = needed;
         long now = around.loop().nanos();
         boolean afresh = now - observedNanos > DOUBT_NANOS;
         if (afresh) troubleSinceNanos = now;
@@ -56,7 +62,9 @@ final class Urgency {
 
     /** The pace for a run that is at {@code next}, and is going to give windows from {@code gives} on. */
     Pace pace(long next, long gives, Twins twins) {
-        boolean passed = twins.servingNext() >= next + SLACK_WINDOWS;
+        // A twin beyond a narrow cable may be ahead and yet of no use to the consumers.
+        boolean reliedOn = wantedIsNeeded && wanted == next && observedNanos - wokenNanos > START_ANYWAY_NANOS;
+        boolean passed = twins.servingNext() >= next + SLACK_WINDOWS && !reliedOn;
         boolean holdsUp = next == gives && wanted < next + SLACK_WINDOWS;
         if (holdsUp && observedNanos - troubleSinceNanos < DOUBT_NANOS) {
             if (passed) return Pace.WAVERING;

@@ -23,7 +23,8 @@ public final class Inquiry {
     private record Subject(NodeId node, Partition partition) {}
 
     private static final class Exchange {
-        long beganNanos;
+        boolean unanswered;
+        long unansweredSinceNanos;
         long askedNanos;
         long answeredNanos;
 
@@ -46,20 +47,24 @@ public final class Inquiry {
         long now = loop.nanos();
         var subject = new Subject(node, partition);
         Exchange exchange = exchanges.get(subject);
-        if (exchange == null || now - exchange.askedNanos > LAPSE_NANOS) {
+        boolean afresh = exchange == null || now - exchange.askedNanos > LAPSE_NANOS;
+        if (exchange == null || afresh) {
             exchanges.values().removeIf(old -> now - old.askedNanos > LAPSE_NANOS);
             exchange = new Exchange();
-            exchange.beganNanos = now;
-            exchange.askedNanos = now - ASK_EVERY_NANOS;
             exchanges.put(subject, exchange);
         }
-        if (exchange.askedNanos == exchange.beganNanos - ASK_EVERY_NANOS
-                || now - exchange.askedNanos >= stretched(ASK_EVERY_NANOS, node)) {
+        if (afresh || now - exchange.askedNanos >= stretched(ASK_EVERY_NANOS, node)) {
             exchange.askedNanos = now;
+            if (!exchange.unanswered) exchange.unansweredSinceNanos = now;
+            exchange.unanswered = true;
             byte[] question = new Message.Ask(partition, window, replyOn).encode();
             messenger.send(node, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, question);
         }
-        return now - exchange.answeredNanos < stretched(FRESH_NANOS, node) ? exchange.answer : null;
+        return freshAnswer(exchange, node);
+    }
+
+    private Message.@Nullable Status freshAnswer(Exchange exchange, NodeId node) {
+        return loop.nanos() - exchange.answeredNanos < stretched(FRESH_NANOS, node) ? exchange.answer : null;
     }
 
     /** In a jam every consumer is late at once, and their questions would crowd out the frames that they wait for. */
@@ -71,16 +76,17 @@ public final class Inquiry {
     public boolean pending(NodeId node, Partition partition) {
         Exchange exchange = exchanges.get(new Subject(node, partition));
         return exchange != null
-                && exchange.answer == null
-                && loop.nanos() - exchange.beganNanos
+                && freshAnswer(exchange, node) == null
+                && loop.nanos() - exchange.unansweredSinceNanos
                         < stretched(ANSWER_NANOS + 2 * messenger.roundTripNanos(node), node);
     }
 
-    /** True if this is the replica's first answer, which somebody may be waiting for. */
+    /** True if this is the replica's first answer for a while, which somebody may be waiting for. */
     public boolean receive(NodeId from, Message.Status status) {
         Exchange exchange = exchanges.get(new Subject(from, status.partition()));
         if (exchange == null) return false;
-        boolean first = exchange.answer == null;
+        boolean first = freshAnswer(exchange, from) == null;
+        exchange.unanswered = false;
         exchange.answer = status;
         exchange.answeredNanos = loop.nanos();
         return first;
