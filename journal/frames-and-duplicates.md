@@ -80,5 +80,24 @@ The same run at 5dff50b, again on time and exact:
 | The third site | 29.7, 37.3, 50.0 | 26.7, 35.9, 49.3 | 29.0, 38.2, 51.0 | 29.6, 37.6, 50.4 | 26.5, 36.0, 48.8 |
 
 While the replica was behind, no heap grew by more than 4%. Outside its site the catch-up cost at most 16%, and nothing stayed. But one
-site mate more than doubled, so **the scenario still fails** its limit of a quarter, on the last two measurements. The woken node is also
-a member of their trio, and has five minutes of batches to fetch from them. We suspect that copying, and took no histogram to show it.
+site mate more than doubled, so the scenario failed its limit of a quarter, on the last two measurements. The woken node is also
+a member of their trio, and has five minutes of batches to fetch from them. We suspected that copying.
+
+## What a site mate holds when a member wakes
+
+The doubling did not recur at 79992af, so its cause is not known. That run still failed, and heap dumps of the mates showed why:
+
+| Held by | More than before the pause, MiB | Now |
+| --- | --- | --- |
+| The site stages' second runners, for the old windows that the woken replica asks for | 5 to 11 | Live and old windows share a runner. A second exists only while both are being computed. |
+| Index pages read back from disk, with two strings for each batch | 3 to 6 | A page shares its sources' names |
+| Copies on their way to the woken member | 1 to 3 | Unchanged |
+
+| Code | Site mates: before, and the most | The twin | Scenario |
+| --- | --- | --- | --- |
+| 79992af | 49.9, 78.7; 41.5, 63.9 | Within a quarter | Failed |
+| One runner | Within a quarter; 42.9, 56.5 | 63.0, 82.1 | Failed |
+| And shared names | 55.6, 63.1; 41.8, 48.1 | 63.4, 72.2 | Passed |
+
+One run each. The twin's 82 MiB was probably measured while it made its snapshot, and nothing has changed there, so **the scenario can
+still fail** when a measurement falls in that half second.

@@ -34,6 +34,30 @@ stopping them frees nothing.
 No node died in either run. Half is as far as it can go: the busiest node needed two full collections, and paused for up
 to 245 ms, in the moments when a costly query was at its largest.
 
+## Splitting instead of stopping
+
+On 462 nodes a quick rise of load took a region stage of `anomalies` past its 512 MiB of history, and the query was stopped, while the
+placer was splitting other zones at 30 s each ([scale](scale.md)).
+
+| Option | Verdict |
+| --- | --- |
+| A higher limit, or an earlier split | Not built. A quicker rise would win the race again. |
+| History on disk | Not built. Operators do no I/O, and a window's tables have limits too. |
+| **The replica drops its state, and the placer splits at once** | Chosen. The heap is safe at the same moment as before, and slices give the same bytes. |
+
+The new slices serve before they have caught up, since the old ones have nothing to offer. A query in its first ten minutes is still
+stopped: it never fitted, and splitting would only let it fill more heaps. A placer of the last release reads the report as a failure, and stops the query.
+
+Two things were wrong at first. The placer put several slices on one node, which made no room, so it now spreads those of such a split.
+And new slices that joined beside the old ones could pass a node's limit themselves. Such a move is now called off.
+
+Twelve real nodes with 224 MB heaps went from 24,000 to 240,000 rows/s at once, over 3 million prefixes (`scenarios/surge.yaml`).
+At 79992af the query was stopped. Now the stage ran as four slices 3 s after its replicas gave up, and no window was missing. In two runs the worst
+took 4.4 and 4.3 s. Both had a second such split a minute later, when an ordinary split to six slices crowded the four out.
+
+**Still open.** Ordinary splits and moves can put two slices on one node. In the simulator that stopped a query at the most slices allowed,
+although it survived a higher load, where the split was made at once. A penalty of 60 ms for it changed nothing there, and was left out.
+
 ## Not counted
 
 What users' Java functions allocate, a snapshot while it is taken or loaded, and a frame while it is divided among slices,

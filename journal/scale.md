@@ -101,7 +101,7 @@ second with bursts of 300,000, and all 5,000 consoles. There were three queries,
 up to 4.7 and 1.8 s. Five seconds into 11.5 million, a region stage passed the engine's limit of 512 MiB for past windows. We first
 blamed the placer's threshold, a quarter of a 3 GiB heap, which lies above that limit. But its log showed that it was already
 splitting for work, at about 30 s a zone, and had finished two of five. A query that could be split shouldn't be stopped for its
-size. This is not fixed. The other two queries went on: up to 10 s late at 11.5 million before they caught up, and 46 s at 20 million.
+size. It is [now split instead](query-memory.md#splitting-instead-of-stopping), which was not tried at this size. The other two queries went on: up to 10 s late at 11.5 million before they caught up, and 46 s at 20 million.
 
 The second run gave the placer 270 s at 6.6 million.
 
@@ -174,4 +174,4 @@ Two more runs at 60 sites (116dc97) were stopped before their final comparison o
   exchanged 34 Mbit/s. Overhead is paid for each query and stream.
 
 A newer run of 1,000 nodes at 400,000 rows/s (ce9f427) gave no figures. Its seed drew an extra query that returns most rows, and a
-console was told that a window was no longer kept. We didn't look further. Fifty queries have not been simulated at 1,000 nodes.
+console was told that a window was no longer kept. That [was a stopped query](simulator.md#the-window-that-was-no-longer-kept). Fifty queries have not been simulated at 1,000 nodes.

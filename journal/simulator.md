@@ -25,7 +25,7 @@ if its seeds miss an effect or one of the main operations. From 1,277 default se
 | The placer killed, powered off or paused | 3,075 | Query versions for a suspension, a resume | 1,914; 1,194 |
 | A replica that was catching up, likewise | 1,071 | Releases that let a source go; restarts in turn | 426; 946 |
 
-Still not run: `catalog recover`, a restore into a new cluster, `stop-waiting`, a query that passes a limit, merging a split
+Still not run: `catalog recover`, a restore into a new cluster, `stop-waiting`, a query that passes a limit (but see `OverloadTest`), merging a split
 stage, and expiry. A clock's drift affects only the wall clock.
 
 ## What a seed costs
@@ -86,7 +86,8 @@ its clients for 0.38 to 0.47 s just as a window ended, and a hedging source got 
 [guarantees'](../docs/guarantees.md) limit for a fault on the source's own path. The simulator allows it only for a source that uses one node at a
 time (seed 1400458), and we did not widen that to make the count clean. Seed 2101093 met another stated limit: a disk was lost while it
 seems to have held the only copy of an unacknowledged batch, and the resend was late.
-The fourth failure, 6000372, is **not explained**: a hedging source got a truthful late receipt a second after a member of its trio had been replaced.
+The fourth failure, 6000372, was the same cut: a member of its trio had just been replaced, and we were wrong to suspect that.
+Both kinds have [since been fixed](window-closing.md#the-last-known-late-sources).
 
 ## Bugs that these sweeps found
 
@@ -95,11 +96,11 @@ The fourth failure, 6000372, is **not explained**: a hedging source got a truthf
 | 300181 | **A wrong window.** A placer lost its power just after proposing a planned end for a query. Its successor published that 8 s later, when consoles had passed the end, and a power loss made them forget. A planned end now always lies ahead. | `SuspensionTest` |
 | 200066, 1501108 | A console had windows past a dropped query's end, when it was cut off or had lost its power | `OperationsTest`, `SuspensionTest` |
 | 1900475, 2102504, 2103866 | **Consoles disagreed.** A query that reads only earlier windows needed no frame that a hold forbade, so a suspended site that had missed the news finished the window at the end. With that fix alone, the last two seeds take the same cut and pass. | `ChangeTest` |
-| 1400138, 1500461 | Stopping one node stalled a query. The new rule that a final replica reads only other sites had left it one path, and `ok-to-stop` said yes. About 1 rolling restart in 30 had a late window. | `PlacerTest` for the placement; no test for `ok-to-stop` |
-| 1000023 | A replica that was still replaying called itself caught up, so its twin was stopped | No named test |
+| 1400138, 1500461 | Stopping one node stalled a query. The new rule that a final replica reads only other sites had left it one path, and `ok-to-stop` said yes. About 1 rolling restart in 30 had a late window. | `PlacerTest` for the placement, `OperationsTest` for `ok-to-stop` |
+| 1000023 | A replica that was still replaying called itself caught up, so its twin was stopped | `RecoveryTest`. The test found that a replay's own frames could pass for proof, so a replica now also waits 2 s. |
 | 1501775 | At a site with two trios, a source was late when the node that forwarded for it was cut off | `MembershipTest` |
 | 1600433 | Requests that timed out one after another looked like a slow clock. The first guess, an excuse that ended too early, was wrong. | `BlameTest` |
-| 1901894 | Two stand-ins served for ever, and the restarted replicas never began, so a drain hung | No named test: two scripted attempts passed without the fix. With the fix alone, the seed passes. |
+| 1901894 | Two stand-ins served for ever, and the restarted replicas never began, so a drain hung | `RecoveryTest`. Two earlier attempts passed without the fix. A final replica at a site of the dead ones has only one stand-in, and so goes on asking. |
 
 Other failures were the simulator's own. Consoles of a restored query took a stale node's "dropped" for final
 (`no-progress`), or expected the windows of its dropped namesake (`window-gone`). And a probe that often falls silent makes
@@ -114,6 +115,19 @@ confirmed operations in 15 s, among them 9 empty disks, 7 power losses of whole 
 dropped query. It took 45 million events, 9.5 CPU-minutes and about 11 GB. The delay was 643 ms at the median and 8.3 s
 at worst. The placer was not hit, and no suspension took effect. Seed 1 had passed too, but had drawn only network and clock
 faults, so a large cluster now gets every kind in each storm.
+
+Seeds 1 and 3 passed at `79992af`, with 155 and 148 faults, and so did seeds 1 to 20 at 50 sites.
+
+### The window that was "no longer kept"
+
+One run of 1,000 nodes at 400,000 rows/s ended in `window-gone` ([scale](scale.md)). We first looked for it in the storms above. But
+that run had drawn the query that returns most rows, which at that rate passes the limit of 10,000 and is stopped. A query that is
+stopped while nodes are in doubt ends at the present, some windows after the last that it gave.
+
+`OverloadTest` gives the same violation that way on five sites; the large run itself was not repeated. No computed window was missing,
+but there were two bugs. Consoles were told that a window was no longer kept, and not why the query had stopped. And a node took the
+windows that were never given for lost ones, and so **refused every earlier window too**, although it held them. A stopped version now
+ends, for its readers, at the first window that no console node has.
 
 ## Planted bugs
 

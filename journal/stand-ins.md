@@ -27,3 +27,16 @@ afresh in each run, so the runs before and after did not lose the same replicas.
 
 At first both stand-ins went to the head of a consumer's senders. In about one of 2,500 simulator seeds they then served for ever:
 the overlay asks only the best two, so restarted replicas with empty disks got no want, and never knew where to start.
+
+## Opening the paths during the wait
+
+We guessed that the two waits had to be shortened. A trace of the scripted case, with 150 ms oceans, showed another 900 ms after them: a
+handshake and two round trips to the far route feeds, since a run asks for five windows until it knows their size. A stand-in now fetches
+those five once its site mate has been silent for 50 ms, and the rest after the same 600 ms as before. So a false call costs five windows.
+
+| Worst window when both replicas freeze, ms | Before | After |
+| --- | --- | --- |
+| Scripted (`RecoveryTest`) | 2,488 | 1,946 |
+| Twelve real nodes at 30,000 rows/s, five freezes of 2.8 s, one run each on a busy machine | 2,030 | 1,874 |
+
+At first it fetched them at once, and did so over a full ocean cable beside a site mate that was well.
