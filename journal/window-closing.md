@@ -188,6 +188,12 @@ were still waiting a minute later. Stalls had excused every source, and one that
 dead probes' excuses for the whole `outage_grace`. In the virtual world 79992af holds such a window for 307 s. A source that has covered all up to its
 last batch now counts as caught up.
 
+## A promise from a member that had skipped ahead
+
+Seed 421032, one in 8,500 fresh ones: a new source sent its first batch to a member that was cut off. At the heal that member skipped ahead, and dropped the
+source because it could not see the seals in between. Its receipt still promised the next window. Now a first batch's receipt makes its source awaited, and
+records the window that it promised.
+
 ## What remains
 
 - A loss that no node can see: under 0.2 s, or on the source's own path. A lost SYN costs a second however brief the cut. A source that uses one

@@ -178,6 +178,22 @@ class FoundBugsTest {
     }
 
     @Test
+    void aSourceThatStartsAtAMemberWhichIsCutOffIsAwaitedAsItsReceiptSays() {
+        for (int run = 0; run < 150; run++) {
+            var other = new TestSite(run).start();
+            for (int i = 0; i < 4; i++) other.addProbe(i % 2 * 2, false);
+            other.run(3000).runToPhase(run * 37L).isolate(1);
+            Probe probe = other.run(2000 + run % 5 * 500).addProbe(1, true);
+            other.run(500 + run % 3 * 700);
+            probe.queueMillis = 150;
+            other.heal();
+            other.run(5000);
+            probe.queueMillis = 0;
+            Promises.check(other.run(1000));
+        }
+    }
+
+    @Test
     void aMemberThatIsBehindRemembersWhichWindowANewSourceWasPromised() {
         RandomFaultsTest.run(204_449);
     }

@@ -80,11 +80,20 @@ public final class Roster {
         return source == null ? 0 : source.newestUntil;
     }
 
-    /** The first window that is sure to wait for the source: it is awaited here since, and no peer had judged that. */
-    public long awaitedFrom(SourceId id) {
-        Source source = sources.get(id);
-        long here = source != null && source.awaited ? source.awaitedFromWindow : ledger.judgedBefore();
-        return Math.max(here, peersJudgedBefore());
+    /**
+     * The first window that a batch's receipt can promise to wait in: its source is awaited here since, and no peer had
+     * judged that.
+     */
+    public long promise(Label batch, long onTimeFrom, long nowMillis) {
+        Source source = sources.get(batch.source());
+        long window = Math.max(onTimeFrom, peersJudgedBefore());
+        if (source == null) return Math.max(window, ledger.judgedBefore());
+        boolean isFirst = batch.marks().awaitedFrom() != Marks.NEVER && source.hasSentOnly(batch);
+        // A member that was cut off drops, as it skips ahead, a source that came to it meanwhile.
+        if (isFirst && source.mayBeAnnounced() && mayAnnounce(source, batch)) await(source, batch, nowMillis);
+        window = Math.max(window, source.awaited ? source.awaitedFromWindow : ledger.judgedBefore());
+        if (isFirst) source.markedFromWindow = Math.max(source.markedFromWindow, window);
+        return window;
     }
 
     /** Notes a batch that this member took from its source, and returns the label to store it under. */
@@ -121,8 +130,7 @@ public final class Roster {
         boolean announces = taker == SELF
                 ? mayAnnounce(source, held)
                 : sent.marks().awaitedFrom() >= ledger.sealedBefore() - LOOKBACK_WINDOWS;
-        if (announces && !source.awaited && !source.wasGivenUpOn && source.stopsUntil == Source.UNENDING)
-            await(source, held, nowMillis);
+        if (announces && source.mayBeAnnounced()) await(source, held, nowMillis);
         blame.excuseIfOutOfTouch(source);
         Marks marks = held.marks();
         if (!source.awaited || marks.awaitedFrom() >= source.awaitedFromWindow) return held;

@@ -2,6 +2,7 @@ package dev.braid.ingest.closing;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
@@ -83,6 +84,15 @@ final class Source {
 
     boolean reliesOn(int anyOfMembers) {
         return (members & anyOfMembers) != 0;
+    }
+
+    boolean hasSentOnly(Label batch) {
+        return since >= batch.from() && newestUntil == batch.until();
+    }
+
+    /** Whether an old batch may make it awaited, which one that was given up on has to earn by catching up. */
+    boolean mayBeAnnounced() {
+        return !awaited && !wasGivenUpOn && stopsUntil == UNENDING;
     }
 
     boolean covers(long window) {

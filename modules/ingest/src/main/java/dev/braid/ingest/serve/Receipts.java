@@ -166,7 +166,7 @@ public final class Receipts {
             receiptTime.record(now - batch.sinceNanos);
             if (!late.isEmpty()) lateBatches.add(1);
             // A batch that was first stored long ago promises nothing about the windows that closed since.
-            long openFrom = Math.max(onTimeFrom, roster.awaitedFrom(batch.label.source()));
+            long openFrom = roster.promise(batch.label, onTimeFrom, peers.siteMillis());
             answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom)));
         }
     }
