@@ -28,7 +28,7 @@ path prefixes ran on a later commit.
 | Backup and restore; `catalog recover` with two of three members killed, which then came back on empty disks | As written |
 | `lab plan`, `serve`, `load`, `watch` and `check` on five loopback addresses; the demo's fault endpoint | The promises held |
 | `lab cost` and `simulate`, at small sizes | As written |
-| `lab run scenarios/crash.yaml`, seed 779321466 | **Failed.** Answers were exact, but one window of 70 took 2.6 s when a node was frozen. |
+| `lab run scenarios/crash.yaml`, seed 779321466 | **Failed.** Answers were exact, but one window of 70 took 2.6 s: a probe that uses one node at a time waited 3 s for a frozen one. The [guarantees](../docs/guarantees.md#time) allow that, so the freeze is now in `pause.yaml`, with probes that try a second node. |
 | 238 resaved forms of CSV, JSON lines, RIS Live, fping, cluster and SQL files | No ordinary form was misread. RIS Live messages with an altered `type` are skipped in silence, and AS numbers written as `6939.0` give a null origin. The service sends neither. |
 
 ## What was wrong
