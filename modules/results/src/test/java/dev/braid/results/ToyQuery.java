@@ -39,6 +39,7 @@ final class ToyQuery implements CompiledQuery {
     /** What a test can turn, for the queries of one node. */
     static final class Knobs {
         int frameBytes = 300;
+        int extraSiteBytes;
         int stateBytes = 2000;
         int brokenSalt = -1;
         int limitedSalt = -1;
@@ -107,7 +108,7 @@ final class ToyQuery implements CompiledQuery {
             knobs.siteRuns++;
             long[] values = new long[KEYS];
             Arrays.setAll(values, key -> reading(stage, site, window, key));
-            return encode(values, knobs.frameBytes);
+            return encode(values, knobs.frameBytes + knobs.extraSiteBytes);
         };
     }
 

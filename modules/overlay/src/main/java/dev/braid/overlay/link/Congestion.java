@@ -146,6 +146,11 @@ final class Congestion {
         return reach == Reach.WORLD && firstCable.narrow(now);
     }
 
+    /** Whether the cable is narrow, and bulk needs most of each second on it. */
+    boolean tight(long now) {
+        return narrow(now) && spread.usedShare() > 0.75;
+    }
+
     /** The longest queue that the last second's bulk met. */
     long bulkQueueNanos() {
         return spread.recentQueueNanos();

@@ -82,7 +82,7 @@ final class Dispatcher {
         long dueAt = now - Math.clamp(now - bulkDueAt, 0, MAX_ARREARS_NANOS);
         List<Path> stripes = paths.choice.stripes(now);
         if (stripes.isEmpty()) return wakeAt;
-        Burst.Size burst = outbox.burstSize(lane, stripes.size(), cableJammed(now), now);
+        Burst.Size burst = outbox.burstSize(lane, stripes.size(), cableIsFull(now), now);
         for (boolean sent = true; sent; ) {
             sent = false;
             for (int i = 0; i < stripes.size() && outbox.has(lane); i++) {
@@ -107,9 +107,10 @@ final class Dispatcher {
     }
 
     /** Ends that stall look like a jam too, but their backlog must be sent in the moments when they run. */
-    private boolean cableJammed(long now) {
+    private boolean cableIsFull(long now) {
         long stall = Math.max(links.stallMillis() * Nanos.MILLI, paths.direct.delays.peerStallNanos());
-        return paths.direct.congestion.jammed(now) && stall < STARVED_NANOS;
+        Congestion direct = paths.direct.congestion;
+        return (direct.jammed(now) || (paths.primary.isDirect() && direct.tight(now))) && stall < STARVED_NANOS;
     }
 
     private long readyAt(Path path, Lane lane, long now) {

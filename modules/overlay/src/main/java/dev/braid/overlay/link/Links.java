@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Links {
     public static final long TICK_NANOS = 500 * Nanos.MILLI;
     static final Chunk.Type[] TYPES = Chunk.Type.values();
+    private static final long PAUSE_NANOS = 3 * Nanos.SECOND;
     private static final int TICKS_PER_KEY_SWEEP = 40;
     private static final int UDP_AND_IP_BYTES = 28;
 
@@ -62,6 +63,7 @@ public final class Links {
     private final RecentPeak stalls;
     private long ticks;
     private long tickedAt;
+    private long wokeAt;
 
     public Links(Platform platform, Geography geography, Keyring keyring, Detours detours) {
         loop = platform.loop();
@@ -70,6 +72,8 @@ public final class Links {
         this.keyring = keyring;
         this.detours = detours;
         self = geography.self().id().code();
+        tickedAt = loop.nanos();
+        wokeAt = tickedAt - Nanos.AGES;
         weather = new Weather(loop.nanos());
         loopback = new Loopback(this);
         stalls = new RecentPeak(5 * Nanos.SECOND, loop.nanos());
@@ -138,11 +142,17 @@ public final class Links {
         return weather.jammed(loop.nanos());
     }
 
+    /** How long ago this node last stood still for some seconds. */
+    public long awakeNanos(long now) {
+        return now - tickedAt > PAUSE_NANOS ? 0 : now - wokeAt;
+    }
+
     public void tick() {
         long now = loop.nanos();
         long late = ticks == 0 ? 0 : now - tickedAt - TICK_NANOS;
         // A long pause is a single event, and says nothing about the packets that come after it.
         stalls.add(late < TICK_NANOS ? late : 0, now);
+        if (now - tickedAt > PAUSE_NANOS) wokeAt = now;
         tickedAt = now;
         for (Peer peer : peers()) if (!peer.tick(now)) forget(peer);
         if (++ticks % TICKS_PER_KEY_SWEEP == 0) keyring.forgetKeys();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Packets {
     private static final int MAX_INBOUND_PATHS = 16;
     private static final int MAX_CHALLENGES_PER_TICK = 16;
+    private static final long BACKLOG_NANOS = 100 * Nanos.MILLI;
 
     private final Links links;
     private final Session session;
@@ -54,6 +55,10 @@ final class Packets {
 
     /** Offers a new session. It acknowledges the packet too, so that the handshake also finds and measures a path. */
     void challenge(Header refused, @Nullable PathHeader packet, long now) {
+        // After a pause the socket holds many seconds of probes, and answering them all at once would fill a narrow
+        // cable.
+        boolean backlog = links.awakeNanos(now) < BACKLOG_NANOS;
+        if (backlog && (challenges > 0 || !refused.route().isDirect())) return;
         if (++challenges > MAX_CHALLENGES_PER_TICK) return;
         body.clear().i32(refused.echo()).u8(PathHeader.ABSENT);
         if (packet != null) {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** The receiving side of all streams. */
 public final class Subscriptions {
     private static final int TICKS_PER_ROUND = 4;
-    private static final long PAUSE_NANOS = 3 * Nanos.SECOND;
 
     private final Loop loop;
     private final Links links;
@@ -34,14 +33,10 @@ public final class Subscriptions {
     private final Metrics.Counter repairedFrames;
     private long nextFeed;
     private long ticks;
-    private long tickedAt;
-    private long wokeAt;
 
     public Subscriptions(Platform platform, Links links) {
         loop = platform.loop();
         this.links = links;
-        tickedAt = loop.nanos();
-        wokeAt = tickedAt - Nanos.AGES;
         wholeFrames = frames(platform.metrics(), "false");
         repairedFrames = frames(platform.metrics(), "true");
         platform.metrics().gauge("braid_overlay_subscriptions", "Streams that this node receives", races::size);
@@ -65,9 +60,6 @@ public final class Subscriptions {
     }
 
     public void tick() {
-        long now = loop.nanos();
-        if (now - tickedAt > PAUSE_NANOS) wokeAt = now;
-        tickedAt = now;
         boolean round = ++ticks % TICKS_PER_ROUND == 0;
         for (Race race : races) race.tick(round);
     }
@@ -78,7 +70,7 @@ public final class Subscriptions {
 
     /** Whether this node stood still until less than a second ago. */
     boolean justWoke(long now) {
-        return now - tickedAt > PAUSE_NANOS || now - wokeAt < Nanos.SECOND;
+        return links.awakeNanos(now) < Nanos.SECOND;
     }
 
     Feed open(Race race, NodeId sender, int strand, long cursor) {
