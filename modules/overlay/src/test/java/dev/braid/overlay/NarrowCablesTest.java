@@ -58,6 +58,21 @@ class NarrowCablesTest {
         assertThat(reader.worst(from)).isLessThan(2000);
     }
 
+    /** The tail of a burst is dropped, with hardly a queue before it. */
+    @Test
+    void aShortQueuesOverflowIsNotAnsweredWithRedundancy() {
+        long before = globe.bytes(Globe.OCEANIA, Globe.AMERICA);
+        globe.run(23);
+        double usual = (globe.bytes(Globe.OCEANIA, Globe.AMERICA) - before) / 23.0;
+        globe.cap(Globe.OCEANIA, Globe.AMERICA, 1.5 * usual * 8e-6, 50);
+        globe.run(8);
+        before = globe.bytes(Globe.OCEANIA, Globe.AMERICA);
+        globe.run(23);
+        double timesUsual = (globe.bytes(Globe.OCEANIA, Globe.AMERICA) - before) / usual / 23;
+        System.out.printf("short queue: %.2f times the usual Mbit/s%n", timesUsual);
+        assertThat(timesUsual).isLessThan(1.25);
+    }
+
     @Test
     void aJammedCableIsCut() {
         job.capAll(1.3);

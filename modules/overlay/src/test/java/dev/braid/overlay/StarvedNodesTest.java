@@ -26,6 +26,19 @@ class StarvedNodesTest {
         assertThat(job.largeMillis(100)).isLessThan(800);
     }
 
+    /** Stalls look like a queue, but must not excuse the silence of a cut. */
+    @Test
+    void aCutIsNoticedAmidStalls() {
+        for (Machine machine : globe.world.machines()) stutter(machine, 0.3);
+        globe.run(20);
+        job.begin();
+        globe.cut(Globe.AMERICA, Globe.EUROPE);
+        globe.run(10);
+        job.report("a cut amid stalls");
+        assertThat(job.smallMillis(100)).isLessThan(1500);
+        assertThat(job.largeMillis(100)).isLessThan(2500);
+    }
+
     @Test
     void longStalls() {
         starve(1.5);

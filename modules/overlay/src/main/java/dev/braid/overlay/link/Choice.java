@@ -57,7 +57,7 @@ final class Choice {
 
     /** A detour out of a jam helps only if it has room. Otherwise it loads two full cables in place of one. */
     boolean pointless(Path path, long now) {
-        return path != direct && direct.jammed(now) && path.full(now);
+        return path != direct && direct.overrun(now) && path.full(now);
     }
 
     /** Whether the detours carry nothing but copies. */

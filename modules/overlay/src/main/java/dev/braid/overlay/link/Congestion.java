@@ -6,6 +6,9 @@ import java.util.random.RandomGenerator;
 /** Decides when a path may take its next packet, and tells loss in a full queue from random loss. */
 final class Congestion {
     private static final long QUEUE_IN_SIGHT_NANOS = 30 * Nanos.MILLI;
+    /** A large packet takes this long at 1 Mbit/s. */
+    private static final long SLOW_PACKET_NANOS = 12 * Nanos.MILLI;
+
     private static final long OVERFLOW_QUEUE_NANOS = 150 * Nanos.MILLI;
     /** More than this is taken for overflow even with no queue in sight, since some bottlenecks hardly buffer. */
     private static final double MAX_RANDOM_LOSS = 0.35;
@@ -103,10 +106,9 @@ final class Congestion {
 
     void lost(Packet packet, long flightBytes, Delays delays, long now) {
         flightLimit.lost();
-        boolean overflow = queueInSight(delays) || loss.share() > MAX_RANDOM_LOSS;
+        boolean overflow = queueInSight(delays) || slowCable(delays) || loss.share() > MAX_RANDOM_LOSS;
         loss.count(true, overflow || jammed(now));
-        if (jammed(now)) weather.jam.lostPacket();
-        if (cableJammed(now) && !detour) firstCable.jam.lostPacket();
+        blameJam(now);
         if (!overflow) return;
         if (reach == Reach.WORLD && queueInSight(delays)) firstCable.filled(now);
         if (packet.lane == Lane.CATCH_UP) leftovers.sawQueue(packet.sentAt, Nanos.SECOND / 4, now);
@@ -119,8 +121,18 @@ final class Congestion {
         flightLimit.overflowed(Math.max(flightBytes, packet.flightBytes));
     }
 
+    private void blameJam(long now) {
+        if (jammed(now)) weather.jam.lostPacket();
+        if (cableJammed(now) && !detour) firstCable.jam.lostPacket();
+    }
+
+    boolean jamOverflows(long now) {
+        return reach == Reach.WORLD && weather.jam.overflows(now);
+    }
+
     /** A queue that appears all at once sets off timeouts, so late answers are often the only news of it. */
     void overdue(Packet packet, boolean arrived, Delays delays, long now) {
+        if (!arrived) blameJam(now);
         long queue = delays.standingQueueNanos();
         if (packet.lane == Lane.BULK && spreads(now) && queueInSight(delays))
             spread.sawQueue(
@@ -170,7 +182,8 @@ final class Congestion {
 
     /** A packet is missing though the next one came. */
     void lostAlone(Delays delays, long now) {
-        if (reach != Reach.SITE && !queueInSight(delays) && !overflowedLately(now)) weather.lostAtRandom(now);
+        if (reach != Reach.SITE && !queueInSight(delays) && !slowCable(delays) && !overflowedLately(now))
+            weather.lostAtRandom(now);
     }
 
     /** A quiet flow learns of nearly all its losses by timeout, and its path would otherwise be reported as sound. */
@@ -186,6 +199,11 @@ final class Congestion {
 
     boolean overflowedLately(long now) {
         return now - overflowAt < 3 * Nanos.SECOND;
+    }
+
+    /** A queue there may hold only a packet or two, and overflow without ever showing as a delay. */
+    private static boolean slowCable(Delays delays) {
+        return delays.packetNanos() > SLOW_PACKET_NANOS;
     }
 
     /** A delay that never drains may just be a longer path, unless it comes with heavy loss. */

@@ -31,6 +31,11 @@ final class Jam {
         overflowed = true;
     }
 
+    /** Busy machines pass for a queue, but lose nothing. */
+    boolean overflows(long now) {
+        return overflowed && holds(now);
+    }
+
     boolean holds(long now) {
         return now - seenAt < LASTS_NANOS;
     }

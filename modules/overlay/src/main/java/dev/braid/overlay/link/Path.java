@@ -100,7 +100,7 @@ final class Path {
         answeredAt = now;
         answeredSendAt = now - delays.newestRoundTripNanos();
         boolean steady = wasMeasured && strikes < 2;
-        if (doubtedBytes == 0 || (jammed(now) && excuse.cover(doubtedBytes, now))) prove(now);
+        if (doubtedBytes == 0 || (overrun(now) && excuse.cover(doubtedBytes, now))) prove(now);
         while (!overdue.isEmpty() && overdue.element().sequence <= ack.newest()) {
             Packet packet = overdue.remove();
             congestion.overdue(packet, ack.covers(packet.sequence), delays, now);
@@ -152,6 +152,11 @@ final class Path {
         return congested(now) && silence < CUT_SILENCE_NANOS && !(suspect() && excuse.wornOut(now));
     }
 
+    /** The same, and the jam loses packets. */
+    boolean overrun(long now) {
+        return congestion.jamOverflows(now) && jammed(now);
+    }
+
     private boolean congested(long now) {
         return congestion.cableJammed(now) || (congestion.jammed(now) && queuedLately(now));
     }
@@ -169,7 +174,7 @@ final class Path {
         if (congestion.jammed(now)) lostInJamAt = now;
         int bytes = missed.bytes > SAFE_BYTES ? missed.bytes : 0;
         // A full queue explains the loss, and a detour would load two more cables.
-        if (jammed(now) && excuse.cover(bytes, now)) return;
+        if (overrun(now) && excuse.cover(bytes, now)) return;
         if (strikes++ == 0) firstMissAt = missed.sentAt;
         lastMissAt = missed.sentAt;
         struckAt = now;

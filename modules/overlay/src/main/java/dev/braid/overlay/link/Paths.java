@@ -97,7 +97,7 @@ final class Paths {
         failingStandbys.add(failing, now);
         boolean poor = direct.cost() > 2 * direct.delays.leastRoundTripNanos() + 100 * Nanos.MILLI;
         if (choice.lead(now) == null) gamble(now);
-        else if (primary.isDirect() && direct.jammed(now)) sitOutJam(now);
+        else if (primary.isDirect() && (direct.sound() ? direct.jammed(now) : direct.overrun(now))) sitOutJam(now);
         else if (!primary.isDirect() || direct.suspect() || poor) widen(now);
         else keepStandbys(now);
     }
@@ -125,7 +125,7 @@ final class Paths {
 
     private void widen(long now) {
         troubledAt = now;
-        if (now - nominatedAt < RENOMINATE_NANOS || (primary.isDirect() && direct.jammed(now))) return;
+        if (now - nominatedAt < RENOMINATE_NANOS || (primary.isDirect() && direct.overrun(now))) return;
         nominate(reach == Reach.SITE ? 1 : reach == Reach.REGION ? 2 : MAX_OCEAN_DETOURS, now);
         nominatedAt = now;
         // If only the way back is cut, the data can still go straight.

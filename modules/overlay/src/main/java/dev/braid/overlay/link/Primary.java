@@ -56,8 +56,10 @@ final class Primary {
     void review(List<Path> paths, long now) {
         Path best = null;
         for (Path other : paths) {
-            boolean eligible =
-                    other != path && other.sound() && !heldDown(other, now) && !(path.jammed(now) && other.full(now));
+            boolean eligible = other != path
+                    && other.sound()
+                    && !heldDown(other, now)
+                    && !((path.sound() ? path.jammed(now) : path.overrun(now)) && other.full(now));
             if (eligible && (best == null || other.cost() < best.cost())) best = other;
         }
         // The last working path is never held down.
