@@ -98,6 +98,7 @@ The doubling did not recur at 79992af, so its cause is not known. That run still
 | 79992af | 49.9, 78.7; 41.5, 63.9 | Within a quarter | Failed |
 | One runner | Within a quarter; 42.9, 56.5 | 63.0, 82.1 | Failed |
 | And shared names | 55.6, 63.1; 41.8, 48.1 | 63.4, 72.2 | Passed |
+| The same again, on a busier machine | 57.8, 67.1; 45.7, 50.6 | 63.5, 74.0 | Passed |
 
-One run each. The twin's 82 MiB was probably measured while it made its snapshot, and nothing has changed there, so **the scenario can
+The twin's 82 MiB was probably measured while it made its snapshot, and nothing has changed there, so **the scenario can
 still fail** when a measurement falls in that half second.

@@ -40,3 +40,5 @@ those five once its site mate has been silent for 50 ms, and the rest after the 
 | Twelve real nodes at 30,000 rows/s, five freezes of 2.8 s, one run each on a busy machine | 2,030 | 1,874 |
 
 At first it fetched them at once, and did so over a full ocean cable beside a site mate that was well.
+The outside checker's `pause` ran once with this, on a machine with a load average near 190. Receipts took up to 5 s and most windows were
+late, so it says nothing about these figures. None was wrong or missing.
