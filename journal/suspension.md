@@ -145,6 +145,9 @@ would be stalled anyway. Beside a mate of an older release a node doesn't wait, 
 | `upgrade-rolling` from 79992af, once | Passed, with no late window |
 | `suspend-doubt`, whose node fails 3 s into the stall, once | Still refused, as it expects |
 | 400 seeds of `SuspensionTest`'s node that changes sides and fails at random | All consoles agreed. Two thirds were suspended. |
+| The outside checker's `site-restart` with 15 nodes, once each | Passed, with a worst window of 18.9 s against 21.4 s for 79992af |
+| The same with 45 nodes, three times, at load averages of 43 to 170 | **Failed**: statuses came late, and once windows did before any fault. So did 79992af, once. Nothing was wrong, missing or lost. |
+| Its `chaos`, once, at a load average of 125 | Invalid, with no window on time. Nothing was wrong, missing or lost. |
 | 300 default seeds of the simulator | All passed, with 127 suspensions confirmed. Their cuts are mostly too short for testimony to count. |
 
 A node that fails in the first 5 or 6 s of the stall, before its ceilings have come down, still holds the suspension up. So do two mates that both restart.
