@@ -120,6 +120,9 @@ No timer is on the path, and the loop's rests come to 0.0 ms. A member syncs thr
 The rest looks like waiting for a processor: all 1,000 probes send at one instant, and each hop between threads or members takes about 2 ms.
 The last 9 to 14 ms are the wait for the slowest of the three members, or for two votes.
 
+The window in which all sources say `last` is the slowest of a run. In three runs a site took its last batch after 123 to 149 ms, against 10 to 40 in the
+windows before, and sealed as quickly as ever from there. We suspect compiled code that meets `last` for the first time, in the nodes or the load generator, and have not shown it.
+
 We tried four changes. Windows took turns among them within a run, with 430 to 1,750 seals for each, on a machine with a load of 40 to 150.
 A console waits for the slowest site, so the table gives the change in that site's median, and in brackets in any site's.
 

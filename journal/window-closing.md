@@ -163,7 +163,8 @@ seconds costs 10 s. Waiting for such sources all the time that a member is down 
 
 The message goes to the peers in the cluster file too, since an empty disk has no catalog. On three real nodes, with the starting one starved, that case had made
 a probe late for 12 windows. We then froze a starting node for 1.7 s, from 0 to 800 ms after its port opened, on kept and empty disks. The probe was on time in
-11 of 12 starts. The exception was frozen at 0 ms, before the message's one round trip.
+11 of 12 starts. The exception was frozen at 0 ms, before the message's one round trip. So the port now opens 150 ms after the start, and 6 of 6 such starts were on time.
+At 79992af the probe was late in 8 of 8.
 
 ### A close that outlives its batch
 
@@ -192,7 +193,7 @@ last batch now counts as caught up.
 
 Seed 421032, one in 8,500 fresh ones: a new source sent its first batch to a member that was cut off. At the heal that member skipped ahead, and dropped the
 source because it could not see the seals in between. Its receipt still promised the next window. Now a first batch's receipt makes its source awaited, and
-records the window that it promised.
+records the window that it promised. Then 9,000 fresh seeds passed.
 
 ## What remains
 
@@ -200,5 +201,6 @@ records the window that it promised.
   node at a time can be late after a cut of the whole trio that ends before most others' next batches are 100 ms overdue.
 - A lone source that catches up elsewhere, and goes back to a member that is still frozen or cut off, and waits there for longer than the grace.
 - A lost batch goes unproved if the close's own record is damaged too, if another batch makes up the number, or if a later window closed whole. The resend is then late.
+- On a busy machine a dead probe often gets `failover_grace`, and such waits add up: `probe-churn` then misses its deadlines by tens of seconds.
 - The slow-clock rule is a heuristic. A brand-new source whose backlog drains at exactly real time, for reasons that no member
   sees, would be taken for one.
