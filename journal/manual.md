@@ -1,7 +1,7 @@
 # Running the manual
 
 A model that wrote none of the product followed the README and `docs/` as a new user would. The machine had 32 cores and was shared,
-with a load average between 15 and 150, so the times are upper bounds.
+with a load average between 15 and 210, so the times are upper bounds.
 
 ## The README's two commands
 
@@ -10,6 +10,7 @@ A fresh clone with an empty Maven cache and no `../shared`, kept to 2 cores. Chr
 | Commit | `demo --seconds 30`, with the build | `test` |
 | --- | --- | --- |
 | 79992af | First result after 79 s. The promises held. | 17.6 minutes. 883 tests, none failed, and 18 skipped for want of the recordings. |
+| 45dd6a6 | First result after 282 s, with the machine at its busiest. The promises held. | 20.2 minutes. 990 tests, none failed, and 18 skipped. |
 
 ## The examples
 
