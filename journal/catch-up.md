@@ -109,10 +109,10 @@ measured in the virtual world only.
 In that same real run, a site was cut off for 30 s, without caps. All 30 windows of `anomalies` reached the consoles within
 0.7 s of the heal, and those of `worst_prefixes` within 1.7 s.
 
-## What is left
+On real processes at ba60e33 the jam was smaller, but still there: 10 to 18 Mbit/s offered against the usual 4, and `anomalies` 23 s late.
+[Narrow cables](narrow-cables.md) has the cause and the cure.
 
-The flood's limit of 25 ms has been shown in the virtual world only, for frames in the catch-up lane. It has not been shown for
-whole replicas under a cap of 1.3.
+## A node that wakes
 
 In the outside checker's `lagging-replica`, one window took 602 ms, against about 300 around it, just as the frozen node
 woke. Our reading is that it first asks for its missed frames as needed, not yet knowing that its twin is ahead. Stretching
@@ -120,9 +120,6 @@ a burst that is much larger than the last helped little in a trial (small frames
 and was not kept. A node that has stood still for 3 s now asks for everything as catch-up for its first second. That was not
 measured alone.
 
-Another weak spot is a sender with no live bulk of its own to that region, such as one that only sends a snapshot. It falls
+A weak spot is a sender with no live bulk of its own to that region, such as one that only sends a snapshot. It falls
 back on the queues that it meets itself. With one of the two senders like that, large frames' p99 rose by 7 to 97 ms (one
 seed).
-
-On real processes at ba60e33, with every cable at 1.3 times its traffic for 70 s, the jam was smaller but still there. Regions offered 10 to 18 Mbit/s
-against the usual 4, `anomalies` ran up to 23 s late, and it had not recovered when the caps ended. So catching up under that cap remains unmeasured.

@@ -77,7 +77,14 @@ The outside checker with 45 processes on an idle machine with 32 cores, three ru
 The last row has one window that got much worse in every run, and the capped cut's worst hardly improved. The virtual world showed neither.
 In a traced `ocean-cut`, such windows fell on the bursts of routing changes, when that stream's frames grow from 700 bytes to 8 KB
 and travel as bulk. These runs had a burst in both spells. Our reading is that the sender with no copy also had no standby, and
-that a flow new to bulk went ahead of the small frames. 8336996 changes both. It never ran on real processes, and was taken out again
-so that the code stays what was audited.
+that a flow new to bulk went ahead of the small frames. The patch `standby-for-both` changes both. We later ran the checker's whole `dead-detour`
+with and without it, three times each in turn on an idle machine, just before 45dd6a6. The slow window was gone from both, so the patch stayed out:
+
+| `anomalies`, whole run, ms | p99 | Worst |
+| --- | --- | --- |
+| Without | 301, 303, 310 | 339, 306, 342 |
+| With | 313, 307, 306 | 319, 348, 381 |
+
+We don't know which of the changes in between removed it, or whether only the shorter scenario's timing of bursts and cuts provokes it.
 
 With only Oceania left as a way round, the paths alone take about 270 ms.

@@ -48,6 +48,42 @@ class FrameStreamsTest {
     }
 
     @Test
+    void aFarSenderStandsInForALateNearOneOnlyWhereTheCableHasRoom() {
+        var bystander = traffic.stream(50_000, "ams-3", "nyc-1");
+        traffic.stream(100_000, "ams-1", "ams-2", "nyc-1");
+        globe.cap("nyc", "ams", 0.55, 250);
+        globe.run(15);
+        long from = traffic.window();
+        for (int spell = 0; spell < 8; spell++) {
+            traffic.stuck.add("ams-2");
+            globe.run(2.5);
+            traffic.stuck.remove("ams-2");
+            globe.on("ams-2", _ -> traffic.taps.get("ams-2").forEach(Traffic.Tap::answer));
+            globe.run(0.5);
+        }
+        long[] delays = Traffic.delays(List.of(bystander), from);
+        System.out.printf(
+                "beside hedges: p50 %d, worst %d%n", Traffic.percentile(delays, 50), Traffic.percentile(delays, 100));
+        assertThat(Traffic.percentile(delays, 100)).isLessThan(1600);
+    }
+
+    @Test
+    void aNodeThatWakesAnswersFewOfTheProbesThatWaitedForIt() {
+        for (String sender : List.of("ams-2", "lon-1", "lon-2", "nyc-1", "nyc-2")) traffic.stream(300, sender, "ams-1");
+        globe.run(5);
+        globe.machine("ams-1").pause();
+        globe.run(30);
+        long before = globe.network.bytes(path -> path.from.name().equals("ams-1"));
+        globe.machine("ams-1").resume();
+        globe.run(0.0005);
+        long burst = globe.network.bytes(path -> path.from.name().equals("ams-1")) - before;
+        System.out.println("on waking: " + burst + " bytes");
+        assertThat(burst).isLessThan(4000);
+        globe.run(4);
+        assertThat(traffic.readers).allMatch(reader -> reader.next >= traffic.window() - 1);
+    }
+
+    @Test
     void losingASenderCostsOneSlowWindowAndAStandbyTakesOver() {
         var reader = traffic.stream(100_000, "ams-1", "nyc-1", "sfo-1", "nyc-2");
         globe.run(5.9);

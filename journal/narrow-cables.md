@@ -1,0 +1,80 @@
+# Narrow cables
+
+A healed replica must catch up under a cap of 1.3 times the live traffic, without moving the healthy path's p99 by 25 ms.
+[Pacing and the catch-up lane](catch-up.md) did that in the virtual world. On real processes the same cap collapsed with no replica behind at all.
+
+## What filled the cables
+
+We logged every datagram between regions with its kind, in the outside checker's 15 sites with all ten cables at 1.3 times their traffic
+([the scenario](../experiments/overlay/narrow.json)). The cables held 770 kB/s in all.
+
+| kB/s offered, at 79992af | Before the caps | 20 to 40 s into them |
+| --- | --- | --- |
+| Frames, first copies | 300 | 350 |
+| Frames sent again | 0 | 350 |
+| Probes | 5 | 120 |
+| Console nodes fetching late results from far peers | 0 | 280 |
+| Consumers asking replicas how they are doing | 0 | 130 |
+| Acknowledgements, copies and the rest | 170 | 330 |
+| In all | 475 | 1,560 |
+| Of which on detours, loading two cables | 115 | 820 |
+
+Sending again is harmless by itself. A cable collapses on packets that get through and are of no use. The virtual world had none of the
+layers above the overlay, and no bursts of routing changes, which is why it had recovered.
+
+| Change | Why |
+| --- | --- |
+| A jam belongs to a cable, not to the node | A flow of two packets a second could not tell a jam from a cut, and left for detours that were just as full. Now any flow's answer shows that the cable delivers. It also lets small frames keep their copies on clean detours when only one cable is full: their worst fell from 851-4,016 ms to 147. |
+| The least rate falls from 20 to 4 kB/s, and flows start out of step | Six flows at the least rate, or one packet of each at once, overran a cable of 25 kB/s. |
+| A backlog hastens while the queue is short | The head start for small frames had left it 5% of each second to drain in. |
+| Fewer questions and no fetching through a jam | See the table. |
+
+`anomalies` then took about 420 ms under those caps, where it had been 25 s late (one run each).
+
+## One cable, and a replica that is behind
+
+[The flood scenario](../scenarios/network/flood.yaml) has no detour, and the laggard's input is nearly half of the cable's traffic. Each run showed one more way for lateness to make traffic.
+
+| Run | What happened | Cure |
+| --- | --- | --- |
+| 1 | With nobody frozen, `worst_prefixes` fell 11 s behind. Its near sender was late only because its own input was paced over the cable, so consumers asked the far one for everything, over the same cable. | A near sender is late only a second after its last frame. |
+| 2 | That was not enough: 19 s. The cap's first overflow set off the same loop. Two needless stand-ins also began replays, because an old answer counted as silence. | Such a request is marked as a hedge, and the sender, who alone knows of the jam, sends it as catch-up. Each question gets its own time for an answer. |
+| 3 | Steady under the cap. But the placer had started a replacement, the frozen replica woke, and both caught up at once. `worst_prefixes` fell 64 s behind, and the placer took a starved node for a limping one. | Rations yield to the queue. A replica that consumers rely on is never demoted to catch-up. [The placer](placement.md) keeps one laggard, and excuses a lag that shrinks. |
+| 4 | Live traffic held, but on waking the node answered 30 s of old probes, overflowed the way back, and the lost acknowledgements made others resend: one window of 993 ms. | One answer for each peer. A backlog never raises the rate on a narrow cable. |
+| 5 | No rise in p99, but the laggard was still a few windows behind when the scenario leant on it after 143 s. | We had guessed that time, and the promise names none. The scenario now allows 193 s. |
+
+RESULTS
+
+## Why a ration
+
+The catch-up lane keeps out of the live traffic's part of the second. If the laggard's own input is most of the cable, what is left is less than
+it needs to stand still. The earlier answer, live traffic after 3 s without a gain, was the flood itself. But it can't go, since jitter
+also starves the lane, and the receiver can't tell the two apart. The sender can, so the receiver now only says that it insists.
+
+| Virtual world, cap of 1.3, 33 windows behind, three to six seeds | Rise in small frames' p99, ms | In large frames' | Takes, s |
+| --- | --- | --- | --- |
+| A ration of 1 window a second | up to 15 | 63 to 163 | over 180 |
+| 1.2 from the start | up to 18 | 82 to 163 | 110 to 143 |
+| 1.25, starting at a third and yielding to the queue | up to 34 | up to 170 | 120 to 145 |
+| **The same, and the lane grows slowly on a narrow cable** | up to 7 | up to 25 | 119 to 154 |
+
+We first blamed the gain for the large frames' rise. It was the step: while the laggard is away, the others shorten their spread. The rare
+lurch in the third row was the lane growing by 70% at a time into the next second's small frames, and could strike without any ration.
+
+A snapshot can't be rationed, so over a narrow cable a twin offers none for a history of up to two minutes.
+
+## What did not work
+
+| Idea | Result |
+| --- | --- |
+| Subtract a packet's own time on the cable from the queue that sets the spread | Large frames' p99 in a capped cut rose from 1,160-1,580 ms to 1,130-1,770. It is subtracted only for catch-up. |
+| Let any jam excuse silence | Busy machines look jammed, and starved nodes stayed on a cut path for 3 s. Now the jam must have lost a packet. Amid stalls, a cut's worst small frame took 504-562 ms, against 543-2,191 at 79992af. |
+| Take the loss of a burst's tail for overflow, to see a queue of 50 ms | Large frames' median doubled under loss in bursts. |
+| Believe one delay sample after a loss | No gain. What helped was to take any loss on a cable of under 1 Mbit/s for overflow: 0.82 to 1.24 times the usual bytes, against 1.07 to 1.43. |
+
+## What it cost, and what is left
+
+- With the Atlantic cut and its detours at 1.25 times their traffic, large frames' p99 is 1,190-1,330 ms, against 1,000-1,050 before (the same three seeds).
+- The first two seconds of a jam still look like a cut, and offer up to three times the usual traffic.
+- A replay reads every input for the stage's longest history. For `anomalies` that is 59 windows of measurements where 30 would do.
+- That a replica which consumers rely on is never demoted has no test of its own, and was seen only together with the other cures.
