@@ -111,12 +111,18 @@ public final class QueryCommand extends Group {
                                     ? "all"
                                     : replica.path("zone").asText(),
                             (replica.path("slice").asInt() + 1) + "/" + replica.path("slices"),
-                            replica.path("node").asText()
-                                    + (replica.path("serving").asBoolean() ? "" : " (catching up)"),
+                            replica.path("node").asText() + standing(replica),
                             replica.has("work_ms") ? replica.path("work_ms") + " ms" : "-",
                             Screen.bytes(replica.path("state_bytes")),
                             Screen.bytes(replica.path("input_bytes_per_s")),
                             Screen.bytes(replica.path("output_bytes_per_s"))));
         }
+    }
+
+    /** A lag of a window or two may be only the age of the report. */
+    private static String standing(JsonNode replica) {
+        if (!replica.path("serving").asBoolean()) return " (catching up)";
+        long behind = replica.path("windows_behind").asLong();
+        return behind > 2 ? " (" + behind + " windows behind)" : "";
     }
 }

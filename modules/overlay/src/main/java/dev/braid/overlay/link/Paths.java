@@ -61,8 +61,14 @@ final class Paths {
             if (all.get(i).id == ack.path()) all.get(i).acknowledged(ack, now);
     }
 
-    /** The peer has a new session. */
-    void restart(long now) {
+    /** The peer has a new session, which was heard of by this route. */
+    void restart(Route arrivedBy, long now) {
+        // A neighbour that is back needs none of the ways overseas that were tried for it, and each would be probed at
+        // once.
+        if (reach != Reach.WORLD && arrivedBy.isDirect()) {
+            for (Path path : List.copyOf(all)) if (!path.sound() && path != primary.path()) drop(path);
+            nominatedAt = now - Nanos.AGES;
+        }
         for (Path path : all) path.restart(now);
     }
 

@@ -4,6 +4,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.datagram.Header;
+import dev.braid.overlay.datagram.Route;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,7 +169,7 @@ public final class Peer implements Link {
         }
         heardAt = now;
         flushSoon();
-        if (verdict == Session.Verdict.PAIRED) restart(now);
+        if (verdict == Session.Verdict.PAIRED) restart(header.route(), now);
         if (packet != null) {
             packets.arrived(packet, now);
             paths.hint(header.route(), packet.back(), now);
@@ -182,9 +183,9 @@ public final class Peer implements Link {
         return true;
     }
 
-    private void restart(long now) {
+    private void restart(Route arrivedBy, long now) {
         packets.forgetArrivals();
-        paths.restart(now);
+        paths.restart(arrivedBy, now);
         links.restarted(this);
     }
 
