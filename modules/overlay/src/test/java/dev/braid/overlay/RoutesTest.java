@@ -82,6 +82,22 @@ class RoutesTest {
     }
 
     @Test
+    void aCutOfTheAnswersLeavesNoStandbyOnTheDirectCable() {
+        for (int calmSeconds = 0; calmSeconds < 24; calmSeconds += 3) {
+            var globe = new Globe(1, 5, 3);
+            var traffic = new Traffic(globe);
+            var reader = traffic.stream(500, "ams-1", "nyc-1");
+            globe.run(10.3);
+            globe.after(20, globe.cutOneWay("ams", "nyc"));
+            globe.run(20 + calmSeconds);
+            long from = traffic.window();
+            globe.cutOneWay("nyc", "ams");
+            globe.run(5);
+            assertThat(reader.worst(from)).as("after %d s", calmSeconds).isLessThan(250);
+        }
+    }
+
+    @Test
     void anIdleNodesTrafficDoesNotGrowWithTheCluster() {
         long small = idleBytesPerNodeAndSecond(30);
         long large = idleBytesPerNodeAndSecond(Integer.getInteger("sites", 100));

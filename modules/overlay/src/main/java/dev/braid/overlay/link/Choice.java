@@ -102,8 +102,11 @@ final class Choice {
         boolean jam = lead.congestion.jammed(now);
         Path spare = null;
         for (Path path : all) {
-            if (path == lead || path == direct || path.down() || !path.hasRoom(Lane.URGENT) || (jam && path.full(now)))
-                continue;
+            if (path == lead
+                    || path.forward.isDirect()
+                    || path.down()
+                    || !path.hasRoom(Lane.URGENT)
+                    || (jam && path.full(now))) continue;
             if (path.sound()) spare = spare == null || path.cost() < spare.cost() ? path : spare;
             else if (lead.suspect() && !jam && !sluggishness.noticeable(now)) copies.add(path);
         }
