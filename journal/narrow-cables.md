@@ -42,7 +42,7 @@ layers above the overlay, and no bursts of routing changes, which is why it had 
 | 3 | Steady under the cap. But the placer had started a replacement, the frozen replica woke, and both caught up at once. `worst_prefixes` fell 64 s behind, and the placer took a starved node for a limping one. | Rations yield to the queue. A replica that consumers rely on is never demoted to catch-up. [The placer](placement.md) keeps one laggard, and excuses a lag that shrinks. |
 | 4 | Live traffic held, but on waking the node answered 30 s of old probes, overflowed the way back, and the lost acknowledgements made others resend: one window of 993 ms. | One answer for each peer. A backlog never raises the rate on a narrow cable. |
 | 5 | No rise in p99, but the laggard was still a few windows behind when the scenario leant on it after 143 s. | We had guessed that time, and the promise names none. The scenario now allows 190 s. |
-| 6 | p99 rose by 16 ms, and the laggard arrived after 155 s. But our proof of that, freezing the other replica, was a second fault under the cap: a trio lost a member, both others sent everything, and windows took up to 4 s. | `braid query explain` now shows a replica's lag, and the scenario asks it. That second fault is still late. |
+| 6 | p99 rose by 16 ms, and the laggard arrived after 155 s. But our proof of that, freezing the other replica, was a second fault under the cap: a trio lost a member, both others sent everything, and windows took up to 4 s. | `braid query explain` now shows that a replica is behind, and the scenario asks it. That second fault is still late. |
 
 RESULTS
 

@@ -13,7 +13,7 @@ steps:
   - {at: 5, do: braid, run: query explain anomalies, prints: 'oceania +1/1 +(?<twin>(ams|lon|fra)-\d)[^\n]*\n +oceania +1/1 +syd-\d'}
   - {at: 10, do: impair, lasting: 290, paths: {between: [oceania, europe], times_usual: 1.3, mbit: 0.2, queue_ms: 250}}
   - {at: 70.4, do: pause, nodes: "${twin}", lasting: 30}
-  - {at: 110, do: braid, run: query explain anomalies, prints: 'oceania +1/1 +${twin} \(\d\d windows behind'}
+  - {at: 110, do: braid, run: query explain anomalies, prints: 'oceania +1/1 +${twin} \(behind'}
   - {at: 290, do: braid, run: query explain anomalies, prints: 'oceania +1/1 +${twin} +\d', never: 'behind|catching up'}
 phases:
   capped: {from: 30, until: 69}

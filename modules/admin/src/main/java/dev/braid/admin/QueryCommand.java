@@ -119,10 +119,8 @@ public final class QueryCommand extends Group {
         }
     }
 
-    /** A lag of a window or two may be only the age of the report. */
     private static String standing(JsonNode replica) {
         if (!replica.path("serving").asBoolean()) return " (catching up)";
-        long behind = replica.path("windows_behind").asLong();
-        return behind > 2 ? " (" + behind + " windows behind)" : "";
+        return replica.path("caught_up").asBoolean(true) ? "" : " (behind)";
     }
 }

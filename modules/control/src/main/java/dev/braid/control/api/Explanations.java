@@ -8,7 +8,6 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.Topology;
 import dev.braid.control.placement.Layout;
 import dev.braid.control.placement.Survey;
-import dev.braid.control.placer.Progress;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Copy;
 import dev.braid.control.state.Draft;
@@ -127,10 +126,10 @@ final class Explanations {
             ObjectNode line = NetworkPages.describe(replica, replicas.addObject());
             if (report != null)
                 line.put("work_ms", (double) Math.round((double) report.workNanosPerWindow() / 1e5) / 10)
+                        .put("caught_up", report.caughtUp())
                         .put("state_bytes", report.stateBytes())
                         .put("input_bytes_per_s", report.inputBytesPerWindow())
                         .put("output_bytes_per_s", report.outputBytesPerWindow());
-            Json.putOptional(line, "windows_behind", Progress.replicaBehind(office.view(), query, Copy.of(replica)));
             traffic.add(state.topology(), trial, replica);
         }
         return page.put("frames_per_s", traffic.frames).put("frames_between_regions_per_s", traffic.betweenRegions);
