@@ -16,4 +16,4 @@ consoles: {count: 3, sites: 2, queries_each: 2}
 queries: {lanternet: [anomalies, region_health]}
 steps:
   - {at: 110, do: braid, run: query explain anomalies, prints: 'europe +4/[4-6]', within: 5}
-expect: {timed: false, checked_windows: 5}
+expect: {timed: false, checked_windows: 130}
