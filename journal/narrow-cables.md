@@ -44,7 +44,14 @@ layers above the overlay, and no bursts of routing changes, which is why it had 
 | 5 | No rise in p99, but the laggard was still a few windows behind when the scenario leant on it after 143 s. | We had guessed that time, and the promise names none. The scenario now allows 190 s. |
 | 6 | p99 rose by 16 ms, and the laggard arrived after 155 s. But our proof of that, freezing the other replica, was a second fault under the cap: a trio lost a member, both others sent everything, and windows took up to 4 s. | `braid query explain` now shows that a replica is behind, and the scenario asks it. That second fault is still late. |
 
-RESULTS
+| Commit | p99 under the cap, ms | While catching up | Worst of any query then | Notes |
+| --- | --- | --- | --- | --- |
+| 79992af, the naive choice | 1,327 | 4,959 | 142 s | `worst_prefixes` was 23 s late before the freeze. A busy machine. |
+| 45dd6a6 (run 5) | 277 | 246 | 1.2 s | |
+| 7f4de01 (run 6) | 232 | 248 | 1.5 s | One window took 451 ms at the waking. Its neighbours probed every way overseas that they had tried for it, and now forget those. |
+| Just before abe5921 | 248 | **324** | 1.3 s | Failed. We had started a build and a second cluster on its eight cores, from when the delays rose. |
+| 6c9b9df | 290 | 273 | 1.2 s | Held, on a machine that was busier in the first phase |
+QUIET
 
 ## Why a ration
 

@@ -54,6 +54,7 @@ And new slices that joined beside the old ones could pass a node's limit themsel
 Twelve real nodes with 224 MB heaps went from 24,000 to 240,000 rows/s at once, over 3 million prefixes (`scenarios/surge.yaml`).
 At 79992af the query was stopped. Now the stage ran as four slices 3 s after its replicas gave up, and no window was missing. In two runs the worst
 took 4.4 and 4.3 s. Both had a second such split a minute later, when an ordinary split to six slices crowded the four out.
+Those runs compared only the last five windows with the oracle. A third, at 6c9b9df on a busy machine, compared all of them: they were exact, and the worst took 8.5 s.
 
 **Still open.** Ordinary splits and moves can put two slices on one node. In the simulator that stopped a query at the most slices allowed,
 although it survived a higher load, where the split was made at once. A penalty of 60 ms for it changed nothing there, and was left out.
