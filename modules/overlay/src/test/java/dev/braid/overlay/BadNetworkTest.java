@@ -188,6 +188,15 @@ class BadNetworkTest {
     }
 
     @Test
+    void tryingATooNarrowLinkAgainMakesNoFrameLate() {
+        globe.cap(AMERICA, EUROPE, 0.4 * job.usualMegabits(AMERICA, EUROPE), 100);
+        globe.run(20);
+        job.begin();
+        globe.run(150);
+        expect("overload, with several trials", 250, 300, 2000);
+    }
+
+    @Test
     void theLongestPathsWithLossAndACut() {
         globe.delays(20, 300);
         globe.changeWide(path -> path.loss = 0.01);

@@ -10,6 +10,8 @@ final class Congestion {
     private static final long SLOW_PACKET_NANOS = 12 * Nanos.MILLI;
 
     private static final long OVERFLOW_QUEUE_NANOS = 150 * Nanos.MILLI;
+    private static final long DROPPED_TAIL_QUEUE_NANOS = 450 * Nanos.MILLI;
+    private static final int LEAST_TAIL_PACKETS = 3;
     /** More than this is taken for overflow even with no queue in sight, since some bottlenecks hardly buffer. */
     private static final double MAX_RANDOM_LOSS = 0.35;
 
@@ -115,10 +117,28 @@ final class Congestion {
         // The queue would have grown longer than it could show.
         if (packet.lane == Lane.BULK) spread.sawQueue(delays.standingQueueNanos() + OVERFLOW_QUEUE_NANOS);
         if (packet.sentAt - overflowAt <= 0) return;
+        overflowed(packet, now);
+        flightLimit.overflowed(Math.max(flightBytes, packet.flightBytes));
+    }
+
+    private void overflowed(Packet packet, long now) {
         if (!overflowedLately(now) || spread.usedShare() < 0.9) overflowingSince = now;
         overflowAt = now;
-        if (now - overflowingSince > 2 * Nanos.SECOND) overloadAt = now;
-        flightLimit.overflowed(Math.max(flightBytes, packet.flightBytes));
+        // Bulk that comes back from its detours is a trial, and one overflow settles it.
+        boolean relapse = packet.lane == Lane.BULK && now - overloadAt < 2 * OVERLOAD_MEMORY_NANOS;
+        if (relapse || now - overflowingSince > 2 * Nanos.SECOND) overloadAt = now;
+    }
+
+    /**
+     * A short queue passes the head of a burst and drops the rest, so it shows in one answer and is then a silence. Either
+     * sign alone has other causes, but the two together are overflow.
+     */
+    void timedOut(Packet first, int packets, Delays delays, long now) {
+        long queue = delays.newestQueueNanos() - delays.peerStallNanos();
+        boolean tail = reach == Reach.WORLD && first.lane == Lane.BULK && packets >= LEAST_TAIL_PACKETS;
+        if (!tail || queue < QUEUE_IN_SIGHT_NANOS || overflowedLately(now) || jammed(now)) return;
+        spread.sawQueue(queue + DROPPED_TAIL_QUEUE_NANOS);
+        overflowed(first, now);
     }
 
     private void blameJam(long now) {

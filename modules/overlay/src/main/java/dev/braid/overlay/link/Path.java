@@ -211,7 +211,7 @@ final class Path {
         Packet largest = flight.element();
         for (Packet packet : flight) if (packet.bytes > largest.bytes) largest = packet;
         strike(largest, now);
-
+        congestion.timedOut(flight.element(), flight.size(), delays, now);
         abandon();
     }
 
