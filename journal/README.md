@@ -10,8 +10,8 @@ of the decision. [Performance](../docs/performance.md) has the current ones, and
 | Ingest agreement | [ingest-agreement](ingest-agreement.md) | [catalog](catalog.md) |
 | Window closing | [window-closing](window-closing.md) | [suspension](suspension.md) |
 | Frames and duplicates | [frames-and-duplicates](frames-and-duplicates.md) | [replica-recovery](replica-recovery.md), [stand-ins](stand-ins.md) |
-| Transport and coding | [transport-and-coding](transport-and-coding.md) | [small-frames](small-frames.md) |
-| Detours | [detours](detours.md) | [single-faults](single-faults.md) |
+| Transport and coding | [transport-and-coding](transport-and-coding.md) | [small-frames](small-frames.md), [short-queues](short-queues.md) |
+| Detours | [detours](detours.md) | [single-faults](single-faults.md), [real-networks](real-networks.md) |
 | Catch-up | [catch-up](catch-up.md) | [narrow-cables](narrow-cables.md), [background-work](background-work.md) |
 | Placement | [placement](placement.md) | [pacing](pacing.md), [operations](operations.md) |
 | The query engine | [query-engine](query-engine.md) | [sql-planning](sql-planning.md), [query-memory](query-memory.md), [incidents](incidents.md) |

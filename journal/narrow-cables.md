@@ -51,7 +51,6 @@ layers above the overlay, and no bursts of routing changes, which is why it had 
 | 7f4de01 (run 6) | 232 | 248 | 1.5 s | One window took 451 ms at the waking. Its neighbours probed every way overseas that they had tried for it, and now forget those. |
 | Just before abe5921 | 248 | **324** | 1.3 s | Failed. We had started a build and a second cluster on its eight cores, from when the delays rose. |
 | 6c9b9df | 290 | 273 | 1.2 s | Held, on a machine that was busier in the first phase |
-QUIET
 
 ## Why a ration
 
@@ -85,4 +84,5 @@ A snapshot can't be rationed, so over a narrow cable a twin offers none for a hi
 - With the Atlantic cut and its detours at 1.25 times their traffic, large frames' p99 is 1,190-1,330 ms, against 1,000-1,050 before (the same three seeds).
 - The first two seconds of a jam still look like a cut, and offer up to three times the usual traffic.
 - A replay reads every input for the stage's longest history. For `anomalies` that is 59 windows of measurements where 30 would do.
+- `CatchUpTest`'s case of a replica that insists is at its limit. It passes on its own seed, and on seed 3 takes 915 ms where 896 are allowed.
 - That a replica which consumers rely on is never demoted has no test of its own, and was seen only together with the other cures.

@@ -81,6 +81,7 @@ loses 5% at random. These are the bytes offered to that cable, over its usual on
 A log of every packet at 8f685c5 showed why. So short a queue drops the tail of a burst before two answers in a row have shown it.
 The sender resent at its old pace for 2 s, and later took the overflow for 4% of random loss.
 The scenario still fails. At 3b743ec much of the bulk also stayed on detours long after the cap, so the lossy cable was offered less, not more.
+[Short queues](short-queues.md) has what was tried next.
 
 The scenario's first two forms measured the wrong thing. One had the loss before the cap, so the cap inherited its repair symbols. The
 other counted the bytes of all cables, where each byte on a detour counts twice.
@@ -96,6 +97,7 @@ It needs three free cores, so it suffered most from the machine.
 | 8f685c5 | 3.9 | 1,198 | Held |
 | 3515b55, three runs, and ac37d54 | 4 to 33 | **6,200 to 11,900** | Starved: windows were slow or late before the cut |
 | 3b743ec | **0** | 1,005 | All on time, but no relay was full, so the scenario failed for want of evidence |
+| 855abe1 | **0** | p99 993 | The same. Relays turned away ten claims ahead of the cut, and then had no bytes to refuse. |
 
 - After the heal, a short detour works again. Bulk is split only over detours of similar length, so the long ones that had carried 60% of it
   were dropped, and two relays overflowed while the direct path was still held down.
