@@ -85,4 +85,4 @@ A snapshot can't be rationed, so over a narrow cable a twin offers none for a hi
 - The first two seconds of a jam still look like a cut, and offer up to three times the usual traffic.
 - A replay reads every input for the stage's longest history. For `anomalies` that is 59 windows of measurements where 30 would do.
 - `CatchUpTest`'s case of a replica that insists is at its limit. It passes on its own seed, and on seed 3 takes 915 ms where 896 are allowed.
-- That a replica which consumers rely on is never demoted has no test of its own, and was seen only together with the other cures.
+- `UrgencyTest` holds that a replica which consumers rely on is never demoted. On real processes that was seen only together with the other cures.
