@@ -1,4 +1,4 @@
-about: The scenario suspend-faults, whose suspension is refused because the placer was a console node. Here it is forced.
+about: The scenario suspend-faults, with the suspension forced.
 duration: 90
 cluster: {cities: [ams, nyc, sin, syd]}
 steps:
