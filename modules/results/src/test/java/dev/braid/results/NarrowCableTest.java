@@ -5,16 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Partition;
 import dev.braid.world.Bottleneck;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A region's twin lies across an ocean, and its input is most of what the cable carries. */
 class NarrowCableTest {
     private static final Partition REGION_A = new Partition(1, ToyQuery.REGION_STAGE, "a", 0, 1);
 
-    private final Rig rig = new Rig(1);
+    private Rig rig;
 
     @Test
     void aWokenTwinCatchesUpWithoutDelayingConsoles() {
+        assertThat(riseOfTheWorstDelay(1)).isLessThanOrEqualTo(25);
+    }
+
+    /** One seed can pass by luck. In about one of seven, a few windows are still slower, as docs/overlay.md says. */
+    @Test
+    void andThatIsNoLuckOfTheSeed() {
+        assertThat(LongStream.rangeClosed(2, 16).map(this::riseOfTheWorstDelay).filter(rise -> rise > 25))
+                .hasSizeLessThanOrEqualTo(4);
+    }
+
+    private long riseOfTheWorstDelay(long seed) {
+        rig = new Rig(seed);
         rig.knobs.values().forEach(knobs -> {
             knobs.stateBytes = 1_000_000;
             knobs.extraSiteBytes = 30_000;
@@ -43,7 +56,7 @@ class NarrowCableTest {
                 "worst %d ms, and %d while catching up for %d s%n",
                 healthy, rig.worstDelayFrom(from), rig.now() - from);
         assertThat(rig.report("b2-3", REGION_A).caughtUp()).isTrue();
-        assertThat(rig.worstDelayFrom(from)).isLessThanOrEqualTo(healthy + 25);
+        return rig.worstDelayFrom(from) - healthy;
     }
 
     private long bytesOverTheCable() {

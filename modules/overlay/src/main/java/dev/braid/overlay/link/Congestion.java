@@ -49,7 +49,7 @@ final class Congestion {
         flightLimit = new FlightLimit(reach);
         // A detour's traffic comes on top of what its cables carried before, so it starts with care.
         spread = new Spread(reach != Reach.WORLD ? 0 : (detour ? 350 : 100) * Nanos.MILLI, random, now);
-        leftovers = new Leftovers(reach, live, random, now);
+        leftovers = new Leftovers(reach, live, firstCable, random, now);
         bulkPacer = new Pacer(8 * Nanos.MILLI, now);
         overflowAt = overloadAt = now - Nanos.AGES;
     }

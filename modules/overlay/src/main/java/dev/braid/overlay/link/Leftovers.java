@@ -21,6 +21,7 @@ final class Leftovers {
     private final RandomGenerator random;
     private final Pacer pacer;
     private final Timetable live;
+    private final Cable cable;
     private final Timetable queued;
     private double bytesPerSecond;
     private long slowedAt;
@@ -28,8 +29,9 @@ final class Leftovers {
     private long changedAt;
     private long sentAt;
 
-    Leftovers(Reach reach, Timetable live, RandomGenerator random, long now) {
+    Leftovers(Reach reach, Timetable live, Cable cable, RandomGenerator random, long now) {
         this.live = live;
+        this.cable = cable;
         this.random = random;
         queueLimitNanos = (reach == Reach.WORLD ? 20 : 40) * Nanos.MILLI;
         initial = reach == Reach.WORLD ? 25_000 : 1_000_000;
@@ -55,9 +57,9 @@ final class Leftovers {
         pacer.spend(bytes, bytesPerSecond, now);
     }
 
-    /** Where live traffic needs most of the second, the cable is known to be narrow. */
+    /** Live traffic that needs most of the second shows it too, but that may have paused with the receiver. */
     private boolean narrow(long now) {
-        return live.takenShare(now) > 0.75;
+        return cable.narrow(now) || live.takenShare(now) > 0.75;
     }
 
     /** Learns from the queue that a catch-up packet met. */

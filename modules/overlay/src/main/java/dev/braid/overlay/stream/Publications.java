@@ -24,7 +24,7 @@ public final class Publications {
     /** Subscribers repeat their demand every two seconds at most. */
     private static final long LEASE_NANOS = 6 * Nanos.SECOND;
 
-    private static final long FRAMES_READY_MILLIS = 20;
+    private static final long RATIONS_AT_MILLIS = 50;
     private static final long REOPEN_NANOS = 200 * Nanos.MILLI;
 
     private final Loop loop;
@@ -81,11 +81,11 @@ public final class Publications {
         if (demand.need() != Need.LEFTOVERS) awaitRations();
     }
 
-    /** Rations leave when live frames do, so that they are paced with them. */
+    /** Rations leave just after the first small frames, and are then paced with the live bulk. */
     private void awaitRations() {
         // A timer may ring a little early by the wall clock, which must not make two rounds of one.
         long wall = loop.wallMillis();
-        long due = Windows.endMillis(Windows.of(wall - FRAMES_READY_MILLIS / 2)) + FRAMES_READY_MILLIS;
+        long due = Windows.endMillis(Windows.of(wall - RATIONS_AT_MILLIS / 2)) + RATIONS_AT_MILLIS;
         rations.noLaterThan(loop.nanos() + (due - wall) * Nanos.MILLI);
     }
 

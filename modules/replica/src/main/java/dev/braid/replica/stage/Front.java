@@ -65,7 +65,9 @@ final class Front {
 
     /** Whether its output is right, and neither the clock nor a consumer says that it should be further. */
     boolean onTime() {
-        return live != null && live.right() && (live.next() >= assignment.limit() || !behind(live));
+        return live != null
+                && live.right()
+                && (live.next() >= assignment.limit() || !(behind(live) || headway.eases()));
     }
 
     /** A query that is only just beginning has no history to ask anybody about. */
@@ -99,14 +101,15 @@ final class Front {
         // A replay that starts slowly would be begun again and again for a gain of a few windows.
         long slack = SLACK_WINDOWS + (before.right() ? 0 : before.gives() - origins.startFor(before.gives()));
         if (urgency.decided(twins)) moveTo(target, target - before.next() - slack, twins);
-        if (before.equals(live)) before.pace(headway.adjust(urgency.pace(before.next(), before.gives(), twins)));
+        if (before.equals(live))
+            before.pace(headway.adjust(urgency.pace(before.next(), before.gives(), twins, headway.eases())));
     }
 
     /** Moves a run that is still building its history back, if live consumers turn out to need an earlier window. */
     boolean backTo(long window, Twins twins) {
         if (live == null || live.right() || frontWant(window) != window) return false;
         if (assignment.unbounded() || !origins.reaches(window)) return false;
-        replayTo(window, urgency.pace(origins.startFor(window), window, twins));
+        replayTo(window, urgency.pace(origins.startFor(window), window, twins, false));
         return true;
     }
 
@@ -167,7 +170,7 @@ final class Front {
             fetch = new SnapshotFetch(assignment, donor.node());
         } else if (replayCost != Long.MAX_VALUE && replayCost <= budget) {
             if (live != null) headway.jump();
-            replayTo(target, headway.adjust(urgency.pace(origins.startFor(target), target, twins)));
+            replayTo(target, headway.adjust(urgency.pace(origins.startFor(target), target, twins, false)));
         }
     }
 

@@ -8,6 +8,9 @@ final class Headway {
     /** Long enough for the catch-up lane to gather speed across an ocean. */
     static final long PATIENCE_NANOS = 3_000_000_000L;
 
+    /** Time enough for a ration to gain the last windows. */
+    private static final long EASING_NANOS = 15_000_000_000L;
+
     private static final long BREAK_NANOS = 1_000_000_000;
 
     private long observedNanos;
@@ -15,6 +18,8 @@ final class Headway {
     private long lagThen;
     private boolean starved;
     private boolean jumped;
+    private long farBehindNanos;
+    private boolean easing;
 
     /** Notes by how many windows the twin leads. A break in these calls means that the replica was on time, or paused. */
     void observe(long lag, long now) {
@@ -28,6 +33,13 @@ final class Headway {
             sinceNanos = now;
         }
         starved |= now - sinceNanos > PATIENCE_NANOS;
+        if (lag >= Urgency.SLACK_WINDOWS) farBehindNanos = now;
+        easing = starved && lag > 0 && (easing || lag >= Urgency.SLACK_WINDOWS) && now - farBehindNanos < EASING_NANOS;
+    }
+
+    /** Whether it should keep to its ration until it is level. The last two windows at once would fill a narrow cable. */
+    boolean eases() {
+        return easing;
     }
 
     /** A replica with little history jumps ahead whenever it lags, which hides that it never arrives. */

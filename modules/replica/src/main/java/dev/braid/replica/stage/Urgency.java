@@ -60,11 +60,15 @@ final class Urgency {
         return stuck() || observedNanos - troubleSinceNanos > START_ANYWAY_NANOS;
     }
 
-    /** The pace for a run that is at {@code next}, and is going to give windows from {@code gives} on. */
-    Pace pace(long next, long gives, Twins twins) {
+    /**
+     * The pace for a run that is at {@code next}, and is going to give windows from {@code gives} on.
+     *
+     * @param easing see {@link Headway#eases}
+     */
+    Pace pace(long next, long gives, Twins twins, boolean easing) {
         // A twin beyond a narrow cable may be ahead and yet of no use to the consumers.
         boolean reliedOn = wantedIsNeeded && wanted == next && observedNanos - wokenNanos > START_ANYWAY_NANOS;
-        boolean passed = twins.servingNext() >= next + SLACK_WINDOWS && !reliedOn;
+        boolean passed = twins.servingNext() >= next + (easing ? 1 : SLACK_WINDOWS) && !reliedOn;
         boolean holdsUp = next == gives && wanted < next + SLACK_WINDOWS;
         if (holdsUp && observedNanos - troubleSinceNanos < DOUBT_NANOS) {
             if (passed) return Pace.WAVERING;

@@ -56,6 +56,6 @@ class UrgencyTest {
             world.runFor(Duration.ofMillis(100));
             urgency.observe(wanted, needed);
         }
-        return urgency.pace(next, next, twins);
+        return urgency.pace(next, next, twins, false);
     }
 }
