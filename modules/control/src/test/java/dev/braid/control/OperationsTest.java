@@ -79,6 +79,23 @@ class OperationsTest {
     }
 
     @Test
+    void aWrongClockIsReportedButAReportThatWasHeldUpIsNot() {
+        rig.run(10);
+        rig.oneWayMillis =
+                (from, to) -> from.name().equals("oceania1") && !from.equals(to) ? 2500 : Maps.oneWayMillis(from, to);
+        rig.run(2);
+        rig.oneWayMillis = Maps::oneWayMillis;
+        for (int look = 0; look < 30; look++) {
+            rig.run(0.2);
+            assertThat(rig.requestAt(rig.placer(), "GET", "status", "").json().toString())
+                    .doesNotContain("clock-wrong");
+        }
+        rig.machine(new NodeId("oceania1-2")).stepClock(-2500);
+        rig.run(10);
+        assertThat(rig.get("status").toString()).containsPattern("The clock of oceania1-2 is off by -2[45]");
+    }
+
+    @Test
     void aQueryThatStartsLaterDoesNotHoldUpADrain() {
         rig.ok("POST", "queries?from=" + (window() + 3000), "light:later");
         NodeId host = replicasOf(rig.query("later")).getFirst().node();

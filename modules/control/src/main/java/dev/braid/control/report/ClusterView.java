@@ -18,7 +18,9 @@ import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,14 +36,15 @@ public final class ClusterView {
     private static final long CONTRADICTION_NANOS = Seconds.nanos(2);
     private static final long LATE_NANOS = Seconds.nanos(1.5);
     private static final int KEPT_DIGESTS = 32;
+    private static final int KEPT_ORIGINS = 3;
 
     private static final class Seen {
         long mentionedNanos;
         long aliveNanos;
         long reportNanos;
 
-        /** What its clock would have said when this node's monotonic clock read zero. */
-        long originMillis;
+        /** What its clock would have said when this node's monotonic clock read zero, by its last few reports. */
+        final ArrayDeque<Long> originsMillis = new ArrayDeque<>();
 
         double load;
         Health said = Health.UNKNOWN;
@@ -91,7 +94,7 @@ public final class ClusterView {
                 if (group.stream().allMatch(this::isOverdue)) post.send(group.get(polls % group.size()), Kind.POLL);
         long[] origins = nodes.values().stream()
                 .filter(seen -> seen.report != null && seen.said == Health.UP)
-                .mapToLong(seen -> seen.originMillis)
+                .mapToLong(seen -> seen.originsMillis.getLast())
                 .sorted()
                 .toArray();
         if (origins.length > 0) originMillis = OptionalLong.of(origins[origins.length / 2]);
@@ -191,9 +194,13 @@ public final class ClusterView {
         return millis() - Seconds.toMillis(loop.nanos() - nanos);
     }
 
+    /** The least error that its last few reports show, since one that was held up on its way looks like a slow clock. */
     public long clockErrorMillis(NodeId node) {
         Seen seen = nodes.get(node);
-        return seen == null || seen.report == null ? 0 : seen.originMillis - originMillis.orElse(seen.originMillis);
+        if (seen == null || seen.originsMillis.size() < KEPT_ORIGINS || originMillis.isEmpty()) return 0;
+        long median = originMillis.getAsLong();
+        return Collections.min(seen.originsMillis, Comparator.comparingLong(origin -> Math.abs(origin - median)))
+                - median;
     }
 
     private void watch() {
@@ -255,7 +262,8 @@ public final class ClusterView {
         seen.load += (report.loadPercent() / 100.0 - seen.load) / (seen.report == null ? 1 : 4);
         seen.report = report;
         seen.reportNanos = thenNanos;
-        seen.originMillis = report.wallMillis() - Seconds.toMillis(thenNanos);
+        seen.originsMillis.addLast(report.wallMillis() - Seconds.toMillis(thenNanos));
+        if (seen.originsMillis.size() > KEPT_ORIGINS) seen.originsMillis.removeFirst();
         for (Replicas.Report replica : report.replicas()) {
             if (replica.digests().isEmpty()) continue;
             NavigableMap<Long, Digest> known =
