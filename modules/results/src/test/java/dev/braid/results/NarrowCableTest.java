@@ -19,7 +19,7 @@ class NarrowCableTest {
         assertThat(riseOfTheWorstDelay(1)).isLessThanOrEqualTo(25);
     }
 
-    /** One seed can pass by luck. In about one of seven, a few windows are still slower, as docs/overlay.md says. */
+    /** One seed can pass by luck. In about one of six, a few windows are still slower, as docs/overlay.md says. */
     @Test
     void andThatIsNoLuckOfTheSeed() {
         assertThat(LongStream.rangeClosed(2, 16).map(this::riseOfTheWorstDelay).filter(rise -> rise > 25))

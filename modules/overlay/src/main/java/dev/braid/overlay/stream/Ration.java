@@ -10,13 +10,13 @@ import dev.braid.overlay.link.Nanos;
  */
 final class Ration {
     /** Where that lane finds no gap, the ration grows by this much of a window, so that catching up always ends. */
-    private static final double LEAST_GAIN = 0.25;
+    private static final double LEAST_GAIN = 0.27;
 
     private static final long CROWDED_NANOS = 60 * Nanos.MILLI;
     private static final long FULL_NANOS = 150 * Nanos.MILLI;
     private static final double STEP = 0.025;
     private static final double LEAST_SCALE = 0.1;
-    private static final double FIRST_SCALE = 0.3;
+    private static final double FIRST_SCALE = 0.55;
 
     private boolean unlimited;
     private double scale = FIRST_SCALE;
