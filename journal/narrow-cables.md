@@ -51,6 +51,8 @@ layers above the overlay, and no bursts of routing changes, which is why it had 
 | 7f4de01 (run 6) | 232 | 248 | 1.5 s | One window took 451 ms at the waking. Its neighbours probed every way overseas that they had tried for it, and now forget those. |
 | Just before abe5921 | 248 | **324** | 1.3 s | Failed. We had started a build and a second cluster on its eight cores, from when the delays rose. |
 | 6c9b9df | 290 | 273 | 1.2 s | Held, on a machine that was busier in the first phase |
+| 532d57a, two runs | 252, 417 | 222, 214 | p99 1.0 and 1.1 s | **Failed:** the laggard was still behind after 190 s. [See below](#a-test-that-passed-by-luck). |
+| bb6e068, two runs | 239, 231 | 224, 224 | p99 1.0 and 1.4 s | Held, beside other work |
 
 ## Why a ration
 
@@ -70,6 +72,40 @@ lurch in the third row was the lane growing by 70% at a time into the next secon
 
 A snapshot can't be rationed, so over a narrow cable a twin offers none for a history of up to two minutes.
 
+## A test that passed by luck
+
+`NarrowCableTest` is the flood in the virtual world, with real replicas. It is stricter than the demand, as it holds the worst window to the
+25 ms, not the p99. An [unrelated change](short-queues.md) made it fail, by 7 ms. Taking that change back would have passed it, but 30 seeds
+showed that most failed either way. A log of the cable's packets had three causes.
+
+| When | Cause | Cure |
+| --- | --- | --- |
+| In the first seconds | The lane judged a cable narrow by its own node's live traffic, and that had stopped along with the receiver. Several senders each grew by 70% a round, until the queue overflowed. | It also goes by what the node remembers of the cable. |
+| In the last second | At two windows behind, the replica counted as on time, and both came at once as live traffic. | It keeps to its ration until it is level with its twin, for 15 s at most. |
+| Throughout | Rations left just before the small frames, which then waited behind them. | They leave 30 ms later. |
+
+| Variant | Seeds with a rise over 25 ms | Median rise, ms | Mean time, s |
+| --- | --- | --- | --- |
+| Before the unrelated change, and after | 18 and 19 of 30 | 30 and 40 | 164 |
+| The first two cures | 8 of 30 | 11 | 180 |
+| Those, and rations wait 150 ms | 4 of 30 | 0 | 215 |
+| All three cures (532d57a) | 8 of 60 | -8 | 170 |
+| Those, gaining 0.35 windows a second | 19 of 40 | 20 | 137 |
+| Those, gaining 0.45 | 40 of 40 | 164 | 172 |
+| Those, with a first ration of 0.8 windows, not 0.3 | 34 of 40 | 68 | 180 |
+| **Those, gaining 0.27, with a first ration of 0.55** (bb6e068) | 10 of 60, and 10 of 60 seeds that no choice had seen | -4, -13 | 161, 160 |
+
+We took the three cures for enough, and on real processes they were too slow. The first seconds' flood had also been feeding the laggard. Without
+it, the lag grew from 32 windows to 45 while the ration crept up. The last row's larger first ration wins that back.
+
+One seed in six still has a few slower windows, by up to 345 ms. The traces that we read showed two causes:
+
+- A trial by the lane or the ration makes 100 ms of queue. The cable then counts as jammed, and live bulk waits for its head start.
+- A flow moves to a detour through its own region. That crosses the same cable, but counts as another, wide one, so its ration has no limit.
+
+A third probably explains the rises at 4 s after the waking: a sender that has never met the queue itself gives all that is insisted on.
+The test keeps its seed and limit. A second one now allows 4 of 15 further seeds to miss. That limit was chosen knowing the results: the old code misses 9, and today's 2.
+
 ## What did not work
 
 | Idea | Result |
@@ -84,5 +120,5 @@ A snapshot can't be rationed, so over a narrow cable a twin offers none for a hi
 - With the Atlantic cut and its detours at 1.25 times their traffic, large frames' p99 is 1,190-1,330 ms, against 1,000-1,050 before (the same three seeds).
 - The first two seconds of a jam still look like a cut, and offer up to three times the usual traffic.
 - A replay reads every input for the stage's longest history. For `anomalies` that is 59 windows of measurements where 30 would do.
-- `CatchUpTest`'s case of a replica that insists is at its limit. It passes on its own seed, and on seed 3 takes 915 ms where 896 are allowed.
+- `CatchUpTest`'s case of a replica that insists is at its limit. It passes on its own seed, and on one of five others large frames' p99 rises by 57 ms.
 - `UrgencyTest` holds that a replica which consumers rely on is never demoted. On real processes that was seen only together with the other cures.
