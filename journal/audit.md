@@ -106,22 +106,12 @@ end. *Busy* is the whole machine's mean CPU use after the warm-up.
 | 855abe1 | `harsh` | 433572724 | pass | 0 | 100.0 | 340 | 394 | 413 | 393 / 413 | 36 | 26% |
 | 855abe1 | `healthy` | 593078021 | pass | 0 | 100.0 | 178 | 210 | 215 | 210 / 215 | 16 | 9% |
 | 855abe1 | `lossy` | 571524262 | pass | 0 | 100.0 | 233 | 388 | 411 | 388 / 411 | 88 | 75% |
+| bb6e068 | `chaos` | 63292948 | pass | 0 | 62.22 | 298 | 12935 | 14082 | 12935 / 14082 | 320 | 64% |
 
-The worst window of each query on 855abe1, by phase. A dagger marks a phase with no timing demanded.
+The worst window of each query on bb6e068, by phase. A dagger marks a phase with no timing demanded.
 
 | Scenario | Phase | Seconds | `anomalies` | `region_health` | `worst_prefixes` | Busiest second |
 | --- | --- | --- | --- | --- | --- | --- |
-| `ocean-cut` | Before any fault | 0 to 10 | 192 | 190 | 290 | 12% |
-| `ocean-cut` | Cut, caps of 2.5 times | 10 to 51 | 404 | 370 | 932 | 12% |
-| `ocean-cut` | Cut, caps of 1.25 times † | 53 to 90 | 1691 | 991 | 1873 | 12% |
-| `flapping` | Both ways | 4 to 35 | 198 | 197 | 332 | 14% |
-| `flapping` | One way | 35 to 60 | 238 | 237 | 366 | 14% |
-| `dead-detour` | Both ways | 8 to 45 | 297 | 293 | 331 | 11% |
-| `dead-detour` | One way | 45 to 70 | 287 | 288 | 362 | 10% |
-| `harsh` | The cut | 8 to 38 | 360 | 360 | 643 | 11% |
-| `harsh` | The crash | 42 to 62 | 413 | 408 | 677 | 96% |
-| `healthy` | All | 0 to 60 | 215 | 213 | 319 | 12% |
-| `lossy` | All | 0 to 60 | 411 | 414 | 541 | 99% |
 
 ### Full size
 
@@ -149,6 +139,9 @@ spans that a scenario excuses. Here *Busy* covers the whole run, start and check
 | Commit | Scenario | Seed | Result | Answers checked | Bad | On time, % | p99 | Worst | The lab's lag | Busy |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | 855abe1 | `upgrade-stop` | 1152731154 | pass | 354 | 0 | 93.75 | 5983 | 6111 | 20 | 46% |
+| bb6e068 | `upgrade-rolling` | 816899298 | pass | 714 | 0 | 100.00 | 656 | 985 | 38 | 60% |
+| bb6e068 | `upgrade-stop` | 2079607608 | pass | 354 | 0 | 90.00 | 8343 | 8479 | 48 | 68% |
+| bb6e068 | `blackout` | 1671546316 | pass | 314 | 0 | 92.86 | 6471 | 6563 | 32 | 44% |
 
 Two scripts have their own probes and consoles. `hardship` takes one trio from 79992af through an upgrade, then every file of a node torn and
 damaged, a full disk, wrong clocks, crowds of probes and garbage datagrams. `edges` tries the graces, refusals, tokens, expiry and TLS on two sites.
@@ -170,7 +163,7 @@ Each batch ran consecutive seeds from a random first one. The defaults are 2 to 
 
 | Commit | Options | First seeds | Passed | Failed |
 | --- | --- | --- | --- | --- |
-| 855abe1 | Defaults | 163326537, 855724932, 111324922, 61376711, 820957415, 639850661, 456826125, 192845591 | 907 | 0 |
+| 855abe1 | Defaults | 163326537, 855724932, 111324922, 61376711, 820957415, 639850661, 456826125, 192845591, 795004695, 440192236, 452137465, 246220637, 48237299, 794249423, 640015110, 240616626, 803648415, 778962859, 760211475, 75788584, 734911171, 364631560, 182418119, 801623513, 711502003, 533286429, 789193529, 187872390, 588516297, 531407489, 632654777, 531772855 | 3,570 | 1 |
 
 ## The failures
 
