@@ -107,11 +107,29 @@ end. *Busy* is the whole machine's mean CPU use after the warm-up.
 | 855abe1 | `healthy` | 593078021 | pass | 0 | 100.0 | 178 | 210 | 215 | 210 / 215 | 16 | 9% |
 | 855abe1 | `lossy` | 571524262 | pass | 0 | 100.0 | 233 | 388 | 411 | 388 / 411 | 88 | 75% |
 | bb6e068 | `chaos` | 63292948 | pass | 0 | 62.22 | 298 | 12935 | 14082 | 12935 / 14082 | 320 | 64% |
+| bb6e068 | `disk-loss` | 383234768 | pass | 0 | 100.0 | 196 | 254 | 270 | 232 / 235 | 41 | 34% |
+| bb6e068 | `ocean-cut` | 777019734 | pass | 0 | 100.0 | 200 | 1198 | 1657 | 322 / 346 | 18 | 12% |
+| bb6e068 | `flapping` | 322006319 | pass | 0 | 100.0 | 183 | 245 | 265 | 245 / 265 | 19 | 11% |
+| bb6e068 | `dead-detour` | 475376806 | pass | 0 | 100.0 | 187 | 296 | 317 | 197 / 197 | 20 | 12% |
+| bb6e068 | `harsh` | 400340520 | pass | 0 | 100.0 | 340 | 393 | 417 | 360 / 362 | 17 | 11% |
+| bb6e068 | `healthy` | 590876667 | pass | 0 | 100.0 | 180 | 225 | 237 | 225 / 237 | 17 | 10% |
+| bb6e068 | `lossy` | 256045140 | pass | 0 | 100.0 | 192 | 257 | 280 | 257 / 280 | 21 | 12% |
 
 The worst window of each query on bb6e068, by phase. A dagger marks a phase with no timing demanded.
 
 | Scenario | Phase | Seconds | `anomalies` | `region_health` | `worst_prefixes` | Busiest second |
 | --- | --- | --- | --- | --- | --- | --- |
+| `ocean-cut` | Before any fault | 0 to 10 | 206 | 202 | 300 | 14% |
+| `ocean-cut` | Cut, caps of 2.5 times | 10 to 51 | 346 | 337 | 894 | 14% |
+| `ocean-cut` | Cut, caps of 1.25 times † | 53 to 90 | 1657 | 1069 | 1810 | 14% |
+| `flapping` | Both ways | 4 to 35 | 199 | 197 | 336 | 14% |
+| `flapping` | One way | 35 to 60 | 265 | 252 | 348 | 13% |
+| `dead-detour` | Both ways | 8 to 45 | 317 | 317 | 352 | 15% |
+| `dead-detour` | One way | 45 to 70 | 289 | 288 | 370 | 14% |
+| `harsh` | The cut | 8 to 38 | 361 | 361 | 649 | 12% |
+| `harsh` | The crash | 42 to 62 | 362 | 383 | 766 | 17% |
+| `healthy` | All | 0 to 60 | 237 | 236 | 342 | 13% |
+| `lossy` | All | 0 to 60 | 280 | 275 | 366 | 15% |
 
 ### Full size
 
@@ -142,6 +160,8 @@ spans that a scenario excuses. Here *Busy* covers the whole run, start and check
 | bb6e068 | `upgrade-rolling` | 816899298 | pass | 714 | 0 | 100.00 | 656 | 985 | 38 | 60% |
 | bb6e068 | `upgrade-stop` | 2079607608 | pass | 354 | 0 | 90.00 | 8343 | 8479 | 48 | 68% |
 | bb6e068 | `blackout` | 1671546316 | pass | 314 | 0 | 92.86 | 6471 | 6563 | 32 | 44% |
+| bb6e068 | `suspend-doubt` | 416893009 | pass | 345 | 0 | 59.80 | 27151 | 28127 | 23 | 21% |
+| bb6e068 | `trio-faults` | 1897362631 | pass | 255 | 0 | 100.00 | 117 | 117 | 14 | 19% |
 
 Two scripts have their own probes and consoles. `hardship` takes one trio from 79992af through an upgrade, then every file of a node torn and
 damaged, a full disk, wrong clocks, crowds of probes and garbage datagrams. `edges` tries the graces, refusals, tokens, expiry and TLS on two sites.
