@@ -23,6 +23,7 @@ of the decision. [Performance](../docs/performance.md) has the current ones, and
 | File | Subject |
 | --- | --- |
 | [audit](audit.md) | Every promise, checked from outside, with every run |
+| [machines-audit](machines-audit.md) | Nine faults on 49 virtual machines, checked from outside, with every run |
 | [assumptions](assumptions.md) | The code, read against what it relies on |
 | [simulator](simulator.md), [lab](lab.md) | What the two test rigs find and miss |
 | [manual](manual.md) | The manual's examples, run as a new user would |
