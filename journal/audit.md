@@ -114,6 +114,11 @@ end. *Busy* is the whole machine's mean CPU use after the warm-up.
 | bb6e068 | `harsh` | 400340520 | pass | 0 | 100.0 | 340 | 393 | 417 | 360 / 362 | 17 | 11% |
 | bb6e068 | `healthy` | 590876667 | pass | 0 | 100.0 | 180 | 225 | 237 | 225 / 237 | 17 | 10% |
 | bb6e068 | `lossy` | 256045140 | pass | 0 | 100.0 | 192 | 257 | 280 | 257 / 280 | 21 | 12% |
+| bb6e068 | `crash` | 641382219 | pass | 0 | 100.0 | 185 | 922 | 1922 | 206 / 222 | 31 | 15% |
+| bb6e068 | `pause` | 169016397 | pass | 0 | 98.88 | 183 | 2266 | 2394 | 201 / 217 | 20 | 12% |
+| bb6e068 | `lagging-replica` | 571492621 | pass | 0 | 100.0 | 188 | 363 | 857 | 233 / 234 | 20 | 11% |
+| bb6e068 | `lanternet` | 285087725 | pass | 0 | 100.0 | 272 | 537 | 547 | 537 / 547 | 87 | 36% |
+| bb6e068 | `lanternet-faults` | 273448226 | pass | 0 | 82.24 | 283 | 13330 | 19938 | 312 / 325 | 1004 | 51% |
 
 The worst window of each query on bb6e068, by phase. A dagger marks a phase with no timing demanded.
 
@@ -130,10 +135,37 @@ The worst window of each query on bb6e068, by phase. A dagger marks a phase with
 | `harsh` | The crash | 42 to 62 | 362 | 383 | 766 | 17% |
 | `healthy` | All | 0 to 60 | 237 | 236 | 342 | 13% |
 | `lossy` | All | 0 to 60 | 280 | 275 | 366 | 15% |
+| `crash` | One fault at a time | 3 to 66 | 222 | 219 | 349 | 22% |
+| `crash` | A node at every site † | 68 to 98 | 1922 | 913 | 2264 | 96% |
+| `pause` | One fault at a time | 3 to 53 | 217 | 205 | 640 | 15% |
+| `pause` | Several nodes † | 55 to 80 | 2394 | 226 | 1760 | 36% |
+| `lagging-replica` | One node, caps of 4 times | 10 to 63 | 261 | 226 | 637 | 14% |
+| `lagging-replica` | Five nodes, caps of 2 times † | 65 to 105 | 857 | 419 | 1663 | 23% |
+| `lanternet` | All but the last window | 0 to 59 | 319 | 317 | 413 | 46% |
+| `lanternet` | The last window | 59 to 60 | 547 | 553 | 613 | 38% |
+| `lanternet-faults` | One fault at a time | 0 to 80 | 325 | 319 | 458 | 47% |
+| `lanternet-faults` | A node killed at every site † | 82 to 92 | 318 | 327 | 1322 | 62% |
+| `lanternet-faults` | Those 60 restart † | 92 to 108 | 19938 | 19993 | 19876 | 100% |
+| `lanternet-faults` | A site isolated for 10 s † | 108 to 130 | 10081 | 9999 | 9903 | 100% |
 
 ### Full size
 
-To come.
+60 sites, 180 nodes, 400,000 measurements a second and 200 consoles, with a floor of 149 ms. Each ran once on bb6e068, alone on the machine. Neither had a
+retrying source late.
+
+| | Target | `lanternet` | `lanternet-faults` |
+| --- | --- | --- | --- |
+| On time | 99% | 100% | 100% in the timed 80 s, and 82% overall |
+| p50 | | 272 | 283 |
+| p99 / worst | 249 for a healthy p99, 1,000 for the worst under faults | **537** / 547 | 312 / 325 under single faults |
+| Receipts, p99 | 15 | **87** | 1,004 |
+| Cores used by all nodes | 12 | 8.3 | 12.6 |
+| Memory of the largest node, MiB | 400 | 274 | 277 |
+| Traffic between regions, Mbit/s | 20 | 9.4 | 14.4 |
+| The checker's worst lag | | 253 | 272 |
+
+The p99 of `lanternet` is its last window, when all sources stop. No other took over 319 ms. In `lanternet-faults`, restarting 60 nodes at once
+saturated the machine, and windows were up to 20 s late.
 
 ## The audit's own runs
 
@@ -196,7 +228,9 @@ These changed after 79992af, and were judged from their history. [The second rea
 | Change | Verdict |
 | --- | --- |
 | JUnit tests, and the simulator's checks | **None is weaker.** The changes add cases, or follow a move of code. `SuspensionTest` now has a console at every node, ingest's model has one more rule and one more invariant, and `ArchitectureTest` forbids more. |
-| The fix after 855abe1 | Not read yet |
+| `NarrowCableTest` failed at 855abe1: a catch-up raised the worst delay by 32 ms, against 25 | **As strict.** The product was changed, and the seed and the limit were not. |
+| `andThatIsNoLuckOfTheSeed`, new, runs 15 more seeds of it | **It shows that the 25 ms is usual, not certain.** Four of the 15 may exceed it, and by any amount. It should also bound the worst of them. |
+| `HeadwayTest`, `UrgencyTest`, `ShortQueueTest` and the test of `clock-wrong` in `OperationsTest` | **New, and sound.** The last checks both that a delayed report raises nothing and that a wrong clock still does. |
 | `crash` lost its freeze, which became `pause` | **Stricter in one way, narrower in another.** All three nodes now freeze and every window is demanded, but no probe is naive. The case that failed is a stated limit, and `migration-faults` still covers it. |
 | `flood`, new, was loosened after failed runs: the laggard gets 190 s, not 143, the cap's first 8 s are excused, and a second freeze is gone | **The limit of 25 ms is intact,** over a longer span. But that the laggard has caught up is now the cluster's own word, where it had to serve alone. That freeze made windows take 4 s. It is a stated limit, and no scenario holds it. |
 | `loss-or-jam`, new, was reworked twice | **Fair, and no easier.** The limits of 1.1 and 1% stayed, and it gained a limit on the onset and a demand for dropped packets. The cap follows the traffic, where it was 2 Mbit/s. But it counts only the capped cable, so bytes that spill onto detours are no longer limited, and moving off the cable lowers its ratio. |
