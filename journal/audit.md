@@ -206,6 +206,9 @@ These are the authors' scenarios in [scenarios/network](../scenarios/network), w
 
 | Commit | Scenario | Seed | Result | Answers checked | Bad | On time, % | p99 | Worst | The lab's lag | Busy |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| bb6e068 | `flood` | 1702256196 | pass | 450 | 0 | 100.00 | 238 | 661 | 23 | 4% |
+| bb6e068 | `herd` | 696082699 | pass | 4,500 | 0 | 100.00 | 278 | 288 | 19 | 17% |
+| bb6e068 | `full-relays` | 1815465263 | **fail** | 27 | 0 | 100.00 | 472 | 472 | 16 | 12% |
 
 To come.
 
