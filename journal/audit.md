@@ -1,8 +1,8 @@
 # The audit
 
 The promises of the README, `docs/`, the brief and the outside interface, the evidence for each, and every run. The auditor, a model,
-wrote none of the product's code. Seeds were fresh. No scenario was changed, and no failed run was repeated on its commit in the hope of a
-pass. All runs shared one virtual machine with 32 cores, and each says how busy that was. [The run on separate machines](machines-audit.md) has its own record.
+wrote none of the product's code. Seeds were fresh. No scenario was changed. One failed scenario, `probe-churn`, was run again on its commit under
+other conditions, and both runs are here. All runs shared one virtual machine with 32 cores, and each says how busy that was. [The run on separate machines](machines-audit.md) has its own record.
 
 ## Verdict
 
@@ -33,7 +33,7 @@ processes; [guarantees](../docs/guarantees.md) names the tests, and every test t
 | A query can start in the past | `queries-faults` |
 | All nodes can die at once, and a disk of each trio be lost, without a gap | `blackout` |
 | A query that passes a limit is stopped, and no other | `queries-faults` |
-| A stage that outgrows its node is split, and its query goes on | Not run yet |
+| A stage that outgrows its node is split, and its query goes on | `surge` |
 | Any order or split gives the same bytes; no row stops a query | R1 for Lanternet's queries, with values at the filter's edges. `edges`, for a zero divisor and an overflow. Otherwise tests only. |
 | Replicas that disagree stop their query; a stopped query's windows stay readable; `LATEST` tables recover | Tests only |
 
@@ -46,7 +46,7 @@ processes; [guarantees](../docs/guarantees.md) names the tests, and every test t
 | A receipt means two synced copies | S4 shows two machines. A killed process loses nothing that it wrote, so the sync needs power loss, [on separate machines](machines-audit.md). |
 | Nothing acknowledged is lost; the export has each batch once | S5 and S6, with kept, empty and old disks. `hardship` compares every row. |
 | Bad rows are listed; a 4xx saves nothing | S7, for 400, 409, 413 and 422. `edges`, for 404, 415, 421, 431, and JSON nested 100,000 deep. |
-| A site waits `grace`, `failover_grace` and `outage_grace`, and no longer | `edges`. **The last is a second longer than its setting:** see [the failures](#the-failures). |
+| A site waits `grace`, `failover_grace` and `outage_grace`, and no longer | `edges`. **The last is over a second longer than its setting:** see [the failures](#the-failures). |
 | `last` and `site release` end the wait | `edges`, `probe-churn` |
 | A probe's wrong clock hurts nobody else | S7, `probe-churn` |
 | One node's wrong clock changes no result | `hardship`, an hour ahead and an hour behind |
@@ -54,7 +54,7 @@ processes; [guarantees](../docs/guarantees.md) names the tests, and every test t
 | A full disk refuses batches, and recovers unaided | `hardship` |
 | 4,000 probes connect at once; overload gets 429 with `Retry-After` | `hardship` |
 | Garbage datagrams are counted and dropped | `hardship`. Forged and replayed ones: tests only. |
-| Several trios at a site; a trio member can be replaced | `trio-faults` |
+| Several trios at a site; a trio member can be replaced | `trio-faults`, `trio-faults-midmove` |
 | A site with too few nodes borrows others | `full-relays`, with one node a site and no crash |
 | 408, and the limits on connections, pipelining and exports | Tests only |
 
@@ -64,17 +64,17 @@ processes; [guarantees](../docs/guarantees.md) names the tests, and every test t
 | --- | --- |
 | With one cut or one crash for each stage, 99% of windows arrive within 2 s | T1. The stated exception for probes that use one node at a time shows in `naive-probes`. |
 | Site mates stand in for a stage's dead replicas within about 2 s | The last phases of `crash` and `pause`, if they hit both replicas. The checker can't aim at them. |
-| A move or a rolling restart makes no window late | `migration-hedging`, `rolling-faults` |
-| A dead replica is replaced within 15 s; results flow without a catalog majority; a split for heat makes no window late; a limping node is emptied | Not run yet |
+| A move or a rolling restart makes no window late | `migration-hedging-midmove`, `rolling-faults` |
+| A dead replica is replaced within 15 s; results flow without a catalog majority; a split for heat makes no window late; a limping node is emptied | `repair`, `no-quorum`, `split`, `limping` |
 | Detours go round one-way cuts, cuts between two machines, slow paths, lost large packets and dead detours, through two relays if need be | `one-way`, `two-machines`, `slow-path`, `large-packets`, `dead-detour`, `two-relays` |
-| A cut doesn't overload the detours; a full relay refuses | `ocean-cut`, `herd`, `full-relays` |
+| A cut doesn't overload the detours; a full relay refuses | `ocean-cut`, `herd`, `fuller-relays` |
 | Catching up doesn't hurt the healthy path | `lagging-replica`, `flood` |
 | Random loss draws repair symbols, and a full queue draws none | `lossy`, `bursts`, `loss-or-jam` |
 | At most four route changes a minute, unless a relay refuses | `flapping`, `equal-relays`, `bursts`, by the nodes' own count |
 | Memory doesn't grow with a replica's lag | The largest resident size in `lagging-replica`. For the live heap, see [the author's runs](frames-and-duplicates.md). |
 | 60 sites and 400,000 measurements a second | [Full size](#full-size), and [separate machines](machines-audit.md) |
 | A console that stops reading holds up nobody | Two consoles of `healthy` read for 1 s in 15 |
-| When all links narrow to 1.3 times their traffic, results are up to 5 s late | Not run yet |
+| When all links narrow to 1.3 times their traffic, results are up to 5 s late | `narrow`, [an author's scenario](../experiments/overlay/narrow.json) for the outside checker: up to 3.3 s for `worst_prefixes`, late for the first 9 s and once more |
 | Measurements per CPU-second, the largest load, and the figures of other systems | Not checked |
 
 ### Upgrades, access and the manual
@@ -93,8 +93,9 @@ processes; [guarantees](../docs/guarantees.md) names the tests, and every test t
 
 ## Runs of the outside checker
 
-15 sites, 45 nodes and 100,000 measurements a second, except in `smoke` and at full size. *Bad* counts wrong, missing and repeated
-windows and lost batches. Delays are in milliseconds, for `anomalies`, with a floor of 146, or 291 in `harsh`. The first four figures cover the whole run,
+15 sites, 45 nodes and 100,000 measurements a second, except in `smoke` and at full size. The runs from `ocean-cut` to `lanternet-faults` had the machine
+to themselves on bb6e068, as did the second `probe-churn`. Most others shared it with a second run, two lab runs and the simulator. *Bad* counts wrong, missing and repeated
+windows and lost batches. Delays are in milliseconds, for `anomalies`, with a floor of 146 to 150, or 291 in `harsh`. The first four figures cover the whole run,
 and many scenarios hold windows up on purpose. *Fault* is p99 and the worst over the timed windows from a fault's start to 10 s after its
 end. *Busy* is the whole machine's mean CPU use after the warm-up.
 
@@ -119,6 +120,14 @@ end. *Busy* is the whole machine's mean CPU use after the warm-up.
 | bb6e068 | `lagging-replica` | 571492621 | pass | 0 | 100.0 | 188 | 363 | 857 | 233 / 234 | 20 | 11% |
 | bb6e068 | `lanternet` | 285087725 | pass | 0 | 100.0 | 272 | 537 | 547 | 537 / 547 | 87 | 36% |
 | bb6e068 | `lanternet-faults` | 273448226 | pass | 0 | 82.24 | 283 | 13330 | 19938 | 312 / 325 | 1004 | 51% |
+| bb6e068 | `site-restart` | 458815892 | pass | 0 | 48.05 | 2291 | 19701 | 19745 |  | 191 | 74% |
+| bb6e068 | `chaos` | 229447081 | pass | 0 | 56.11 | 1593 | 18915 | 23915 | 18915 / 23915 | 574 | 79% |
+| bb6e068 | `naive-probes` | 303275591 | pass | 0 | 90.0 | 345 | 3216 | 3286 |  | 180 | 75% |
+| bb6e068 | `site-isolated` | 562708657 | pass | 0 | 44.28 | 3514 | 30090 | 30319 |  | 289 | 79% |
+| bb6e068 | `chaos` | 601386429 | pass | 0 | 45.04 | 2765 | 19065 | 19138 | 19065 / 19138 | 1594 | 84% |
+| bb6e068 | `probe-churn` | 570412929 | **fail** (T1) | 0 | 83.33 | 736 | 11737 | 11818 | 11737 / 11818 | 126 | 78% |
+| bb6e068 | `smoke` | 640559744 | pass | 0 | 100.0 | 194 | 284 | 284 | 284 / 284 | 27 | 42% |
+| bb6e068 | `narrow` | 668725791 | pass | 0 | 99.89 | 276 | 1348 | 2039 |  | 53 | 50% |
 
 The worst window of each query on bb6e068, by phase. A dagger marks a phase with no timing demanded.
 
@@ -175,14 +184,15 @@ spans that a scenario excuses. Here *Busy* covers the whole run, start and check
 
 | Scenario | What happens |
 | --- | --- |
-| `migration-faults` | A draining node is killed and emptied. Then another is drained while its twin is frozen. |
+| `migration-faults` | A node is drained, then killed and emptied. Another is drained, and its twin frozen. |
 | `queries-faults` | A kill after a query's creation, an emptied disk after a start in the past, the placer killed after a replacement, and a cut across the drop |
 | `suspend-faults` | A site is cut off. The placer is killed as the suspension is asked for, and a console node loses its disk just after the resume. |
 | `rolling-faults` | Every node restarts in turn, with one ocean link cut for 60 s and another losing 5% for 120 s |
 | `migration-hedging`, `suspend-forced` | `migration-faults` with no naive probes, and `suspend-faults` with `--force` |
 | `suspend-doubt` | A console site is cut off and another's node loses its disk, so a suspension is refused. Then a one-way cut, a suspension and a drop. |
 | `blackout` | Every node is killed just after a query is replaced. One disk at each site comes back empty or old. |
-| `trio-faults` | At a site with two trios, a member is replaced, and its successor killed and emptied at once |
+| `trio-faults` | At a site with two trios, a member is replaced, and its successor killed and emptied |
+| `…-midmove` | The same file, with the fault a second into the move. Without that, it comes just after the move: see [the failures](#the-failures). |
 | `upgrade-stop` | Nodes of 79992af are all killed, with a site suspended, and start as the new code |
 | `upgrade-rolling` | They are upgraded one at a time, and a query is replaced while the cluster is mixed |
 
@@ -194,11 +204,25 @@ spans that a scenario excuses. Here *Busy* covers the whole run, start and check
 | bb6e068 | `blackout` | 1671546316 | pass | 314 | 0 | 92.86 | 6471 | 6563 | 32 | 44% |
 | bb6e068 | `suspend-doubt` | 416893009 | pass | 345 | 0 | 59.80 | 27151 | 28127 | 23 | 21% |
 | bb6e068 | `trio-faults` | 1897362631 | pass | 255 | 0 | 100.00 | 117 | 117 | 14 | 19% |
+| bb6e068 | `rolling-faults` | 258104036 | pass | 435 | 0 | 100.00 | 1413 | 1492 | 61 | 80% |
+| bb6e068 | `suspend-faults` | 888827946 | pass | 315 | 0 | 100.00 | 17535 | 17823 | 66 | 80% |
+| bb6e068 | `migration-faults` | 1422680833 | **fail** | 270 | 0 | 97.33 | 3129 | 3161 | 46 | 77% |
+| bb6e068 | `queries-faults` | 1147089924 | pass | 378 | 0 | 100.00 | 838 | 1090 | 80 | 83% |
+| bb6e068 | `suspend-forced` | 511379826 | pass | 315 | 0 | 100.00 | 16591 | 16687 | 53 | 75% |
+| bb6e068 | `migration-hedging` | 1197175417 | pass | 270 | 0 | 100.00 | 241 | 295 | 59 | 71% |
+| bb6e068 | `trio-faults-midmove` | 106884386 | pass | 255 | 0 | 100.00 | 85 | 85 | 15 | 59% |
+| bb6e068 | `migration-hedging-midmove` | 276878205 | pass | 270 | 0 | 100.00 | 181 | 187 | 31 | 60% |
+| bb6e068 | `repair` | 45613285 | pass | 315 | 0 | 100.00 | 209 | 219 | 26 | 49% |
 
 Two scripts have their own probes and consoles. `hardship` takes one trio from 79992af through an upgrade, then every file of a node torn and
 damaged, a full disk, wrong clocks, crowds of probes and garbage datagrams. `edges` tries the graces, refusals, tokens, expiry and TLS on two sites.
 
-To come.
+| Commit | Script | Result |
+| --- | --- | --- |
+| 855abe1 | `hardship` 8381111 | All held, with 7,833 batches |
+| 855abe1 | `edges` | **Failed** one check of 35: `outage_grace` of 8 s took 9,398 ms |
+| bb6e068 | `hardship` 629622011 | All held, with 7,914 batches. All 4,000 probes that came at once were served. Of 40 batches of 3 MB, 21 got 429 and were saved when sent again. |
+| bb6e068 | `edges` | **Failed** the same check, at 9,406 ms. `grace` of 500 ms took 528, and `failover_grace` of 4 s took 4,155. |
 
 ### Bad networks
 
@@ -209,6 +233,8 @@ These are the authors' scenarios in [scenarios/network](../scenarios/network), w
 | bb6e068 | `flood` | 1702256196 | pass | 450 | 0 | 100.00 | 238 | 661 | 23 | 4% |
 | bb6e068 | `herd` | 696082699 | pass | 4,500 | 0 | 100.00 | 278 | 288 | 19 | 17% |
 | bb6e068 | `full-relays` | 1815465263 | **fail** | 27 | 0 | 100.00 | 472 | 472 | 16 | 12% |
+| bb6e068 | `flapping` | 1306573481 | pass | 330 | 0 | 100.00 | 207 | 209 | 26 | 50% |
+| bb6e068 | `equal-relays` | 253833773 | pass | 285 | 0 | 100.00 | 350 | 391 | 20 | 47% |
 
 To come.
 
@@ -219,10 +245,23 @@ Each batch ran consecutive seeds from a random first one. The defaults are 2 to 
 | Commit | Options | First seeds | Passed | Failed |
 | --- | --- | --- | --- | --- |
 | 855abe1 | Defaults | 163326537, 855724932, 111324922, 61376711, 820957415, 639850661, 456826125, 192845591, 795004695, 440192236, 452137465, 246220637, 48237299, 794249423, 640015110, 240616626, 803648415, 778962859, 760211475, 75788584, 734911171, 364631560, 182418119, 801623513, 711502003, 533286429, 789193529, 187872390, 588516297, 531407489, 632654777, 531772855 | 3,570 | 1 |
+| bb6e068 | Defaults | 797020195 | 775 | 0 |
+| bb6e068 | `--sites 2 --storms 1` | 524429116 | 2,003 | 0 |
+| bb6e068 | `--sites 12` | 727485937 | 163 | 0 |
 
 ## The failures
 
-To come.
+Every answer was exact in all of these.
+
+| Run | Cause | Outcome |
+| --- | --- | --- |
+| `probe-churn` 570412929: 83% on time, against 99% | **The product, on a machine that was 78% busy.** With no node down, one site held a window for 11.6 s for one silent probe, so ten windows were late. That is `failover_grace` in place of `grace`. Probably a member took its own strain for a failure, as [ingest](../docs/ingest.md#how-long-a-window-waits) describes. The logs don't say which rule applied. | @CHURN@ |
+| `migration-faults` 1422680833: 97.3% on time, against 99% | Two windows missed the deadline when a node froze, the worst at 3.3 s. A tenth of the probes wait 3 s on one node, and their site waits for them. | A stated limit. `migration-hedging` has no such probes, and passed. |
+| `edges`, on both commits | The wait for a site's vanished sources was 1.4 s longer than `outage_grace`. One second is deliberate, and the rest was not traced. | The manual now states the second. The check is unchanged, and so still fails. For the stated wait, the same 700 ms of slack would be as strict. |
+| `full-relays` 1815465263 | No byte was refused, so the scenario lacked its evidence. Every window was on time. The load is too light: the busiest relay carried roughly 3.5 MB/s of its 4. | @FULLER@ |
+@MORE@
+| Simulator seed 803648494, on 855abe1: `gave-up-wrongly` | **The check is wrong.** A silent source still held its `last` batch, which ended before its new site's first window. The site truthfully gave up on it there. The check wants a late receipt for that window, and the source had no batch in it. | Unchanged. As strict would be to count too a source whose `last` batch was first sent after the window had ended. |
+| `migration-faults`, `migration-hedging` and `trio-faults`, in every audit so far | **Our mistake: their faults never struck in mid-move.** The commands wait until the node is empty, and the next step waits for them. | The launcher `midmove` returns early. With it, the last two passed. |
 
 ## Tests that their authors changed
 
@@ -245,7 +284,7 @@ These changed after 79992af, and were judged from their history. [The second rea
 
 ### On 6c9b9df
 
-This differs from the audited code only in the overlay. An audit of it was cut short, and its records were lost, so these results are as reported, most without seeds.
+An audit of this earlier candidate was cut short, and its records were lost, so these results are as reported, most without seeds.
 
 | Result | Runs |
 | --- | --- |
@@ -253,6 +292,11 @@ This differs from the audited code only in the overlay. An audit of it was cut s
 | **Invalid** | `chaos` 527339941, on an overloaded machine |
 | **Failed** | `migration-faults` 1459958099, on timing only: 2.65 s, with naive probes at a frozen node |
 | Passed, run by an author (fault p99 / worst) | `healthy` 108915590: 209 / 220; `lossy` 364679647: 222 / 233; `pause` 720940767: 201 / 209; `crash` 302316217: 195 / 200; `lagging-replica` 410979577: 206 / 230; `probe-churn` 119378694: 689 / 696 |
+
+### Between 855abe1 and bb6e068
+
+An author ran `flood` on 532d57a with seeds 424006869 and 1435216997. **Both failed**, with exact answers and no rise in p99, because the laggard had not caught up
+after 190 s. That led to bb6e068. [Narrow cables](narrow-cables.md) and [bad networks](real-networks.md) have the authors' other runs.
 
 ### The second audit
 
