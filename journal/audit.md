@@ -6,7 +6,37 @@ other conditions, and both runs are here. All runs shared one virtual machine wi
 
 ## Verdict
 
-The audit of version 0.2.0 is under way. The tables hold the runs so far, and a promise's evidence counts only once its run is listed.
+The audited code is **bb6e068**, version 0.2.0. The audit began on 855abe1, whose tests then failed, and those runs are listed too.
+
+- **No run gave a wrong, missing or repeated window, or lost an acknowledged batch.**
+- **The outside checker passed 17 of its 18 scenarios at the first try,** `chaos` on three seeds and both at full size among them. None was invalid.
+- **`probe-churn` failed on a busy machine:** one silent probe held every console's windows for 11.6 s. It passed on a quieter one.
+- **When relays really fill, routes flap and windows are late:** 37 changes in a minute, and up to 5.7 s.
+- **The simulator crashed a node** in one seed of 3,609, by a race between a checkpoint and a replica's removal.
+- **The data of 79992af opens whole,** and a rolling upgrade under load made no window late.
+- Three more lab scenarios failed. `migration-faults` and `loss-or-jam` met stated limits, and `full-relays` is too light to test what it means to.
+- Earlier audits' faults "in mid-move" came just after the move. Two runs now strike during it, and passed.
+- No existing JUnit test or simulator check was weakened. One new scenario was loosened while it was built, and one new test lets some seeds miss its limit.
+
+[The failures](#the-failures) have the causes.
+
+### Delay targets
+
+For `anomalies`, in milliseconds, from a fault's start to 10 s after its end. Each is one run. Those on bb6e068 were alone on the machine, which was 10 to 15% busy.
+
+| Scenario | Target p99 / worst | bb6e068 | | 855abe1 |
+| --- | --- | --- | --- | --- |
+| `healthy` | 216 / 296 | 225 / 237 | **p99 missed** | 210 / 215 |
+| `lossy` | 246 / 496 | 257 / 280 | **p99 missed** | 388 / 411 |
+| `crash` | 296 / 496 | 206 / 222 | Met | |
+| `pause` | 296 / 496 | 201 / 217 | Met | |
+| `lagging-replica` | 296 / 496 | 233 / 234 | Met | |
+| `ocean-cut` | 496 / 1,000 | 322 / 346 | Met | 389 / 404 |
+| `dead-detour`, whole run | 496 / 1,000 | 296 / 317 | Met | 290 / 297 |
+| `flapping` | 496 / 1,000 | 245 / 265 | Met | 223 / 238 |
+| `harsh` | 99% within 2 s | 100% | Met | 100% |
+
+Single runs can't tell whether the differences between the two commits are more than noise. [At full size](#full-size), the healthy p99 and the receipts miss their targets.
 
 ## Promises and their evidence
 
@@ -62,14 +92,14 @@ processes; [guarantees](../docs/guarantees.md) names the tests, and every test t
 
 | Promise | Evidence |
 | --- | --- |
-| With one cut or one crash for each stage, 99% of windows arrive within 2 s | T1. The stated exception for probes that use one node at a time shows in `naive-probes`. |
+| With one cut or one crash for each stage, 99% of windows arrive within 2 s | T1. Two stated exceptions showed: probes that use one node at a time, in `naive-probes` and `migration-faults`, and a starved node, in `probe-churn`. |
 | Site mates stand in for a stage's dead replicas within about 2 s | The last phases of `crash` and `pause`, if they hit both replicas. The checker can't aim at them. |
 | A move or a rolling restart makes no window late | `migration-hedging-midmove`, `rolling-faults` |
-| A dead replica is replaced within 15 s; results flow without a catalog majority; a split for heat makes no window late; a limping node is emptied | `repair`, `no-quorum`, `split`, `limping` |
+| A dead replica is replaced within 15 s, unless its stage waits for a site; results flow without a catalog majority; a split for heat makes no window late; a limping node is emptied | `repair`, `no-quorum`, `split`, `limping` |
 | Detours go round one-way cuts, cuts between two machines, slow paths, lost large packets and dead detours, through two relays if need be | `one-way`, `two-machines`, `slow-path`, `large-packets`, `dead-detour`, `two-relays` |
-| A cut doesn't overload the detours; a full relay refuses | `ocean-cut`, `herd`, `fuller-relays` |
+| A cut doesn't overload the detours; a full relay refuses | `ocean-cut`, `herd`. In `fuller-relays` they refused, but **flows did not settle**. |
 | Catching up doesn't hurt the healthy path | `lagging-replica`, `flood` |
-| Random loss draws repair symbols, and a full queue draws none | `lossy`, `bursts`, `loss-or-jam` |
+| Random loss draws repair symbols, and a full queue draws none | `lossy`, `bursts`, `loss-or-jam`. **The last missed its limit on bytes.** |
 | At most four route changes a minute, unless a relay refuses | `flapping`, `equal-relays`, `bursts`, by the nodes' own count |
 | Memory doesn't grow with a replica's lag | The largest resident size in `lagging-replica`. For the live heap, see [the author's runs](frames-and-duplicates.md). |
 | 60 sites and 400,000 measurements a second | [Full size](#full-size), and [separate machines](machines-audit.md) |
@@ -87,6 +117,7 @@ processes; [guarantees](../docs/guarantees.md) names the tests, and every test t
 | One command starts a node on any disk | N1 |
 | Expiry and revocation end a stream; a new certificate and a new secret need no stop | `edges` |
 | The agent's rows count once with a node down, and it takes `--ca` | `edges`, with JSON lines. Its other formats: tests only. |
+| `clock-wrong` needs three reports in a row | Tests only. `hardship` sees the trio's own warning. |
 | The operator's commands | `status`, `why-stale`, `routes`, `ok-to-stop`, `query`, `revoke`, `catalog backup`, `site suspend`, `resume` and `release`, and `nodes add`, `drain`, `replace` and `remove` |
 | The README's two commands, and the manual's examples | Not repeated here. See [the manual's runs](manual.md). |
 | SQL beyond these runs' queries; `braid run`; the web console, cookies, proxies, Alertmanager, the Java client and RIS Live; `site add`, `catalog restore` and `recover` | Tests only, or the authors' scenarios |
@@ -94,7 +125,8 @@ processes; [guarantees](../docs/guarantees.md) names the tests, and every test t
 ## Runs of the outside checker
 
 15 sites, 45 nodes and 100,000 measurements a second, except in `smoke` and at full size. The runs from `ocean-cut` to `lanternet-faults` had the machine
-to themselves on bb6e068, as did the second `probe-churn`. Most others shared it with a second run, two lab runs and the simulator. *Bad* counts wrong, missing and repeated
+to themselves on bb6e068, and the second `probe-churn` all but two cores. The others on bb6e068 shared it with lab runs, and mostly with a
+second run and the simulator. *Bad* counts wrong, missing and repeated
 windows and lost batches. Delays are in milliseconds, for `anomalies`, with a floor of 146 to 150, or 291 in `harsh`. The first four figures cover the whole run,
 and many scenarios hold windows up on purpose. *Fault* is p99 and the worst over the timed windows from a fault's start to 10 s after its
 end. *Busy* is the whole machine's mean CPU use after the warm-up.
@@ -128,6 +160,7 @@ end. *Busy* is the whole machine's mean CPU use after the warm-up.
 | bb6e068 | `probe-churn` | 570412929 | **fail** (T1) | 0 | 83.33 | 736 | 11737 | 11818 | 11737 / 11818 | 126 | 78% |
 | bb6e068 | `smoke` | 640559744 | pass | 0 | 100.0 | 194 | 284 | 284 | 284 / 284 | 27 | 42% |
 | bb6e068 | `narrow` | 668725791 | pass | 0 | 99.89 | 276 | 1348 | 2039 |  | 53 | 50% |
+| bb6e068 | `probe-churn` | 489770816 | pass | 0 | 100.0 | 641 | 801 | 865 | 801 / 865 | 14 | 27% |
 
 The worst window of each query on bb6e068, by phase. A dagger marks a phase with no timing demanded.
 
@@ -213,6 +246,10 @@ spans that a scenario excuses. Here *Busy* covers the whole run, start and check
 | bb6e068 | `trio-faults-midmove` | 106884386 | pass | 255 | 0 | 100.00 | 85 | 85 | 15 | 59% |
 | bb6e068 | `migration-hedging-midmove` | 276878205 | pass | 270 | 0 | 100.00 | 181 | 187 | 31 | 60% |
 | bb6e068 | `repair` | 45613285 | pass | 315 | 0 | 100.00 | 209 | 219 | 26 | 49% |
+| bb6e068 | `no-quorum` | 1432055442 | pass | 285 | 0 | 100.00 | 220 | 222 | 25 | 50% |
+| bb6e068 | `limping` | 711990770 | pass | 255 | 0 | 100.00 | 283 | 284 | 23 | 48% |
+| bb6e068 | `split` | 404789049 | pass | 115 | 0 | 100.00 | 147 | 155 | 26 | 52% |
+| bb6e068 | `surge` | 1796753430 | pass | 260 | 0 | 98.33 | 2257 | 2379 | 31 | 21% |
 
 Two scripts have their own probes and consoles. `hardship` takes one trio from 79992af through an upgrade, then every file of a node torn and
 damaged, a full disk, wrong clocks, crowds of probes and garbage datagrams. `edges` tries the graces, refusals, tokens, expiry and TLS on two sites.
@@ -235,8 +272,20 @@ These are the authors' scenarios in [scenarios/network](../scenarios/network), w
 | bb6e068 | `full-relays` | 1815465263 | **fail** | 27 | 0 | 100.00 | 472 | 472 | 16 | 12% |
 | bb6e068 | `flapping` | 1306573481 | pass | 330 | 0 | 100.00 | 207 | 209 | 26 | 50% |
 | bb6e068 | `equal-relays` | 253833773 | pass | 285 | 0 | 100.00 | 350 | 391 | 20 | 47% |
+| bb6e068 | `loss-or-jam` | 1277395501 | **fail** | 270 | 0 | 100.00 | 222 | 225 | 28 | 50% |
+| bb6e068 | `slow-path` | 863341723 | pass | 270 | 0 | 100.00 | 211 | 213 | 22 | 49% |
+| bb6e068 | `one-way` | 443784958 | pass | 249 | 0 | 100.00 | 206 | 207 | 20 | 49% |
+| bb6e068 | `bursts` | 1963529576 | pass | 240 | 0 | 100.00 | 497 | 511 | 20 | 48% |
+| bb6e068 | `two-machines` | 317625949 | pass | 210 | 0 | 100.00 | 207 | 207 | 20 | 51% |
+| bb6e068 | `heal` | 348305420 | pass | 195 | 0 | 100.00 | 29599 | 29599 | 19 | 50% |
+| bb6e068 | `dead-detour` | 844550136 | pass | 180 | 0 | 100.00 | 783 | 783 | 25 | 46% |
+| bb6e068 | `large-packets` | 1946993311 | pass | 180 | 0 | 100.00 | 197 | 197 | 21 | 45% |
+| bb6e068 | `two-relays` | 289551853 | pass | 165 | 0 | 100.00 | 1238 | 1239 | 24 | 23% |
+| bb6e068 | `fuller-relays` | 247255396 | **fail** | 27 | 0 | 100.00 | 615 | 615 | 23 | 16% |
 
-To come.
+`flood`, `herd` and `full-relays` had the machine to themselves. In `flood`, p99 was 213 ms under the cap and 215 during the catch-up, against a rise of 25 allowed.
+In `herd`, 673 streams took detours over nine relays, and the busiest had 16%. `fuller-relays` is the audit's own. The figures of it and of `full-relays`
+are for `region_health`, whose small frames stayed on time. `heal` holds windows for 30 s on purpose.
 
 ### The simulator
 
@@ -245,21 +294,23 @@ Each batch ran consecutive seeds from a random first one. The defaults are 2 to 
 | Commit | Options | First seeds | Passed | Failed |
 | --- | --- | --- | --- | --- |
 | 855abe1 | Defaults | 163326537, 855724932, 111324922, 61376711, 820957415, 639850661, 456826125, 192845591, 795004695, 440192236, 452137465, 246220637, 48237299, 794249423, 640015110, 240616626, 803648415, 778962859, 760211475, 75788584, 734911171, 364631560, 182418119, 801623513, 711502003, 533286429, 789193529, 187872390, 588516297, 531407489, 632654777, 531772855 | 3,570 | 1 |
-| bb6e068 | Defaults | 797020195 | 775 | 0 |
+| bb6e068 | Defaults | 797020195, 307827395 | 1,442 | 1 |
 | bb6e068 | `--sites 2 --storms 1` | 524429116 | 2,003 | 0 |
 | bb6e068 | `--sites 12` | 727485937 | 163 | 0 |
 
 ## The failures
 
-Every answer was exact in all of these.
+No compared answer was wrong in any of these. They are on bb6e068, unless they say otherwise.
 
 | Run | Cause | Outcome |
 | --- | --- | --- |
-| `probe-churn` 570412929: 83% on time, against 99% | **The product, on a machine that was 78% busy.** With no node down, one site held a window for 11.6 s for one silent probe, so ten windows were late. That is `failover_grace` in place of `grace`. Probably a member took its own strain for a failure, as [ingest](../docs/ingest.md#how-long-a-window-waits) describes. The logs don't say which rule applied. | @CHURN@ |
+| `probe-churn` 570412929: 83% on time, against 99% | **The product, on a machine that was 78% busy.** With no node down, one site held a window for 11.6 s for one silent probe, so ten windows were late. That is `failover_grace` in place of `grace`. Probably a member took its own strain for a failure, as [ingest](../docs/ingest.md#how-long-a-window-waits) describes. The logs don't say which rule applied. | [Guarantees](../docs/guarantees.md#time) now state the limit. A second run, 489770816, passed on a machine that was 27% busy. It does not cancel the first. |
 | `migration-faults` 1422680833: 97.3% on time, against 99% | Two windows missed the deadline when a node froze, the worst at 3.3 s. A tenth of the probes wait 3 s on one node, and their site waits for them. | A stated limit. `migration-hedging` has no such probes, and passed. |
 | `edges`, on both commits | The wait for a site's vanished sources was 1.4 s longer than `outage_grace`. One second is deliberate, and the rest was not traced. | The manual now states the second. The check is unchanged, and so still fails. For the stated wait, the same 700 ms of slack would be as strict. |
-| `full-relays` 1815465263 | No byte was refused, so the scenario lacked its evidence. Every window was on time. The load is too light: the busiest relay carried roughly 3.5 MB/s of its 4. | @FULLER@ |
-@MORE@
+| `full-relays` 1815465263 | No byte was refused, so the scenario lacked its evidence. Every window was on time. The load is too light: the busiest relay carried roughly 3.5 MB/s of its 4. | `fuller-relays` has half as much load again, and the same limits. |
+| `fuller-relays` 247255396 | **The product, on a quiet machine.** About 8 MB/s was cut, and three relays could carry 4 MB/s each. They refused 228 MB, and flows hopped between them: one made **37 route changes in a minute**. Six of twelve queries had late windows, one of them 35%, the worst at 5.7 s. `routes` gave a failed detour as every reason, so its step failed too. | Open. No run on this commit shows refused flows settling elsewhere. |
+| `loss-or-jam` 1277395501 | The capped cable was offered 1.36 times its usual bytes, against 1.1. Its other limits held, and no window was late. | [A stated limit](../docs/overlay.md#limits) of short queues |
+| Simulator seed 307827567: a node crashed | **The product.** A replica with a `LATEST` table was unassigned while its checkpoint was being synced. Its files were deleted, and `AtomicFile.publish` then renamed a draft that had gone. Added logging confirmed that order. By the code, a real node would stop itself. The removal must fall within that sync, which comes once a minute. Lanternet's three queries have no checkpoints. 79992af has the same code. | Open on bb6e068. `publish` should give up if its draft has gone. |
 | Simulator seed 803648494, on 855abe1: `gave-up-wrongly` | **The check is wrong.** A silent source still held its `last` batch, which ended before its new site's first window. The site truthfully gave up on it there. The check wants a late receipt for that window, and the source had no batch in it. | Unchanged. As strict would be to count too a source whose `last` batch was first sent after the window had ended. |
 | `migration-faults`, `migration-hedging` and `trio-faults`, in every audit so far | **Our mistake: their faults never struck in mid-move.** The commands wait until the node is empty, and the next step waits for them. | The launcher `midmove` returns early. With it, the last two passed. |
 
