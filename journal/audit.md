@@ -27,7 +27,7 @@ For `anomalies`, in milliseconds, from a fault's start to 10 s after its end. Ea
 | Scenario | Target p99 / worst | bb6e068 | | 855abe1 |
 | --- | --- | --- | --- | --- |
 | `healthy` | 216 / 296 | 225 / 237 | **p99 missed** | 210 / 215 |
-| `lossy` | 246 / 496 | 257 / 280 | **p99 missed** | 388 / 411 |
+| `lossy` | 246 / 496 | 257 / 280 | **p99 missed** | 388 / 411, 75% busy |
 | `crash` | 296 / 496 | 206 / 222 | Met | |
 | `pause` | 296 / 496 | 201 / 217 | Met | |
 | `lagging-replica` | 296 / 496 | 233 / 234 | Met | |
@@ -36,7 +36,7 @@ For `anomalies`, in milliseconds, from a fault's start to 10 s after its end. Ea
 | `flapping` | 496 / 1,000 | 245 / 265 | Met | 223 / 238 |
 | `harsh` | 99% within 2 s | 100% | Met | 100% |
 
-Single runs can't tell whether the differences between the two commits are more than noise. [At full size](#full-size), the healthy p99 and the receipts miss their targets.
+Single runs can't tell whether the other differences between the two commits are more than noise. [At full size](#full-size), the healthy p99 and the receipts miss their targets.
 
 ## Promises and their evidence
 
