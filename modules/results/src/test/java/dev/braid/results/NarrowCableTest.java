@@ -23,7 +23,8 @@ class NarrowCableTest {
     @Test
     void andThatIsNoLuckOfTheSeed() {
         assertThat(LongStream.rangeClosed(2, 16).map(this::riseOfTheWorstDelay).filter(rise -> rise > 25))
-                .hasSizeLessThanOrEqualTo(4);
+                .hasSizeLessThanOrEqualTo(4)
+                .allMatch(rise -> rise <= 150);
     }
 
     private long riseOfTheWorstDelay(long seed) {

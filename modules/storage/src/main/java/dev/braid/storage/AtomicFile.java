@@ -43,7 +43,7 @@ public final class AtomicFile {
         return value;
     }
 
-    /** Calls back with true once this value or a later one is durable, or with false if the disk is full. */
+    /** Calls back with true once this value or a later one is durable, or with false if the disk is full or the file was deleted. */
     public void write(byte[] value, Consumer<Boolean> done) {
         if (value.length > MAX_BYTES) throw new IllegalArgumentException("a value of " + value.length + " bytes");
         next = value;
@@ -97,6 +97,11 @@ public final class AtomicFile {
     }
 
     private void publish(String draft, List<Consumer<Boolean>> callbacks) {
+        // The owner may have gone during the sync, and its directory with it.
+        if (!disk.exists(draft)) {
+            finish(callbacks, false);
+            return;
+        }
         try {
             disk.rename(draft, name);
         } catch (DiskFullException full) {

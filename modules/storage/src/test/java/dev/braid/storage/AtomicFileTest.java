@@ -74,6 +74,21 @@ class AtomicFileTest {
     }
 
     @Property(tries = 300)
+    void itsFilesMayBeDeletedAtAnyMomentOfAWrite(@ForAll long seed) {
+        boot(seed);
+        var outcomes = new ArrayList<Boolean>();
+        var file = new AtomicFile(disk, "replica/value");
+        file.write(random(900), outcomes::add);
+        file.write(random(1500), outcomes::add);
+        world.runFor(Duration.ofNanos(world.forkRandom().nextLong(5_000_000)));
+        disk.list("replica").forEach(disk::delete);
+        world.runFor(Duration.ofMillis(20));
+
+        assertThat(outcomes).hasSize(2);
+        assertThat(file.read()).isIn(null, random(1500));
+    }
+
+    @Property(tries = 300)
     void aPowerLossLeavesTheOldValueOrTheNew(@ForAll long seed) {
         boot(seed);
         write(disk, random(900));
