@@ -11,6 +11,7 @@ A fresh clone with an empty Maven cache and no `../shared`, kept to 2 cores. Chr
 | --- | --- | --- |
 | 79992af | First result after 79 s. The promises held. | 17.6 minutes. 883 tests, none failed, and 18 skipped for want of the recordings. |
 | 45dd6a6 | First result after 282 s, with the machine at its busiest. The promises held. | 20.2 minutes. 990 tests, none failed, and 18 skipped. |
+| b8c8f47 for `demo`, bb6e068 for `test`, by an author | First result after 89 s. The promises held. | 18.3 minutes. 1,011 tests, none failed, and 18 skipped. |
 
 ## The examples
 

@@ -104,7 +104,7 @@ One seed in six still has a few slower windows, by up to 345 ms. The traces that
 - A flow moves to a detour through its own region. That crosses the same cable, but counts as another, wide one, so its ration has no limit.
 
 A third probably explains the rises at 4 s after the waking: a sender that has never met the queue itself gives all that is insisted on.
-The test keeps its seed and limit. A second one now allows 4 of 15 further seeds to miss. That limit was chosen knowing the results: the old code misses 9, and today's 2.
+The test keeps its seed and limit. A second one now allows 4 of 15 further seeds to miss, by up to 150 ms. Those limits were chosen knowing the results: the old code misses 9, and today's 2.
 
 ## What did not work
 

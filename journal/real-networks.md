@@ -98,7 +98,12 @@ It needs three free cores, so it suffered most from the machine.
 | 3515b55, three runs, and ac37d54 | 4 to 33 | **6,200 to 11,900** | Starved: windows were slow or late before the cut |
 | 3b743ec | **0** | 1,005 | All on time, but no relay was full, so the scenario failed for want of evidence |
 | 855abe1 | **0** | p99 993 | The same. Relays turned away ten claims ahead of the cut, and then had no bytes to refuse. |
+| bb6e068 | **0** | p99 988 | The same, in [the audit](audit.md) |
+| bb6e068, at 225,000 rows a second | 228 | **5,739** | On a quiet machine. One flow changed its route 37 times in a minute. |
 
+- The last run is unsolved, and no remedy has been tried on it. By the code, one refusal ends a flow's admission and makes it drop the relay, though
+  the relay had room for most of it. The next relay then treats it as new, and admits it only with half its budget free. Keeping the path and
+  lowering the flow's share of it is the next thing to try.
 - After the heal, a short detour works again. Bulk is split only over detours of similar length, so the long ones that had carried 60% of it
   were dropped, and two relays overflowed while the direct path was still held down.
 - A refusal drops a path whatever the flow's recent changes, and two starved runs had 6 and 9 route changes in a minute.

@@ -51,5 +51,5 @@ We first blamed the second row's price on the first idea, as both were in the sa
 The second idea is the only one that passed the scenario, and it buys a few seconds of bytes on a rare kind of cable with delay on
 every long, lossy path. Windows on time are the promise, so it stays out, and **the scenario still fails** with its limits as they were.
 In its runs on the shipped code, every answer was exact and no window was late, with `anomalies` at 231 ms at worst. But the onset drew up to
-1.7 times the usual bytes, and the whole cap up to 1.33. In other runs bulk was still on its detours when the random loss began, so
+1.7 times the usual bytes, and the whole cap up to 1.36. In other runs bulk was still on its detours when the random loss began, so
 the cable was offered 0.3 to 0.97 times its usual bytes where the scenario looks for 1.1.
