@@ -1,18 +1,26 @@
 # The audit
 
-The promises of the README, `docs/`, the brief and the outside interface, the evidence for each, and every run. The auditor, a model,
+The promises of the README, `docs/`, the brief and the outside interface, the evidence for each, and every run. The auditors, both models,
 wrote none of the product's code. Seeds were fresh. No scenario was changed. One failed scenario, `probe-churn`, was run again on its commit under
 other conditions, and both runs are here. All runs shared one virtual machine with 32 cores, and each says how busy that was. [The run on separate machines](machines-audit.md) has its own record.
 
 ## Verdict
 
-The audited code is **bb6e068**, version 0.2.0. The audit began on 855abe1, whose tests then failed, and those runs are listed too.
+The final commit is **b8c8f47**, version 0.2.0. The full audit ran on **bb6e068**. The product differs in one place: `AtomicFile.publish` gives up if its
+draft has gone, which fixes the crash below. A second auditor read that change and [repeated part of the audit](#the-repeat-on-b8c8f47).
+
+- **Repeated on b8c8f47:** 11 of the outside checker's 18 scenarios, two lab scenarios, the seed that crashed and 681 fresh ones. No window was wrong, missing or
+  repeated, and no batch was lost. **`crash` failed on timing,** on a shared machine. The rest passed.
+- **Not repeated:** `harsh`, `healthy`, `lossy`, `disk-loss`, `probe-churn`, `lanternet` and `lanternet-faults`, `narrow`, the upgrades, `hardship`, `edges`, the bad networks, the other lab scenarios, the simulator's
+  other sizes, and any measurement of delay on a quiet machine.
+
+The rest of this verdict is for bb6e068, as is any run or figure that names no commit. The audit began on 855abe1, whose tests then failed, and those runs are listed too.
 
 - **No run gave a wrong, missing or repeated window, or lost an acknowledged batch.**
 - **The outside checker passed 17 of its 18 scenarios at the first try,** `chaos` on three seeds and both at full size among them. None was invalid.
 - **`probe-churn` failed on a busy machine:** one silent probe held every console's windows for 11.6 s. It passed on a quieter one.
-- **When relays really fill, routes flap and windows are late:** 37 changes in a minute, and up to 5.7 s.
-- **The simulator crashed a node** in one seed of 3,609, by a race between a checkpoint and a replica's removal.
+- **When relays really fill, routes flap and windows are late:** 37 changes in a minute, and up to 5.7 s. The docs now state that limit.
+- **The simulator crashed a node** in one seed of 3,609, by a race between a checkpoint and a replica's removal. b8c8f47 fixes it.
 - **The data of 79992af opens whole,** and a rolling upgrade under load made no window late.
 - Three more lab scenarios failed. `migration-faults` and `loss-or-jam` met stated limits, and `full-relays` is too light to test what it means to.
 - Earlier audits' faults "in mid-move" came just after the move. Two runs now strike during it, and passed.
@@ -37,6 +45,53 @@ For `anomalies`, in milliseconds, from a fault's start to 10 s after its end. Ea
 | `harsh` | 99% within 2 s | 100% | Met | 100% |
 
 Single runs can't tell whether the other differences between the two commits are more than noise. [At full size](#full-size), the healthy p99 and the receipts miss their targets.
+The fault-free figures in [Performance](../docs/performance.md) come from bb6e068, and were not measured again on a quiet machine.
+
+## The repeat on b8c8f47
+
+Each ran once, on a fresh seed, and **all shared the machine**. The first five ran two at a time, beside the test suite and the simulator. The others ran three at a time,
+and each one's start filled all cores for 15 to 25 s while its neighbours were being timed. So these runs test the promises, and their delays can't be compared with
+[the targets](#delay-targets), which several miss. The columns are [as below](#runs-of-the-outside-checker), but *Busy* covers the whole run, start and checks too.
+
+| Scenario | Seed | Result | Bad | On time, % | p50 | p99 | Worst | Fault | Receipts, p99 | The checker's lag | Busy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `smoke` | 910579075 | pass | 0 | 100.0 | 212 | 305 | 305 | 305 / 305 | 37 | 12 | 69% |
+| `chaos` | 945948565 | pass | 0 | 52.68 | 1838 | 14669 | 14750 | 14669 / 14750 | 1972 | 51 | 75% |
+| `site-restart` | 18042778 | pass | 0 | 33.05 | 7115 | 26165 | 26228 |  | 537 | 50 | 78% |
+| `site-isolated` | 395331641 | pass | 0 | 46.87 | 3048 | 29829 | 29863 |  | 74 | 37 | 69% |
+| `naive-probes` | 525129115 | pass | 0 | 91.66 | 231 | 3277 | 3317 |  | 80 | 92 | 65% |
+| `crash` | 45351449 | **fail** (T1) | 0 | 99.09 | 275 | 1729 | 2464 | 2239 / 2464 | 288 | 81 | 58% |
+| `pause` | 621555133 | pass | 0 | 98.88 | 263 | 2543 | 2615 | 380 / 399 | 127 | 60 | 65% |
+| `lagging-replica` | 178383551 | pass | 0 | 100.0 | 275 | 1204 | 1369 | 466 / 578 | 214 | 88 | 67% |
+| `flapping` | 498806802 | pass | 0 | 100.0 | 250 | 387 | 414 | 385 / 414 | 119 | 84 | 63% |
+| `ocean-cut` | 933148879 | pass | 0 | 100.0 | 288 | 904 | 1072 | 449 / 457 | 115 | 74 | 68% |
+| `dead-detour` | 998765426 | pass | 0 | 100.0 | 294 | 572 | 635 | 330 / 330 | 127 | 85 | 69% |
+
+| Other run | Seed | Result | Busy |
+| --- | --- | --- | --- |
+| `migration-hedging-midmove` | 88958467 | pass: 270 answers, none bad, 100% on time, p99 156 ms, worst 165 | 38% |
+| `queries-faults` | 176364339 | pass: 373 answers, none bad, 100% on time, p99 649 ms, worst 971 | 35% |
+| The simulator's seed that crashed, with the same options | 307827567 | pass | 85% |
+| The simulator, with its defaults, at idle priority | From 273024009 | 681 passed, and none failed | 69% |
+
+**`crash` failed T1,** with 98.7% of the timed windows on time against 99%, and 97.4% for `worst_prefixes`. For `anomalies` that is one window, at 34 s, which took up to 2.5 s.
+A node was restarting then, and another run's start kept the machine 100% busy from 26 to 50 s. That restart took 8.9 s, and the two other single ones under 2 s.
+The likely cause is the lack of spare CPU, which is [a stated limit](../docs/guarantees.md#time), but no run has isolated it. The scenario saves no checkpoint, so it doesn't reach the changed code.
+It was not run again, so `crash` has no pass on b8c8f47.
+
+### The fix
+
+**It is right, and no other disk operation can stop a node in this way,** as far as reading the code shows. The check and the rename run in one turn of
+the node's loop, as the deletion does, so nothing comes between them. The other users of `AtomicFile` keep the catalog's files, which nothing deletes.
+The race has been seen only in the simulator. No run with real processes has aimed at it.
+
+| Operation under way when the directory is deleted | What happens |
+| --- | --- |
+| The rename of a checkpoint's draft | It is given up, and the checkpoint isn't counted. This is the product's only `Disk.rename`. |
+| A sync of a file and its directories | The file is still open, and `DataDirectory` allows for a directory that has gone. |
+| A read of stored windows, on another thread | It keeps its file open. |
+| Later writes, syncs and deletions of stored windows, or of a dropped query's results | The store is closed first, and then holds nothing and takes nothing. Deleting a missing file is no error. |
+| A checkpoint that still waits for its windows' sync, or behind another write | **It is written, and makes the directory again.** The stray file stays until the node next loses a replica, or restarts. If the replica returns first, it finds a true checkpoint without the frames before it, as after damage to those frames. |
 
 ## Promises and their evidence
 
@@ -308,9 +363,9 @@ No compared answer was wrong in any of these. They are on bb6e068, unless they s
 | `migration-faults` 1422680833: 97.3% on time, against 99% | Two windows missed the deadline when a node froze, the worst at 3.3 s. A tenth of the probes wait 3 s on one node, and their site waits for them. | A stated limit. `migration-hedging` has no such probes, and passed. |
 | `edges`, on both commits | The wait for a site's vanished sources was 1.4 s longer than `outage_grace`. One second is deliberate, and the rest was not traced. | The manual now states the second. The check is unchanged, and so still fails. For the stated wait, the same 700 ms of slack would be as strict. |
 | `full-relays` 1815465263 | No byte was refused, so the scenario lacked its evidence. Every window was on time. The load is too light: the busiest relay carried roughly 3.5 MB/s of its 4. | `fuller-relays` has half as much load again, and the same limits. |
-| `fuller-relays` 247255396 | **The product, on a quiet machine.** About 8 MB/s was cut, and three relays could carry 4 MB/s each. They refused 228 MB, and flows hopped between them: one made **37 route changes in a minute**. Six of twelve queries had late windows, one of them 35%, the worst at 5.7 s. `routes` gave a failed detour as every reason, so its step failed too. | Open. No run on this commit shows refused flows settling elsewhere. |
+| `fuller-relays` 247255396 | **The product, on a quiet machine.** About 8 MB/s was cut, and three relays could carry 4 MB/s each. They refused 228 MB, and flows hopped between them: one made **37 route changes in a minute**. Six of twelve queries had late windows, one of them 35%, the worst at 5.7 s. `routes` gave a failed detour as every reason, so its step failed too. | Not fixed, and now [a stated limit](../docs/overlay.md#limits). No run shows refused flows settling elsewhere. |
 | `loss-or-jam` 1277395501 | The capped cable was offered 1.36 times its usual bytes, against 1.1. Its other limits held, and no window was late. | [A stated limit](../docs/overlay.md#limits) of short queues |
-| Simulator seed 307827567: a node crashed | **The product.** A replica with a `LATEST` table was unassigned while its checkpoint was being synced. Its files were deleted, and `AtomicFile.publish` then renamed a draft that had gone. Added logging confirmed that order. By the code, a real node would stop itself. The removal must fall within that sync, which comes once a minute. Lanternet's three queries have no checkpoints. 79992af has the same code. | Open on bb6e068. `publish` should give up if its draft has gone. |
+| Simulator seed 307827567: a node crashed | **The product.** A replica with a `LATEST` table was unassigned while its checkpoint was being synced. Its files were deleted, and `AtomicFile.publish` then renamed a draft that had gone. Added logging confirmed that order. By the code, a real node would stop itself. The removal must fall within that sync, which comes once a minute. Lanternet's three queries have no checkpoints. 79992af has the same code. | **Fixed in b8c8f47:** `publish` gives up if its draft has gone. The seed passes there, and [the fix](#the-fix) was read. |
 | Simulator seed 803648494, on 855abe1: `gave-up-wrongly` | **The check is wrong.** A silent source still held its `last` batch, which ended before its new site's first window. The site truthfully gave up on it there. The check wants a late receipt for that window, and the source had no batch in it. | Unchanged. As strict would be to count too a source whose `last` batch was first sent after the window had ended. |
 | `migration-faults`, `migration-hedging` and `trio-faults`, in every audit so far | **Our mistake: their faults never struck in mid-move.** The commands wait until the node is empty, and the next step waits for them. | The launcher `midmove` returns early. With it, the last two passed. |
 
@@ -322,7 +377,8 @@ These changed after 79992af, and were judged from their history. [The second rea
 | --- | --- |
 | JUnit tests, and the simulator's checks | **None is weaker.** The changes add cases, or follow a move of code. `SuspensionTest` now has a console at every node, ingest's model has one more rule and one more invariant, and `ArchitectureTest` forbids more. |
 | `NarrowCableTest` failed at 855abe1: a catch-up raised the worst delay by 32 ms, against 25 | **As strict.** The product was changed, and the seed and the limit were not. |
-| `andThatIsNoLuckOfTheSeed`, new, runs 15 more seeds of it | **It shows that the 25 ms is usual, not certain.** Four of the 15 may exceed it, and by any amount. It should also bound the worst of them. |
+| `andThatIsNoLuckOfTheSeed`, new, runs 15 more seeds of it | **It shows that the 25 ms is usual, not certain.** Four of the 15 may exceed it. **Stricter since b8c8f47:** none may exceed 150 ms, where any amount passed before. Two exceed 25, with rises of 38 and 60 ms, so the bound is loose. It holds for these seeds only: [the docs](../docs/overlay.md#limits) give up to 350 ms. |
+| `itsFilesMayBeDeletedAtAnyMomentOfAWrite`, new in b8c8f47 | **Sound.** With bb6e068's `AtomicFile` it fails, with the simulator's exception. It demands that both writes are answered and that no older value is left. It doesn't demand that a write which was given up answers false, and it covers only the virtual disk. |
 | `HeadwayTest`, `UrgencyTest`, `ShortQueueTest` and the test of `clock-wrong` in `OperationsTest` | **New, and sound.** The last checks both that a delayed report raises nothing and that a wrong clock still does. |
 | `crash` lost its freeze, which became `pause` | **Stricter in one way, narrower in another.** All three nodes now freeze and every window is demanded, but no probe is naive. The case that failed is a stated limit, and `migration-faults` still covers it. |
 | `flood`, new, was loosened after failed runs: the laggard gets 190 s, not 143, the cap's first 8 s are excused, and a second freeze is gone | **The limit of 25 ms is intact,** over a longer span. But that the laggard has caught up is now the cluster's own word, where it had to serve alone. That freeze made windows take 4 s. It is a stated limit, and no scenario holds it. |
