@@ -1,17 +1,17 @@
 # The audit
 
 The promises of the README, `docs/`, the brief and the outside interface, the evidence for each, and every run. The auditors, both models,
-wrote none of the product's code. Seeds were fresh. No scenario was changed. One failed scenario, `probe-churn`, was run again on its commit under
-other conditions, and both runs are here. All runs shared one virtual machine with 32 cores, and each says how busy that was. [The run on separate machines](machines-audit.md) has its own record.
+wrote none of the product's code. Seeds were fresh. No scenario was changed. Two failed scenarios, `probe-churn` and `crash`, were each run once more on their commit under
+other conditions, and all four runs are here. All runs shared one virtual machine with 32 cores, and each says how busy that was. [The run on separate machines](machines-audit.md) has its own record.
 
 ## Verdict
 
 The final commit is **b8c8f47**, version 0.2.0. The full audit ran on **bb6e068**. The product differs in one place: `AtomicFile.publish` gives up if its
 draft has gone, which fixes the crash below. A second auditor read that change and [repeated part of the audit](#the-repeat-on-b8c8f47).
 
-- **Repeated on b8c8f47:** 11 of the outside checker's 18 scenarios, two lab scenarios, the seed that crashed and 681 fresh ones. No window was wrong, missing or
-  repeated, and no batch was lost. **`crash` failed on timing,** on a shared machine. The rest passed.
-- **Not repeated:** `harsh`, `healthy`, `lossy`, `disk-loss`, `probe-churn`, `lanternet` and `lanternet-faults`, `narrow`, the upgrades, `hardship`, `edges`, the bad networks, the other lab scenarios, the simulator's
+- **Repeated on b8c8f47:** 16 of the outside checker's 18 scenarios, two lab scenarios, the seed that crashed and 681 fresh ones. No window was wrong, missing or
+  repeated, and no batch was lost. **`crash` failed on timing,** on a saturated machine, and passed one more run alone. The rest passed at the first try.
+- **Not repeated:** `lanternet` and `lanternet-faults`, `narrow`, the upgrades, `hardship`, `edges`, the bad networks, the other lab scenarios, the simulator's
   other sizes, and any measurement of delay on a quiet machine.
 
 The rest of this verdict is for bb6e068, as is any run or figure that names no commit. The audit began on 855abe1, whose tests then failed, and those runs are listed too.
@@ -49,7 +49,7 @@ The fault-free figures in [Performance](../docs/performance.md) come from bb6e06
 
 ## The repeat on b8c8f47
 
-Each ran once, on a fresh seed, and **all shared the machine**. The first five ran two at a time, beside the test suite and the simulator. The others ran three at a time,
+Each run in these tables was a first try, and **all shared the machine**. Seeds were fresh, but for the one that crashed. The first five ran two at a time, beside the test suite and the simulator. The others ran three at a time,
 and each one's start filled all cores for 15 to 25 s while its neighbours were being timed. So these runs test the promises, and their delays can't be compared with
 [the targets](#delay-targets), which several miss. The columns are [as below](#runs-of-the-outside-checker), but *Busy* covers the whole run, start and checks too.
 
@@ -66,6 +66,11 @@ and each one's start filled all cores for 15 to 25 s while its neighbours were b
 | `flapping` | 498806802 | pass | 0 | 100.0 | 250 | 387 | 414 | 385 / 414 | 119 | 84 | 63% |
 | `ocean-cut` | 933148879 | pass | 0 | 100.0 | 288 | 904 | 1072 | 449 / 457 | 115 | 74 | 68% |
 | `dead-detour` | 998765426 | pass | 0 | 100.0 | 294 | 572 | 635 | 330 / 330 | 127 | 85 | 69% |
+| `healthy` | 215872775 | pass | 0 | 100.0 | 239 | 901 | 930 | 901 / 930 | 164 | 112 | 69% |
+| `harsh` | 919805039 | pass | 0 | 100.0 | 388 | 832 | 1015 | 467 / 472 | 155 | 64 | 71% |
+| `lossy` | 6981743 | pass | 0 | 100.0 | 260 | 550 | 592 | 550 / 592 | 155 | 54 | 69% |
+| `probe-churn` | 506568978 | pass | 0 | 100.0 | 659 | 727 | 738 | 727 / 738 | 39 | 37 | 58% |
+| `disk-loss` | 112494557 | pass | 0 | 100.0 | 194 | 260 | 286 | 233 / 235 | 45 | 40 | 42% |
 
 | Other run | Seed | Result | Busy |
 | --- | --- | --- | --- |
@@ -76,8 +81,10 @@ and each one's start filled all cores for 15 to 25 s while its neighbours were b
 
 **`crash` failed T1,** with 98.7% of the timed windows on time against 99%, and 97.4% for `worst_prefixes`. For `anomalies` that is one window, at 34 s, which took up to 2.5 s.
 A node was restarting then, and another run's start kept the machine 100% busy from 26 to 50 s. That restart took 8.9 s, and the two other single ones under 2 s.
-The likely cause is the lack of spare CPU, which is [a stated limit](../docs/guarantees.md#time), but no run has isolated it. The scenario saves no checkpoint, so it doesn't reach the changed code.
-It was not run again, so `crash` has no pass on b8c8f47.
+The likely cause is the lack of spare CPU, which is [a stated limit](../docs/guarantees.md#time). The scenario saves no checkpoint, so it doesn't reach the changed code.
+
+To test that cause, the same seed ran once more, alone, on a machine that was 16% busy after the warm-up. It passed, with nothing bad and every window on time: p50 191, p99 285,
+worst 710, and 234 / 263 under faults. Its first two kills hit other nodes, so it is no exact replay, and it does not cancel the failure.
 
 ### The fix
 
