@@ -5,6 +5,8 @@ usage: edges.py CHECKOUT NEW_DIRECTORY   (needs openssl)
 """
 import http.client, json, os, socket, ssl, subprocess, sys, threading, time
 
+from rig import check, failures, free_port, kill, now, processes
+
 HOME, WORK = map(os.path.abspath, sys.argv[1:3])
 A, B = ["a-1", "a-2", "a-3"], ["b-1", "b-2", "b-3"]
 BATCHES, WINDOWS = "/v1/streams/m/batches", "/v1/queries/totals/windows"
@@ -13,27 +15,9 @@ SQL = f"""CREATE STREAM m (ts TIMESTAMP NOT NULL, v BIGINT)
 WITH (grace = '{GRACE} ms', failover_grace = '{FAILOVER} ms', outage_grace = '{OUTAGE} ms');
 CREATE QUERY totals AS SELECT COUNT(*) AS n, SUM(100 / v) AS quotients, MAX(v * v) AS square FROM m;
 """
-processes, failures, arrived, statuses = {}, [], {}, []
-
-
-def free_port(kind):
-    with socket.socket(type=kind) as s:
-        s.bind(("127.0.0.1", 0))
-        return s.getsockname()[1]
-
-
+arrived, statuses = {}, []
 PEER = {node: free_port(socket.SOCK_DGRAM) for node in A + B}
 HTTP = {node: free_port(socket.SOCK_STREAM) for node in A + B}
-
-
-def now():
-    return int(time.time() * 1000)
-
-
-def check(promise, held, detail=""):
-    print(time.strftime("%T"), "ok    " if held else "BROKEN", promise, detail, flush=True)
-    if not held:
-        failures.append(promise)
 
 
 def eventually(condition, seconds=30):
@@ -93,11 +77,6 @@ def start(node):
         [HOME + "/bin/braid", "node", "--cluster", "cluster.yaml", "--name", node, "--data", node],
         env={**os.environ, "BRAID_JAVA_OPTS": "-Xmx384m -XX:ActiveProcessorCount=2"},
         stdout=open(node + ".log", "a"), stderr=subprocess.STDOUT)
-
-
-def kill(node):
-    processes[node].kill()
-    processes[node].wait()
 
 
 def ready():

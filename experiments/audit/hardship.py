@@ -5,33 +5,17 @@ usage: unshare --mount hardship.py OLD_CHECKOUT NEW_CHECKOUT NEW_DIRECTORY   (as
 """
 import collections, glob, http.client, json, os, random, resource, socket, subprocess, sys, threading, time
 
+from rig import check, failures, free_port, kill, now, processes
+
 OLD, NEW, WORK = map(os.path.abspath, sys.argv[1:4])
 SEED = random.randrange(10**9)
 NODES, SOURCES = range(3), 12
 BATCHES, WINDOWS = "/v1/streams/m/batches", "/v1/queries/totals/windows"
-processes, receipts, failures = {}, [], []
+receipts = []
 seen = [[] for _ in NODES]
 sending, watching = threading.Event(), threading.Event()
-
-
-def free_port(kind):
-    with socket.socket(type=kind) as s:
-        s.bind(("127.0.0.1", 0))
-        return s.getsockname()[1]
-
-
 PEER = [free_port(socket.SOCK_DGRAM) for _ in NODES]
 HTTP = [free_port(socket.SOCK_STREAM) for _ in NODES]
-
-
-def now():
-    return int(time.time() * 1000)
-
-
-def check(promise, held, detail=""):
-    print(time.strftime("%T"), "ok    " if held else "BROKEN", promise, detail, flush=True)
-    if not held:
-        failures.append(promise)
 
 
 def braid(*arguments, home=NEW):
@@ -65,11 +49,6 @@ def start(node, home=NEW, **environment):
         [home + "/bin/braid", "node", "--cluster", "cluster.yaml", "--name", f"n{node}", "--data", f"d{node}/data"],
         env={**os.environ, "BRAID_JAVA_OPTS": "-Xmx384m -XX:ActiveProcessorCount=2", **environment},
         stdout=open(f"n{node}.log", "a"), stderr=subprocess.STDOUT)
-
-
-def kill(node):
-    processes[node].kill()
-    processes[node].wait()
 
 
 def ready():
