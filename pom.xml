@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.braid</groupId>
   <artifactId>braid</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A wide-area stream processor</description>
 
@@ -11,19 +11,16 @@
     <module>modules/wire</module>
     <module>modules/platform</module>
     <module>modules/world</module>
-    <module>modules/storage</module>
     <module>modules/cluster</module>
     <module>modules/frame</module>
     <module>modules/operators</module>
     <module>modules/sql</module>
     <module>modules/catalog</module>
     <module>modules/overlay</module>
-    <module>modules/paxos</module>
     <module>modules/ingest</module>
     <module>modules/replica</module>
     <module>modules/results</module>
     <module>modules/control</module>
-    <module>modules/member</module>
     <module>modules/console</module>
     <module>modules/gateway</module>
     <module>modules/node</module>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.braid</groupId>
     <artifactId>braid</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>braid-control</artifactId>
@@ -18,11 +18,6 @@
     <dependency>
       <groupId>dev.braid</groupId>
       <artifactId>braid-results</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.braid</groupId>
-      <artifactId>braid-paxos</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

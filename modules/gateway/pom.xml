@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.braid</groupId>
     <artifactId>braid</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>braid-gateway</artifactId>
@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.braid</groupId>
-      <artifactId>braid-member</artifactId>
+      <artifactId>braid-control</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

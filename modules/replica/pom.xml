@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.braid</groupId>
     <artifactId>braid</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>braid-replica</artifactId>
@@ -23,11 +23,6 @@
     <dependency>
       <groupId>dev.braid</groupId>
       <artifactId>braid-ingest</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.braid</groupId>
-      <artifactId>braid-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

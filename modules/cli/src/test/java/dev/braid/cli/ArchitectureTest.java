@@ -24,7 +24,7 @@ class ArchitectureTest {
     private static final List<String> LAYERS = layersInTheManual();
 
     private static final String[] STATE_MACHINES =
-            packages("overlay paxos ingest replica results control member storage catalog");
+            packages("overlay cluster.paxos ingest replica results control catalog");
 
     private static final JavaClasses BRAID = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

@@ -3,6 +3,8 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.paxos.Acceptor;
+import dev.braid.cluster.paxos.Ballot;
 import dev.braid.ingest.copy.Greeting;
 import dev.braid.ingest.seal.BatchSet;
 import dev.braid.ingest.seal.Seal;
@@ -10,8 +12,6 @@ import dev.braid.ingest.seal.Stance;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Progress;
 import dev.braid.overlay.Messenger;
-import dev.braid.paxos.Acceptor;
-import dev.braid.paxos.Ballot;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;

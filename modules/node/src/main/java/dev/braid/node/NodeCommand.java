@@ -2,7 +2,7 @@ package dev.braid.node;
 
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
-import dev.braid.member.Member;
+import dev.braid.control.Member;
 import dev.braid.node.shell.Fatal;
 import dev.braid.platform.Tool;
 import dev.braid.sql.SqlPlanner;

@@ -1,14 +1,14 @@
 package dev.braid.control.agreement;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.paxos.Acceptor;
+import dev.braid.cluster.paxos.Ballot;
+import dev.braid.cluster.paxos.Proposal;
 import dev.braid.control.post.Kind;
 import dev.braid.control.post.Post;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.post.Shelf;
 import dev.braid.control.state.Edition;
-import dev.braid.paxos.Acceptor;
-import dev.braid.paxos.Ballot;
-import dev.braid.paxos.Proposal;
 import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;

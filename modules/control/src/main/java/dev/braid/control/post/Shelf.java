@@ -2,9 +2,9 @@ package dev.braid.control.post;
 
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Edition;
+import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
-import dev.braid.storage.AtomicFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

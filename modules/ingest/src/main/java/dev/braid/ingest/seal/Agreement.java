@@ -1,6 +1,9 @@
 package dev.braid.ingest.seal;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.paxos.Acceptor;
+import dev.braid.cluster.paxos.Ballot;
+import dev.braid.cluster.paxos.Proposal;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
@@ -8,9 +11,6 @@ import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
-import dev.braid.paxos.Acceptor;
-import dev.braid.paxos.Ballot;
-import dev.braid.paxos.Proposal;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;

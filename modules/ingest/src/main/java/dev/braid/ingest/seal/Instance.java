@@ -1,8 +1,8 @@
 package dev.braid.ingest.seal;
 
+import dev.braid.cluster.paxos.Acceptor;
+import dev.braid.cluster.paxos.Ballot;
 import dev.braid.ingest.store.SourceId;
-import dev.braid.paxos.Acceptor;
-import dev.braid.paxos.Ballot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

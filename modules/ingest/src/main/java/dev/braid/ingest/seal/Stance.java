@@ -1,7 +1,7 @@
 package dev.braid.ingest.seal;
 
+import dev.braid.cluster.paxos.Acceptor;
 import dev.braid.ingest.store.SourceId;
-import dev.braid.paxos.Acceptor;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;

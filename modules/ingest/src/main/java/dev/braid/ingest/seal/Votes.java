@@ -1,11 +1,11 @@
 package dev.braid.ingest.seal;
 
+import dev.braid.cluster.paxos.Acceptor;
+import dev.braid.cluster.paxos.Ballot;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Store;
-import dev.braid.paxos.Acceptor;
-import dev.braid.paxos.Ballot;
 import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;

@@ -1,8 +1,8 @@
 package dev.braid.replica.stage;
 
+import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Loop;
 import dev.braid.replica.store.WindowStore;
-import dev.braid.storage.AtomicFile;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Objects;

@@ -1,11 +1,10 @@
-package dev.braid.storage;
+package dev.braid.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFullException;
-import dev.braid.world.Machine;
-import dev.braid.world.World;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package dev.braid.paxos;
+package dev.braid.cluster.paxos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

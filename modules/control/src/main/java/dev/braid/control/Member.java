@@ -1,9 +1,7 @@
-package dev.braid.member;
+package dev.braid.control;
 
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
-import dev.braid.control.ControlPlane;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.GatedStreams;
 import dev.braid.ingest.Ingest;

@@ -1,4 +1,4 @@
-package dev.braid.paxos;
+package dev.braid.cluster.paxos;
 
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;

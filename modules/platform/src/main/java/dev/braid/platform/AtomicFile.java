@@ -1,8 +1,5 @@
-package dev.braid.storage;
+package dev.braid.platform;
 
-import dev.braid.platform.Disk;
-import dev.braid.platform.DiskFile;
-import dev.braid.platform.DiskFullException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;

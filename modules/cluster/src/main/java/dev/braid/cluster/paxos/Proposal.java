@@ -1,4 +1,4 @@
-package dev.braid.paxos;
+package dev.braid.cluster.paxos;
 
 import java.util.HashSet;
 import java.util.Objects;

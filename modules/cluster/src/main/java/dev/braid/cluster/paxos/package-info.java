@@ -1,0 +1,2 @@
+/** Single-decree agreement. */
+package dev.braid.cluster.paxos;

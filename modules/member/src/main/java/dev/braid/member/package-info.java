@@ -1,2 +1,0 @@
-/** One node's state machines, wired together. */
-package dev.braid.member;

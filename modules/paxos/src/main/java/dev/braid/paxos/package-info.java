@@ -1,2 +1,0 @@
-/** Single-decree agreement. */
-package dev.braid.paxos;

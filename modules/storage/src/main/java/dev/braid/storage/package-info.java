@@ -1,2 +1,0 @@
-/** Checksummed files. */
-package dev.braid.storage;
