@@ -3,14 +3,19 @@ package dev.braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.control.agreement.Blueprint;
 import dev.braid.control.agreement.Members;
+import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Edition;
+import dev.braid.control.state.Move;
 import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,5 +64,34 @@ class EditionTest {
                 .map(site -> site.withNodes(site.nodes().reversed()))
                 .toList());
         assertThat(Members.founding(reversed)).isEqualTo(members);
+    }
+
+    @Test
+    void aCatalogOfThePreviousReleaseOpensWholeAndCanBeEdited() throws IOException {
+        Edition old;
+        try (InputStream stored = EditionTest.class.getResourceAsStream("catalog-0.2.0.bin")) {
+            old = Edition.apply(null, stored.readAllBytes());
+        }
+        Edition edited =
+                Edition.apply(null, edit(old, draft -> draft.keepWindows = 600).changesSince(0));
+
+        for (ClusterState state : List.of(old.state(), edited.state())) {
+            assertThat(state.topology().nodes()).hasSize(18);
+            assertThat(state.catalog().queries())
+                    .extracting(Query::name)
+                    .containsExactly("anomalies", "worst", "health");
+            assertThat(state.catalog().revokedTokens()).containsExactly("old");
+            assertThat(state.handovers())
+                    .extracting(handover -> handover.successor().name())
+                    .containsExactly("anomalies", "worst");
+            assertThat(state.handovers())
+                    .allMatch(handover -> handover.earliestEnd() == 200 && handover.sinceVersion() == 2);
+            assertThat(state.moves()).extracting(Move::reason).containsExactly("nearer");
+            assertThat(state.suspendedSites()).containsExactly("oceania1");
+            assertThat(state.draining()).hasSize(1);
+            assertThat(state.mishaps()).hasSize(1);
+        }
+        assertThat(edited.state().catalog().replicas())
+                .containsExactlyInAnyOrderElementsOf(old.state().catalog().replicas());
     }
 }

@@ -37,7 +37,17 @@ public final class Edition {
     private Edition(long clusterId, long version, SortedMap<String, Section> sections) {
         this.clusterId = clusterId;
         this.sections = sections;
-        state = StateCodec.read(version, this::decode);
+        state = StateCodec.read(version, new StateCodec.Sections() {
+            @Override
+            public <T> T read(String name, Function<WireReader, T> decoder) {
+                return decode(name, decoder);
+            }
+
+            @Override
+            public boolean has(String name) {
+                return sections.containsKey(name);
+            }
+        });
     }
 
     /** Encodes the first state of a cluster, whose random id tells it from any other. */

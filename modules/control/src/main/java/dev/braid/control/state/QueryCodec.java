@@ -44,7 +44,13 @@ public final class QueryCodec {
         Fields.writeTexts(out, query.leftOutSites());
     }
 
+    /** The reader must end where the query does. Fields added since 0.2 follow the base, while bytes remain. */
     static Query readQuery(WireReader in, QueryPlan plan) {
+        return readBaseQuery(in, plan);
+    }
+
+    /** The fields that 0.2 wrote. */
+    static Query readBaseQuery(WireReader in, QueryPlan plan) {
         return new Query(
                 in.varint(),
                 in.text(),
@@ -64,7 +70,13 @@ public final class QueryCodec {
         out.list(plan.stages(), QueryCodec::writeStage);
     }
 
+    /** The reader must end where the plan does. Fields added since 0.2 follow the base, while bytes remain. */
     static QueryPlan readPlan(WireReader in) {
+        return readBasePlan(in);
+    }
+
+    /** The fields that 0.2 wrote. */
+    static QueryPlan readBasePlan(WireReader in) {
         return new QueryPlan(Fields.readInt(in), readSchema(in), Fields.readList(in, QueryCodec::readStage));
     }
 

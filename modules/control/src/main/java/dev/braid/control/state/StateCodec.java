@@ -7,6 +7,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -16,10 +17,14 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a state into named sections, so that a change costs only the sections that it touches: a move rewrites a few
  * hundred bytes, not every site and plan.
+ *
+ * <p>The stored form grows in two ways, and older files open unchanged. A section gains fields at its end, which the
+ * reader takes only while bytes remain. A new section is read with {@link Sections#readOr}.
  */
 final class StateCodec {
     static final String MEMBERS = "members";
@@ -33,9 +38,22 @@ final class StateCodec {
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
 
+    private static final int NO_SUCCESSOR = 0;
+    /** As 0.2 wrote it: with no length, so it can't have later fields. */
+    private static final int INLINE_SUCCESSOR = 1;
+
+    private static final int FRAMED_SUCCESSOR = 2;
+
     /** A state's sections. Decoded values are shared with earlier versions wherever a section is unchanged. */
     interface Sections {
         <T> T read(String name, Function<WireReader, T> decode);
+
+        boolean has(String name);
+
+        /** For a section that older catalogs lack. */
+        default <T> T readOr(String name, Function<WireReader, T> decode, T absent) {
+            return has(name) ? read(name, decode) : absent;
+        }
     }
 
     private record Streams(List<StreamDefinition> streams, List<ClusterState.Definition> definitions) {}
@@ -175,10 +193,15 @@ final class StateCodec {
 
     private static void writeHandover(WireWriter out, Handover handover) {
         out.text(handover.name()).varint(handover.earliestEnd());
-        Fields.writeOptional(out, handover.successor(), (_, query) -> {
-            QueryCodec.writePlan(out, query.plan());
-            QueryCodec.writeQuery(out, query);
-        });
+        Query successor = handover.successor();
+        out.u8(successor == null ? NO_SUCCESSOR : FRAMED_SUCCESSOR);
+        if (successor != null) {
+            var plan = new WireWriter();
+            var query = new WireWriter();
+            QueryCodec.writePlan(plan, successor.plan());
+            QueryCodec.writeQuery(query, successor);
+            out.bytes(plan.toBytes()).bytes(query.toBytes());
+        }
         Fields.writeTexts(out, handover.admits());
         Fields.writeOptional(out, handover.stoppedBecause(), WireWriter::text);
         out.bool(handover.urgent()).varint(handover.sinceVersion());
@@ -188,10 +211,22 @@ final class StateCodec {
         return new Handover(
                 in.text(),
                 in.varint(),
-                Fields.readOptional(in, _ -> QueryCodec.readQuery(in, QueryCodec.readPlan(in))),
+                readSuccessor(in),
                 Fields.readTexts(in),
                 Fields.readOptional(in, WireReader::text),
                 in.bool(),
                 in.varint());
+    }
+
+    private static @Nullable Query readSuccessor(WireReader in) {
+        return switch (in.u8()) {
+            case NO_SUCCESSOR -> null;
+            case INLINE_SUCCESSOR -> QueryCodec.readBaseQuery(in, QueryCodec.readBasePlan(in));
+            case FRAMED_SUCCESSOR -> {
+                QueryPlan plan = QueryCodec.readPlan(new WireReader(in.bytes()));
+                yield QueryCodec.readQuery(new WireReader(in.bytes()), plan);
+            }
+            default -> throw new MalformedException("a handover was written by a later release");
+        };
     }
 }
