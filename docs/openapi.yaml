@@ -74,6 +74,18 @@ paths:
                   - $ref: "#/components/schemas/Status"
                   - $ref: "#/components/schemas/Error"
         default: {$ref: "#/components/responses/Error"}
+  /v1/windows:
+    get:
+      summary: Streams several queries' windows on one connection
+      x-role: read
+      parameters:
+        - {name: queries, in: query, required: true, description: "Up to 64 names, each with an optional first window: a,b:1799145600", schema: {type: string}}
+      responses:
+        "200":
+          description: The same events as for one query. An end event ends only the query that it names.
+          content:
+            text/event-stream: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/session:
     get:
       summary: Describes the login or token

@@ -49,8 +49,11 @@ final class EventEncoder {
         out.write(status);
     }
 
-    static void end(Refusal cause, ReplyStream out) {
-        out.write(event("end", cause.json()));
+    static void end(String query, Refusal cause, ReplyStream out) {
+        out.write(event("end", Json.object(json -> {
+            cause.writeFields(json);
+            json.writeStringField("query", query);
+        })));
     }
 
     private byte[] head(ResultWindow window, boolean late) {

@@ -11,15 +11,18 @@ import dev.braid.gateway.live.Subscriptions;
 import dev.braid.platform.Metrics;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.WeakHashMap;
-import org.jspecify.annotations.Nullable;
 
-/** {@code GET /v1/queries/QUERY/windows}: a subscription, as server-sent events. */
+/** Queries' windows as server-sent events. */
 final class EventStreams {
+    private static final int MOST_QUERIES = 64;
+
     private final Backend backend;
     private final Doorkeeper doorkeeper;
     private final Subscriptions subscriptions;
@@ -31,21 +34,59 @@ final class EventStreams {
         this.backend = backend;
         this.doorkeeper = doorkeeper;
         subscriptions = new Subscriptions(backend.loop());
-        metrics.gauge("braid_console_streams", "Open event streams", subscriptions::size);
+        metrics.gauge("braid_console_streams", "Open subscriptions to queries", subscriptions::size);
         String help = "Windows handed to consoles, replays included";
         windowsOnTime = metrics.counter("braid_console_windows_total", help, "late", "false");
         windowsLate = metrics.counter("braid_console_windows_total", help, "late", "true");
     }
 
-    void serve(Exchange exchange, Doorkeeper.Pass pass, String query) {
-        OptionalLong asked = firstWindow(exchange.request());
+    /** {@code GET /v1/queries/QUERY/windows}. */
+    void serveOne(Exchange exchange, Doorkeeper.Pass pass, String query) {
+        Start start = start(query, firstWindow(exchange.request()));
+        new EventStream(exchange, pass, true).subscribe(start);
+    }
+
+    /** {@code GET /v1/windows?queries=A,B:FROM}. A query that can't be served ends alone, and the others go on. */
+    void serveSeveral(Exchange exchange, Doorkeeper.Pass pass) {
+        var starts = new ArrayList<Start>();
+        var refused = new LinkedHashMap<String, Refusal>();
+        askedQueries(exchange.request()).forEach((query, from) -> {
+            try {
+                starts.add(start(query, from));
+            } catch (Refusal refusal) {
+                if (refusal.status() != 404 && refusal.status() != 410) throw refusal;
+                refused.put(query, refusal);
+            }
+        });
+        var stream = new EventStream(exchange, pass, false);
+        starts.forEach(stream::subscribe);
+        refused.forEach(stream::tellEnd);
+    }
+
+    private record Start(String query, ResultFeed feed, long window) {}
+
+    private Start start(String query, OptionalLong asked) {
         ResultFeed feed = findFeed(query);
         if (asked.isEmpty() && !backend.results().ready()) throw backend.notReady();
         long from = asked.orElse(Subscriptions.newest(feed));
         if (from < feed.oldestKept())
             throw backend.onceReady(gone("window " + from + " is no longer kept", feed.oldestKept()));
-        var stream = new EventStream(exchange, pass, encoders.computeIfAbsent(feed, _ -> new EventEncoder(query)));
-        stream.subscription = subscriptions.subscribe(feed, from, stream);
+        return new Start(query, feed, from);
+    }
+
+    private static Map<String, OptionalLong> askedQueries(Request request) {
+        var asked = new LinkedHashMap<String, OptionalLong>();
+        for (String item : request.parameters().getOrDefault("queries", "").split(",", -1)) {
+            String[] parts = item.split(":", 2);
+            OptionalLong from = parts.length == 1
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(WindowNumbers.parse("what follows a query's colon", parts[1]));
+            if (parts[0].isEmpty() || asked.put(parts[0], from) != null)
+                throw new Refusal(400, "queries must name each query once, as in queries=a,b:1799145600");
+        }
+        if (asked.size() > MOST_QUERIES)
+            throw new Refusal(400, "a stream carries " + MOST_QUERIES + " queries at most");
+        return asked;
     }
 
     /** A browser that reconnects repeats the address, so the header wins. */
@@ -71,64 +112,91 @@ final class EventStreams {
         return new Refusal(410, reason, "oldest_window", oldestKept);
     }
 
-    private final class EventStream implements Subscriber, ReplyStream.Listener {
+    /** One reply, which its subscriptions share. It ends with the last of them. */
+    private final class EventStream implements ReplyStream.Listener {
         private final Doorkeeper.Pass pass;
-        private final EventEncoder encoder;
+        private final boolean single;
         private final ReplyStream reply;
+        private final SequencedMap<String, Subscription> open = new LinkedHashMap<>();
 
-        @Nullable
-        Subscription subscription;
-
-        EventStream(Exchange exchange, Doorkeeper.Pass pass, EventEncoder encoder) {
+        EventStream(Exchange exchange, Doorkeeper.Pass pass, boolean single) {
             this.pass = pass;
-            this.encoder = encoder;
+            this.single = single;
             reply = exchange.stream("text/event-stream", this);
         }
 
-        @Override
-        public boolean ready() {
-            if (reply.ready() && !doorkeeper.stillAdmits(pass))
-                finish(new Refusal(401, "the token is no longer valid"));
-            return reply.ready();
+        void subscribe(Start start) {
+            var subscriber = new QuerySubscriber(
+                    start.query(), encoders.computeIfAbsent(start.feed(), _ -> new EventEncoder(start.query())));
+            open.put(start.query(), subscriptions.subscribe(start.feed(), start.window(), subscriber));
         }
 
-        @Override
-        public void window(ResultWindow window, boolean late) {
-            encoder.window(window, late, reply);
-            (late ? windowsLate : windowsOnTime).add(1);
-        }
-
-        @Override
-        public void status(boolean stale, List<String> waitingFor) {
-            encoder.status(stale, waitingFor, reply);
-        }
-
-        @Override
-        public void flush() {
-            reply.flush();
-        }
-
-        @Override
-        public void end(String reason, long oldestKept) {
-            finish(gone(reason, oldestKept));
-        }
-
+        /** They take turns at being first, so that one query's replay can't starve the others. */
         @Override
         public void drained() {
-            Objects.requireNonNull(subscription).resume();
+            if (open.isEmpty()) return;
+            open.values().forEach(Subscription::resume);
+            open.putLast(open.firstEntry().getKey(), open.firstEntry().getValue());
         }
 
         @Override
         public void closed() {
-            Objects.requireNonNull(subscription).cancel();
+            open.values().forEach(Subscription::cancel);
         }
 
-        private void finish(Refusal cause) {
-            if (reply.begun()) {
-                EventEncoder.end(cause, reply);
-                reply.end();
-            } else {
+        void tellEnd(String query, Refusal cause) {
+            if (single && !reply.begun()) {
                 reply.fail(cause);
+                return;
+            }
+            EventEncoder.end(query, cause, reply);
+            if (open.isEmpty()) reply.end();
+            else reply.flush();
+        }
+
+        private final class QuerySubscriber implements Subscriber {
+            private final String query;
+            private final EventEncoder encoder;
+
+            QuerySubscriber(String query, EventEncoder encoder) {
+                this.query = query;
+                this.encoder = encoder;
+            }
+
+            @Override
+            public boolean ready() {
+                if (!reply.ready()) return false;
+                if (doorkeeper.stillAdmits(pass)) return true;
+                finish(new Refusal(401, "the token is no longer valid"));
+                return false;
+            }
+
+            @Override
+            public void window(ResultWindow window, boolean late) {
+                encoder.window(window, late, reply);
+                (late ? windowsLate : windowsOnTime).add(1);
+            }
+
+            @Override
+            public void status(boolean stale, List<String> waitingFor) {
+                encoder.status(stale, waitingFor, reply);
+            }
+
+            @Override
+            public void flush() {
+                reply.flush();
+            }
+
+            @Override
+            public void end(String reason, long oldestKept) {
+                finish(gone(reason, oldestKept));
+            }
+
+            private void finish(Refusal cause) {
+                Subscription subscription = open.remove(query);
+                if (subscription == null) return;
+                subscription.cancel();
+                tellEnd(query, cause);
             }
         }
     }

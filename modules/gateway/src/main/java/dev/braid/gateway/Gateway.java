@@ -82,14 +82,20 @@ public final class Gateway implements HttpServer.Handler {
         } else if (matches(path, "streams", "batches")) {
             serveBatches(exchange, path.get(1));
         } else if (matches(path, "queries", "windows")) {
-            Doorkeeper.Pass pass = doorkeeper.admit(exchange).require(Role.READ).requireAllSites();
-            if (!method.equals("GET")) throw onlyMethods(exchange, "GET");
-            eventStreams.serve(exchange, pass, path.get(1));
+            eventStreams.serveOne(exchange, admitListener(exchange), path.get(1));
+        } else if (path.equals(List.of("windows"))) {
+            eventStreams.serveSeveral(exchange, admitListener(exchange));
         } else if (path.equals(List.of("session"))) {
             sessions.serve(exchange);
         } else {
             passToControl(exchange, path);
         }
+    }
+
+    private Doorkeeper.Pass admitListener(Exchange exchange) {
+        Doorkeeper.Pass pass = doorkeeper.admit(exchange).require(Role.READ).requireAllSites();
+        if (!exchange.request().method().equals("GET")) throw onlyMethods(exchange, "GET");
+        return pass;
     }
 
     private void serveBatches(Exchange exchange, String stream) {

@@ -67,6 +67,20 @@ class EventStreamTest {
     }
 
     @Test
+    void oneStreamCarriesSeveralQueriesAndOutlivesOneThatEnds() throws IOException {
+        try (Wire wire = node.connect().request("GET", "/v1/windows?queries=other,slow:" + (first + 3), READ, "")) {
+            assertThat(wire.replyHead().status()).isEqualTo(200);
+            assertThat(wire.event("end")).contains("no query named other", "\"query\":\"other\"");
+            node.addWindows(2, "[]");
+            for (int i = 3; i < 7; i++) assertThat(wire.event("window")).startsWith("id: " + (first + i));
+        }
+        for (String malformed : new String[] {"", "slow,slow", "slow:now", "slow,"})
+            assertThat(node.call("GET", "/v1/windows?queries=" + malformed, READ, "")
+                            .status())
+                    .isEqualTo(400);
+    }
+
+    @Test
     void aConsoleThatStopsReadingHoldsUpNobodyAndMissesNothing() throws Exception {
         String rows = "[\"" + "x".repeat(100_000) + "\"]";
         try (Wire stalled = node.connect().request("GET", WINDOWS, READ, "")) {

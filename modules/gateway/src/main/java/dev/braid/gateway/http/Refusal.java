@@ -1,5 +1,7 @@
 package dev.braid.gateway.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP error, with its cause in words. A handler may throw it. */
@@ -27,9 +29,11 @@ public final class Refusal extends RuntimeException {
     }
 
     public byte[] json() {
-        return Json.object(out -> {
-            out.writeStringField("error", getMessage());
-            if (detailName != null) out.writeNumberField(detailName, detail);
-        });
+        return Json.object(this::writeFields);
+    }
+
+    public void writeFields(JsonGenerator out) throws IOException {
+        out.writeStringField("error", getMessage());
+        if (detailName != null) out.writeNumberField(detailName, detail);
     }
 }
