@@ -46,7 +46,7 @@ final class BatchDecoder {
             if (idle.size() < MOST_IDLE_PARSERS && isSmall(outcome)) idle.push(parser);
             done.accept(outcome);
         };
-        if (offLoop) loop.offload(Loop.Lane.LIVE, () -> parse(parser, body, binary, nowMillis), finish);
+        if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(parser, body, binary, nowMillis), finish);
         else finish.accept(parse(parser, body, binary, nowMillis));
     }
 

@@ -64,7 +64,7 @@ final class ConsoleFiles {
         Optional<File> known = loaded.get(name);
         if (known != null) send(exchange, type, known.orElseThrow());
         else
-            loop.offload(Loop.Lane.BACKGROUND, () -> load(name), found -> {
+            loop.offload(Loop.Priority.INGEST, () -> load(name), found -> {
                 if (found.isPresent()) {
                     send(
                             exchange,

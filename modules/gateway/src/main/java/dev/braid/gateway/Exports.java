@@ -128,7 +128,9 @@ final class Exports {
                 batches.add(page.remove());
             } while (!page.isEmpty() && bytes + guessJsonBytes(page.element()) <= STEP_BYTES);
             loop.offload(
-                    Loop.Lane.BACKGROUND, () -> batches.stream().map(this::line).toList(), lines -> {
+                    Loop.Priority.BACKGROUND,
+                    () -> batches.stream().map(this::line).toList(),
+                    lines -> {
                         lines.forEach(reply::write);
                         reply.flush();
                         carryOn();

@@ -40,7 +40,7 @@ final class MetricsPage {
         loop.defer(() -> {
             describeWarnings();
             describeQueries();
-            loop.offload(Loop.Lane.BACKGROUND, metrics.scrape()::text, text -> {
+            loop.offload(Loop.Priority.INGEST, metrics.scrape()::text, text -> {
                 running--;
                 exchange.reply(200, Scrape.CONTENT_TYPE, text);
             });

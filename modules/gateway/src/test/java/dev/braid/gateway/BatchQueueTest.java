@@ -47,7 +47,7 @@ class BatchQueueTest {
         }
 
         @Override
-        public <T> void offload(Lane lane, Supplier<T> work, Consumer<T> done) {
+        public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
             throw new UnsupportedOperationException();
         }
 

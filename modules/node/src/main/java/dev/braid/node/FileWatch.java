@@ -48,7 +48,7 @@ final class FileWatch<T> {
             return;
         }
         seen = now;
-        loop.offload(Loop.Lane.BACKGROUND, this::tryLoad, outcome -> {
+        loop.offload(Loop.Priority.INGEST, this::tryLoad, outcome -> {
             outcome.run();
             loop.schedule(POLL_NANOS, this::poll);
         });

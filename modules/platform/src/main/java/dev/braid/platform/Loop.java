@@ -10,9 +10,13 @@ import java.util.random.RandomGenerator;
  * the node.
  */
 public interface Loop {
-    /** What offloaded work is for. Background work never delays live work. */
-    enum Lane {
-        LIVE,
+    /** The order in which offloaded work gets the node's cores. See {@link RunQueue}. */
+    enum Priority {
+        /** Parsing batches, and the little that keeps a node in touch and under control. */
+        INGEST,
+        PROTECTED_QUERY,
+        QUERY,
+        /** Replay, history and exports. They get the share of the machine that nothing else uses. */
         BACKGROUND
     }
 
@@ -36,11 +40,17 @@ public interface Loop {
      * Runs heavy work on another thread, then hands its result to {@code done} on this one. The work must touch nothing
      * that the loop uses meanwhile. Tasks may overlap and finish in any order.
      */
-    <T> void offload(Lane lane, Supplier<T> work, Consumer<T> done);
+    <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done);
+
+    /**
+     * Long offloaded work calls this every few milliseconds, on its own thread and holding no lock. It waits while more
+     * urgent work is using every core.
+     */
+    default void yieldCpu() {}
 
     /** Unpredictable on a real node, and different at every start. */
     RandomGenerator random();
 
-    /** The share of recent time that this node's threads spent working, from 0 to 1. */
+    /** How much of the CPU that this node may use was in use lately, by anyone, from 0 to 1. */
     double load();
 }

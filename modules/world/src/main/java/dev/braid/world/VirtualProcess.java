@@ -86,7 +86,7 @@ final class VirtualProcess implements Loop, Network {
 
     /** Work runs at the moment when it ends, but its first look at the clock shows when it began. */
     @Override
-    public <T> void offload(Lane lane, Supplier<T> work, Consumer<T> done) {
+    public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
         long takesNanos = machine.extraWorkNanos + random.nextLong(1 + machine.workNanos);
         schedule(takesNanos, () -> {
             workBeganAgoNanos = takesNanos;

@@ -45,7 +45,7 @@ class WorldTest {
         Loop loop = starts.getLast().loop();
         var took = new ArrayList<Long>();
         loop.offload(
-                Loop.Lane.LIVE,
+                Loop.Priority.PROTECTED_QUERY,
                 () -> {
                     long start = loop.nanos();
                     return loop.nanos() - start;

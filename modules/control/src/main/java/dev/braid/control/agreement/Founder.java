@@ -123,7 +123,7 @@ public final class Founder {
     private void plan() {
         planning = true;
         loop.offload(
-                Loop.Lane.LIVE,
+                Loop.Priority.PROTECTED_QUERY,
                 () -> {
                     try {
                         return new Planned(Blueprint.plan(file, planner, post.self()), null);

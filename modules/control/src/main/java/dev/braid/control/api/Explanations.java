@@ -72,7 +72,7 @@ final class Explanations {
                 .toList();
         office.loop()
                 .offload(
-                        Loop.Lane.BACKGROUND,
+                        Loop.Priority.QUERY,
                         () -> new Trial(
                                 query, replicas, replicas.isEmpty() ? 0 : new Layout(survey).worstDelayMillis(query)),
                         trial -> call.answer(explain(state, trial)));

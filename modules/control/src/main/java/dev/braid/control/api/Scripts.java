@@ -39,11 +39,12 @@ final class Scripts {
     <T> void run(Call call, Supplier<T> work, Consumer<T> then) {
         if (waiting.size() >= MOST_WAITING)
             throw new Refusal(429, "too many scripts are waiting to be planned; try again shortly");
-        waiting.add(() -> office.loop().offload(Loop.Lane.BACKGROUND, () -> attempt(call, work, then), step -> {
-            busy = false;
-            call.attempt(step);
-            next();
-        }));
+        waiting.add(
+                () -> office.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> attempt(call, work, then), step -> {
+                    busy = false;
+                    call.attempt(step);
+                    next();
+                }));
         next();
     }
 

@@ -95,7 +95,7 @@ public final class Editor {
                 .toList();
         Survey survey = added.isEmpty() ? null : surveys.get().of(draft.toState());
         loop.offload(
-                Loop.Lane.LIVE,
+                Loop.Priority.PROTECTED_QUERY,
                 () -> {
                     if (survey != null) {
                         var layout = new Layout(survey);

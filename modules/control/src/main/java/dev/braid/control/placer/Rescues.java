@@ -85,7 +85,7 @@ final class Rescues {
         planning = true;
         Survey survey = fitness.survey();
         long now = view.millis();
-        loop.offload(Loop.Lane.LIVE, () -> plan(survey, now, needs), moves -> {
+        loop.offload(Loop.Priority.PROTECTED_QUERY, () -> plan(survey, now, needs), moves -> {
             planning = false;
             plan = moves;
             planned.run();

@@ -78,7 +78,7 @@ final class Steering {
         Survey survey = fitness.survey();
         long now = view.millis();
         planning = true;
-        loop.offload(Loop.Lane.BACKGROUND, () -> plan(survey, now, reslices, improve), done -> {
+        loop.offload(Loop.Priority.QUERY, () -> plan(survey, now, reslices, improve), done -> {
             planning = false;
             if (improve) noteImprovable(done.improvements());
             plan = done;

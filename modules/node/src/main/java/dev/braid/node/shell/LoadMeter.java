@@ -1,30 +1,110 @@
 package dev.braid.node.shell;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
 
-/** The busier of the loop and the live workers, since either can be a node's bottleneck. Read on the loop. */
+/**
+ * How much of the CPU that this node may use is in use, by anyone: its threads, the collector and the compilers, the
+ * kernel and other programs. Three things can run out, and the fullest counts: the processors that the node is allowed
+ * on, its cgroup's quota, and its loop's one thread. Call it on the loop.
+ */
 final class LoadMeter {
-    private static final long SHORTEST_SAMPLE_NANOS = 1_000_000_000;
+    private static final int IDLE_FIELD = 4, IO_WAIT_FIELD = 5, STEAL_FIELD = 8;
 
-    private final WorkerPool workers;
-    private long sampledAtNanos = System.nanoTime();
-    private long loopNanos;
-    private long workerNanos;
-    private double load;
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final Path root;
+    private final Share processors = new Share();
+    private final Share quota = new Share();
+    private final Share loop = new Share();
 
-    LoadMeter(WorkerPool workers) {
-        this.workers = workers;
+    /** The growth of one counter over that of another. */
+    private static final class Share {
+        private double used;
+        private double offered = Double.NaN;
+
+        double since(double usedNow, double offeredNow) {
+            double share = offeredNow > offered ? (usedNow - used) / (offeredNow - offered) : 0;
+            used = usedNow;
+            offered = offeredNow;
+            return share;
+        }
     }
 
-    double load() {
-        long now = System.nanoTime();
-        if (now - sampledAtNanos < SHORTEST_SAMPLE_NANOS) return load;
-        long loop = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        long worker = workers.busyNanosPerThread();
-        load = Math.clamp((double) Math.max(loop - loopNanos, worker - workerNanos) / (now - sampledAtNanos), 0, 1);
-        sampledAtNanos = now;
-        loopNanos = loop;
-        workerNanos = worker;
-        return load;
+    /** {@code root} holds {@code proc} and {@code sys}. */
+    LoadMeter(Path root) {
+        this.root = root;
+    }
+
+    /** The load since the last call, from 0 to 1. */
+    double sample(long nowNanos) {
+        double load =
+                loop.since((double) ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(), (double) nowNanos);
+        try {
+            load = Math.max(load, Math.max(processorLoad(), quotaLoad(nowNanos)));
+        } catch (IOException notLinux) {
+            load = Math.max(load, system.getCpuLoad());
+        }
+        return Math.clamp(load, 0, 1);
+    }
+
+    /** The JDK's own figure ignores the affinity. Time that a hypervisor took counts as used. */
+    private double processorLoad() throws IOException {
+        BitSet allowed = allowedProcessors();
+        long all = 0;
+        long idle = 0;
+        for (String line : Files.readAllLines(root.resolve("proc/stat"))) {
+            if (!line.startsWith("cpu") || line.startsWith("cpu ")) continue;
+            String[] fields = line.split(" ", -1);
+            if (!allowed.get(Integer.parseInt(fields[0].substring("cpu".length())))) continue;
+            for (int field = 1; field <= STEAL_FIELD; field++) all += Long.parseLong(fields[field]);
+            idle += Long.parseLong(fields[IDLE_FIELD]) + Long.parseLong(fields[IO_WAIT_FIELD]);
+        }
+        return processors.since((double) (all - idle), (double) all);
+    }
+
+    private BitSet allowedProcessors() throws IOException {
+        var allowed = new BitSet();
+        for (String range :
+                value(root.resolve("proc/self/status"), "Cpus_allowed_list:").split(",", -1)) {
+            String[] ends = range.split("-", -1);
+            allowed.set(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]) + 1);
+        }
+        return allowed;
+    }
+
+    /** The quota of the nearest cgroup that has one. Under cgroups of version 1, a container sees its own at the top. */
+    private double quotaLoad(long nowNanos) throws IOException {
+        Path top = root.resolve("sys/fs/cgroup");
+        if (Files.exists(top.resolve("cpu/cpu.cfs_quota_us"))) {
+            double cores = number(top.resolve("cpu/cpu.cfs_quota_us")) / number(top.resolve("cpu/cpu.cfs_period_us"));
+            return cores < 0 ? 0 : quota.since(number(top.resolve("cpuacct/cpuacct.usage")) / cores, (double) nowNanos);
+        }
+        Path own = top.resolve(value(root.resolve("proc/self/cgroup"), "0::/"));
+        for (Path group = own; group != null && group.startsWith(top); group = group.getParent()) {
+            if (!Files.exists(group.resolve("cpu.max"))) continue;
+            String[] limit = value(group.resolve("cpu.max"), "").split(" ", -1);
+            if (limit[0].equals("max")) continue;
+            double cores = Double.parseDouble(limit[0]) / Double.parseDouble(limit[1]);
+            double usedNanos = 1000 * Double.parseDouble(value(group.resolve("cpu.stat"), "usage_usec"));
+            return quota.since(usedNanos / cores, (double) nowNanos);
+        }
+        return 0;
+    }
+
+    private static double number(Path file) throws IOException {
+        return Double.parseDouble(value(file, ""));
+    }
+
+    /** The rest of the first line that starts with the name. */
+    private static String value(Path file, String name) throws IOException {
+        List<String> lines = Files.readAllLines(file);
+        for (String line : lines)
+            if (line.startsWith(name)) return line.substring(name.length()).strip();
+        throw new IOException(file + " has no " + name);
     }
 }

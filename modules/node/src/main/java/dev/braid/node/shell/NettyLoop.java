@@ -4,6 +4,7 @@ import dev.braid.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,30 +22,29 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Tasks that keep deferring others get this long before the sockets are served again. */
     private static final long DEFERRED_SLICE_NANOS = 200_000;
 
-    private static final int MOST_WORKERS = 16;
+    /** How often waiting tasks are looked at, since time alone can let one start. */
+    private static final long DISPATCH_NANOS = 10_000_000;
+
+    /** A whole window, since work comes in a burst at each one's end. */
+    private static final long LOAD_SAMPLE_NANOS = 1_000_000_000;
 
     private final Thread thread = new FastThreadLocalThread(this::run, "loop");
     private final Sockets sockets;
     private final ManualIoEventLoop io;
     private final Consumer<Throwable> fatal;
     private final Queue<Runnable> deferred = new ArrayDeque<>();
-    private final WorkerPool live;
-    private final WorkerPool background;
-    private final LoadMeter loadMeter;
+    private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
+    private final LoadMeter loadMeter = new LoadMeter(Path.of("/"));
     private final RandomGenerator random = new BufferedRandom(new SecureRandom());
     private final Rests rests = new Rests(System.nanoTime());
     private Runnable endOfPass = () -> {};
+    private boolean dispatchScheduled;
+    private volatile double load;
 
     /** Netty logs an exception and carries on, so every callback here is guarded, and {@code fatal} gets what escapes. */
     public NettyLoop(Sockets sockets, Consumer<Throwable> fatal) {
         this.sockets = sockets;
         this.fatal = fatal;
-        int processors = Math.min(Runtime.getRuntime().availableProcessors(), MOST_WORKERS);
-        // With one live worker, a 16 MiB body would hold up a window.
-        live = new WorkerPool("live", Math.max(2, processors));
-        // With one background worker, a costly query would hold up a replica's catching up.
-        background = new WorkerPool("background", Math.max(2, processors / 4));
-        loadMeter = new LoadMeter(live);
         io = new ManualIoEventLoop(thread, sockets.ioHandler()) {
             @Override
             protected boolean canBlock() {
@@ -52,6 +52,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             }
         };
         thread.start();
+        execute(this::sampleLoad);
     }
 
     public EventLoop eventLoop() {
@@ -89,15 +90,19 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    public <T> void offload(Lane lane, Supplier<T> work, Consumer<T> done) {
-        offload(lane == Lane.LIVE ? live : background, work, done);
+    public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
+        scheduler.execute(priority, reporting(work, done));
+        dispatchSoon();
     }
 
+    /** For work that waits, for a disk or a name server, and so needs no core. */
     <T> void offload(WorkerPool pool, Supplier<T> work, Consumer<T> done) {
-        pool.execute(() -> guard(() -> {
-            T result = work.get();
-            execute(() -> done.accept(result));
-        }));
+        pool.execute(reporting(work, done));
+    }
+
+    @Override
+    public void yieldCpu() {
+        scheduler.yieldCpu();
     }
 
     @Override
@@ -107,7 +112,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public double load() {
-        return loadMeter.load();
+        return load;
     }
 
     public void awaitStop() {
@@ -117,8 +122,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Closes the sockets too. */
     @Override
     public void close() {
-        live.close();
-        background.close();
+        scheduler.close();
         io.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
@@ -128,6 +132,28 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     void fail(Throwable cause) {
         if (!io.isShuttingDown()) fatal.accept(cause);
+    }
+
+    private <T> Runnable reporting(Supplier<T> work, Consumer<T> done) {
+        return () -> guard(() -> {
+            T result = work.get();
+            execute(() -> done.accept(result));
+        });
+    }
+
+    private void dispatchSoon() {
+        if (dispatchScheduled || !scheduler.dispatch()) return;
+        dispatchScheduled = true;
+        schedule(DISPATCH_NANOS, () -> {
+            dispatchScheduled = false;
+            dispatchSoon();
+        });
+    }
+
+    private void sampleLoad() {
+        load = loadMeter.sample(System.nanoTime());
+        scheduler.measured(load);
+        schedule(LOAD_SAMPLE_NANOS, this::sampleLoad);
     }
 
     private void guard(Runnable task) {

@@ -3,14 +3,12 @@ package dev.braid.node.shell;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** Threads that exist only while they have work. Callers bound how many tasks they have waiting. */
+/** Threads for calls that block, which exist only while they have work. Callers bound how many tasks they have waiting. */
 final class WorkerPool {
     private static final long IDLE_SECONDS = 30;
 
     private final ThreadPoolExecutor executor;
-    private final AtomicLong busyNanos = new AtomicLong();
 
     WorkerPool(String name, int threads) {
         executor = new ThreadPoolExecutor(
@@ -25,16 +23,7 @@ final class WorkerPool {
     }
 
     void execute(Runnable task) {
-        executor.execute(() -> {
-            long start = System.nanoTime();
-            task.run();
-            busyNanos.addAndGet(System.nanoTime() - start);
-        });
-    }
-
-    /** The time spent on finished tasks, for each thread that the pool may have. */
-    long busyNanosPerThread() {
-        return busyNanos.get() / executor.getMaximumPoolSize();
+        executor.execute(task);
     }
 
     /** Interrupts nothing, since an interrupt closes the file that a thread is using. */

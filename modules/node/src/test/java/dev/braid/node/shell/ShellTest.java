@@ -54,9 +54,9 @@ class ShellTest {
         loop.execute(() -> {
             loop.defer(failing);
             loop.schedule(1, failing);
-            loop.offload(Loop.Lane.LIVE, () -> 1, _ -> failing.run());
+            loop.offload(Loop.Priority.PROTECTED_QUERY, () -> 1, _ -> failing.run());
             loop.offload(
-                    Loop.Lane.BACKGROUND,
+                    Loop.Priority.BACKGROUND,
                     () -> {
                         throw broken;
                     },
@@ -71,10 +71,10 @@ class ShellTest {
         var stop = new CompletableFuture<Void>();
         loop.execute(() -> {
             deferUntil(stop);
-            for (int i = 0; i < 20; i++) loop.offload(Loop.Lane.BACKGROUND, stop::join, _ -> {});
+            for (int i = 0; i < 20; i++) loop.offload(Loop.Priority.BACKGROUND, stop::join, _ -> {});
             loop.schedule(1000, () -> seen.add("cancelled")).cancel();
             loop.schedule(Long.MAX_VALUE, () -> seen.add("never"));
-            loop.schedule(5_000_000, () -> loop.offload(Loop.Lane.LIVE, () -> "live", seen::add));
+            loop.schedule(5_000_000, () -> loop.offload(Loop.Priority.PROTECTED_QUERY, () -> "live", seen::add));
         });
         assertThat(seen.take()).isEqualTo("live");
         stop.complete(null);

@@ -35,7 +35,7 @@ public final class SpareLane {
     }
 
     <T> void run(Supplier<T> work, Consumer<T> done) {
-        Runnable turn = () -> loop.offload(Loop.Lane.BACKGROUND, work, result -> {
+        Runnable turn = () -> loop.offload(Loop.Priority.BACKGROUND, work, result -> {
             done.accept(result);
             endTurn();
         });

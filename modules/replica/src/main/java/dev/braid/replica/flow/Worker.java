@@ -48,7 +48,10 @@ public final class Worker {
         Supplier<Outcome<T>> attempt = () -> attempt(work);
         Consumer<Outcome<T>> conclude = outcome -> conclude(outcome, done);
         if (urgent)
-            loop.offload(leastNanos() < COSTLY_NANOS ? Loop.Lane.LIVE : Loop.Lane.BACKGROUND, attempt, conclude);
+            loop.offload(
+                    leastNanos() < COSTLY_NANOS ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY,
+                    attempt,
+                    conclude);
         else spareLane.run(attempt, conclude);
     }
 

@@ -95,7 +95,7 @@ public final class WindowStore {
         }
         Segment segment = segment(numberOf(from));
         segment.retain();
-        loop.offload(Loop.Lane.BACKGROUND, () -> readIntact(segment, slots), values -> {
+        loop.offload(Loop.Priority.BACKGROUND, () -> readIntact(segment, slots), values -> {
             if (values.size() < slots.size()) segment.forget(slots.get(values.size()));
             segment.release();
             reply.accept(values);

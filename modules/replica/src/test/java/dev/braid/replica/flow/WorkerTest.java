@@ -3,7 +3,7 @@ package dev.braid.replica.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Loop;
-import dev.braid.platform.Loop.Lane;
+import dev.braid.platform.Loop.Priority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class WorkerTest {
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<Priority> lanes = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
     private long nanos;
     private final Worker worker = new Worker(new SpareLane(new InstantLoop()), failures::add);
@@ -24,7 +24,13 @@ class WorkerTest {
         }
         assertThat(lanes)
                 .containsExactly(
-                        Lane.BACKGROUND, Lane.LIVE, Lane.LIVE, Lane.LIVE, Lane.BACKGROUND, Lane.BACKGROUND, Lane.LIVE);
+                        Priority.QUERY,
+                        Priority.PROTECTED_QUERY,
+                        Priority.PROTECTED_QUERY,
+                        Priority.PROTECTED_QUERY,
+                        Priority.QUERY,
+                        Priority.QUERY,
+                        Priority.PROTECTED_QUERY);
     }
 
     @Test
@@ -35,7 +41,7 @@ class WorkerTest {
 
     private final class InstantLoop implements Loop {
         @Override
-        public <T> void offload(Lane lane, Supplier<T> work, Consumer<T> done) {
+        public <T> void offload(Priority lane, Supplier<T> work, Consumer<T> done) {
             lanes.add(lane);
             done.accept(work.get());
         }

@@ -1,0 +1,82 @@
+package dev.braid.node.shell;
+
+import dev.braid.platform.Loop.Priority;
+import dev.braid.platform.RunQueue;
+import dev.braid.platform.RunQueue.Running;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Runs offloaded tasks on threads, in the order that a {@link RunQueue} gives. Any thread may call it. */
+final class Scheduler {
+    /** How often a task that has stepped aside looks whether it may go on. */
+    private static final long YIELD_NANOS = 2_000_000;
+
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final ExecutorService workers = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("worker-", 1).factory());
+
+    @SuppressWarnings("ThreadLocalUsage") // A node has one scheduler.
+    private final ThreadLocal<Priority> current = new ThreadLocal<>();
+
+    private final RunQueue<Runnable> queue;
+    private volatile boolean closed;
+
+    Scheduler(int cores) {
+        queue = new RunQueue<>(cores, System.nanoTime());
+    }
+
+    synchronized void execute(Priority priority, Runnable task) {
+        queue.add(priority, task);
+        dispatch();
+    }
+
+    /** Starts every task that may start, and says whether others are left waiting. */
+    synchronized boolean dispatch() {
+        while (!closed) {
+            Running<Runnable> next = queue.next(System.nanoTime());
+            if (next == null) break;
+            workers.execute(() -> work(next));
+        }
+        return queue.hasWaiting();
+    }
+
+    synchronized void measured(double load) {
+        queue.measured(load, System.nanoTime());
+    }
+
+    void yieldCpu() {
+        Priority priority = current.get();
+        while (priority != null && !closed && isOutranked(priority)) LockSupport.parkNanos(YIELD_NANOS);
+    }
+
+    /** Interrupts nothing, since an interrupt closes the file that a thread is using. */
+    synchronized void close() {
+        closed = true;
+        workers.shutdown();
+    }
+
+    private synchronized boolean isOutranked(Priority priority) {
+        return queue.isOutranked(priority);
+    }
+
+    private void work(Running<Runnable> first) {
+        for (Running<Runnable> turn = first; turn != null; ) {
+            current.set(turn.priority());
+            boolean metered = turn.priority() == Priority.BACKGROUND;
+            long before = metered ? threads.getCurrentThreadCpuTime() : 0;
+            turn.task().run();
+            turn = finish(turn, metered ? threads.getCurrentThreadCpuTime() - before : 0);
+        }
+    }
+
+    private synchronized @Nullable Running<Runnable> finish(Running<Runnable> turn, long cpuNanos) {
+        queue.finished(turn, cpuNanos);
+        Running<Runnable> next = closed ? null : queue.next(System.nanoTime());
+        dispatch();
+        return next;
+    }
+}

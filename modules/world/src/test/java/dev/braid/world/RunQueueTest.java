@@ -1,0 +1,73 @@
+package dev.braid.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.platform.Loop.Priority;
+import dev.braid.platform.RunQueue;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+
+class RunQueueTest {
+    private static final long MILLI = 1_000_000;
+
+    private final RunQueue<String> queue = new RunQueue<>(1, 0);
+
+    @Test
+    void tasksRunByPriorityAndThenInOrder() {
+        queue.add(Priority.BACKGROUND, "replay");
+        queue.add(Priority.QUERY, "first");
+        queue.add(Priority.QUERY, "second");
+        queue.add(Priority.PROTECTED_QUERY, "anomalies");
+        queue.add(Priority.INGEST, "parse");
+        var order = new ArrayList<String>();
+        for (RunQueue.Running<String> turn; (turn = queue.next(0)) != null; queue.finished(turn, 0)) {
+            assertThat(queue.next(0)).isNull();
+            order.add(turn.task());
+        }
+        assertThat(order).containsExactly("parse", "anomalies", "first", "second", "replay");
+    }
+
+    @Test
+    void aTaskNeverWaitsForALessUrgentOneWhichStepsAside() {
+        queue.add(Priority.QUERY, "costly");
+        queue.next(0);
+        assertThat(queue.isOutranked(Priority.QUERY)).isFalse();
+        queue.add(Priority.PROTECTED_QUERY, "anomalies");
+        assertThat(queue.next(0).task()).isEqualTo("anomalies");
+        assertThat(queue.isOutranked(Priority.QUERY)).isTrue();
+    }
+
+    @Test
+    void aLongTaskHoldsUpItsEqualsOnlyForAQuantum() {
+        queue.add(Priority.QUERY, "costly");
+        queue.add(Priority.QUERY, "cheap");
+        queue.next(0);
+        assertThat(queue.next(RunQueue.QUANTUM_NANOS - 1)).isNull();
+        assertThat(queue.next(RunQueue.QUANTUM_NANOS).task()).isEqualTo("cheap");
+    }
+
+    @Test
+    void backgroundWorkGetsWhatIsLeftButNeverNothing() {
+        assertThat(backgroundShare(0.1)).isBetween(0.7, 0.8);
+        assertThat(backgroundShare(0.6)).isBetween(0.2, 0.3);
+        assertThat(backgroundShare(1)).isBetween(0.12, 0.18);
+    }
+
+    /** Runs tasks of 10 ms for ten seconds, beside other work, and returns their share of the last second. */
+    private static double backgroundShare(double otherLoad) {
+        var queue = new RunQueue<String>(1, 0);
+        for (int i = 0; i < 1000; i++) queue.add(Priority.BACKGROUND, "replay");
+        double share = 0;
+        for (long second = 0; second < 10; second++) {
+            share = 0;
+            for (long millis = 1000 * second; millis < 1000 * (second + 1); millis += 10) {
+                RunQueue.Running<String> turn = queue.next(millis * MILLI);
+                if (turn == null) continue;
+                queue.finished(turn, 10 * MILLI);
+                share += 0.01;
+            }
+            queue.measured(Math.min(1, otherLoad + share), 1000 * (second + 1) * MILLI);
+        }
+        return share;
+    }
+}
