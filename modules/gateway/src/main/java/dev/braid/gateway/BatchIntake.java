@@ -51,7 +51,7 @@ final class BatchIntake {
         String encoding = request.header(HttpHeaderNames.CONTENT_ENCODING);
         if (encoding != null && !encoding.equalsIgnoreCase("identity"))
             throw new Refusal(415, "compressed bodies are not read; the binary format is the compact one");
-        if (binary) checkColumns(request.header("braid-frame"), stream);
+        if (binary) checkColumns(request.header("braid-columns"), stream);
         String siteInAddress = request.parameters().get("site");
         exchange.readBody(
                 MOST_BODY_BYTES,
