@@ -7,6 +7,8 @@ network: {emulated: false}
 probes:
   spread_ms: 250
   hedge_ms: 3000
+  failover_ms: 5000
+  churn: {die_pct: 0, drop_out_pct: 0, join_pct: 0}
   naive_pct: 0
   resend_pct: 0
   export_rows: 1

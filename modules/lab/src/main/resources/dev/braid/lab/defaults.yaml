@@ -22,10 +22,13 @@ probes:
   join_over: 0
   binary: false
   hedge_ms: 50
+  failover_ms: 500
   naive_pct: 10
+  blind_pct: 0
   resend_pct: 1
   export_rows: 3000000
   export_at: []
+  churn: {die_pct: 1, drop_out_pct: 2, join_pct: 1}
   groups: []
   ramp: {steps: 1, every: 0, factor: 1, by_rows: false}
 data: {prefixes: 20000, zipf: 1, ipv6_pct: 25, loss_pct: 0.3, odd_pct: 0.2, anomaly_pct: 1}

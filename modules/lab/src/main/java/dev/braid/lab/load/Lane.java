@@ -3,7 +3,6 @@ package dev.braid.lab.load;
 import dev.braid.lab.data.BatchEncoder;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.Source;
 import dev.braid.lab.record.Findings;
@@ -11,6 +10,7 @@ import dev.braid.lab.record.Lag;
 import dev.braid.lab.record.ReceiptTimes;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,13 +60,15 @@ final class Lane {
         return lastReceipt;
     }
 
-    NodeClient clientOf(Plan.Node node) {
-        return clients.computeIfAbsent(node.name(), _ -> new NodeClient(loop, node));
+    NodeClient clientOf(String url) {
+        return clients.computeIfAbsent(url, _ -> new NodeClient(loop, URI.create(url)));
     }
 
     byte[] requestHead(Source source) {
+        String failover =
+                source.manner() == Source.Manner.ADAPTIVE ? "\r\nBraid-Failover-Ms: " + settings.failoverMs() : "";
         return ("POST /v1/streams/" + source.stream() + "/batches HTTP/1.1\r\nHost: "
-                        + source.site().name() + "\r\nAuthorization: Bearer " + token + "\r\nContent-Type: "
+                        + source.site().name() + "\r\nAuthorization: Bearer " + token + failover + "\r\nContent-Type: "
                         + encoder.contentType(source) + "\r\nContent-Length: ")
                 .getBytes(StandardCharsets.US_ASCII);
     }

@@ -1,6 +1,6 @@
 package dev.braid.lab.load;
 
-import dev.braid.lab.plan.Plan;
+import dev.braid.client.RetryAfter;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -13,10 +13,12 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +37,7 @@ final class NodeClient {
     private static final long REST_MILLIS = 200;
 
     interface Reply {
-        void accept(int status, byte[] body);
+        void accept(int status, byte[] body, long retryAfterMillis);
     }
 
     private record Request(byte[] head, byte[] body, Reply reply, long madeMillis) {}
@@ -47,9 +49,9 @@ final class NodeClient {
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private long refusedMillis;
 
-    NodeClient(EventLoop loop, Plan.Node node) {
+    NodeClient(EventLoop loop, URI node) {
         this.loop = loop;
-        address = new InetSocketAddress(node.host(), node.httpPort());
+        address = new InetSocketAddress(node.getHost(), node.getPort());
         loop.scheduleWithFixedDelay(this::giveUpOnSlow, 250, 250, TimeUnit.MILLISECONDS);
     }
 
@@ -64,7 +66,7 @@ final class NodeClient {
     }
 
     private void fail(Request request) {
-        loop.execute(() -> request.reply().accept(NO_REPLY, new byte[0]));
+        loop.execute(() -> request.reply().accept(NO_REPLY, new byte[0], 0));
     }
 
     private void giveUpOnSlow() {
@@ -124,7 +126,7 @@ final class NodeClient {
             if (!HttpUtil.isKeepAlive(response)) end();
             else if (waiting.isEmpty()) idle.add(this);
             else send(waiting.remove());
-            answered.reply().accept(response.status().code(), ByteBufUtil.getBytes(response.content()));
+            answered.reply().accept(response.status().code(), ByteBufUtil.getBytes(response.content()), RetryAfter.millis(response.headers().get(HttpHeaderNames.RETRY_AFTER)));
         }
 
         @Override

@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.Objects;
 
 @JsonIgnoreProperties(ignoreUnknown = true)
-record Receipt(int saved, List<Long> lateWindows, long openFrom) {
+record Receipt(int saved, List<Long> lateWindows, long openFrom, List<String> ingest) {
     private static final ObjectReader READER = Json.MAPPER.readerFor(Receipt.class);
 
     Receipt {
         Objects.requireNonNull(lateWindows, "late_windows");
+        ingest = Objects.requireNonNullElse(ingest, List.of());
     }
 
     static Receipt parse(byte[] json) throws IOException {

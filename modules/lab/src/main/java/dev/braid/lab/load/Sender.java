@@ -1,6 +1,8 @@
 package dev.braid.lab.load;
 
+import dev.braid.client.SendSchedule;
 import dev.braid.lab.plan.Dice;
+import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Source;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
@@ -12,30 +14,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Plays one source. A hedging source has a few batches in flight, and offers each to another node when its receipt is
- * slow. A naive one sends a batch at a time to one node, and moves on only when that node fails.
- */
+/** Plays one source: makes its batches on time, has a few of them in flight, and checks their receipts. */
 final class Sender {
     private static final Set<Integer> WORTH_RETRYING = Set.of(NodeClient.NO_REPLY, 408, 421, 429, 503);
-    private static final int MOST_IN_FLIGHT = 4;
-    private static final int RETRY_MILLIS = 50;
-    private static final int MOST_RETRY_MILLIS = 400;
 
     private final Lane lane;
     private final Source source;
     private final byte[] head;
     private final List<NodeClient> nodes;
+    private final Dispatcher dispatcher;
     private final Set<Integer> inFlight = new HashSet<>();
     private final List<Integer> refused = new ArrayList<>();
     private final Map<Integer, List<Long>> lateWindows = new TreeMap<>();
     private byte @Nullable [] nextBody;
-    private int favourite;
     private int made;
     private int sent;
     private boolean ended;
@@ -45,9 +39,15 @@ final class Sender {
         this.lane = lane;
         this.source = source;
         head = lane.requestHead(source);
-        nodes = source.ingestNodes().stream().map(lane::clientOf).toList();
-        favourite = source.index() % nodes.size();
+        nodes = source.ingestNodes().stream().map(Plan.Node::url).map(lane::clientOf).toList();
+        dispatcher = source.manner() == Source.Manner.ADAPTIVE
+                ? new AdaptiveDispatcher(lane, source, nodes)
+                : new BlindDispatcher(lane, source, nodes);
         lane.at(dueMillis(0), this::tick);
+    }
+
+    static boolean isFinal(int status) {
+        return !WORTH_RETRYING.contains(status);
     }
 
     boolean settled() {
@@ -89,21 +89,17 @@ final class Sender {
     }
 
     private void sendBacklog() {
-        while (sent < made && inFlight.size() < (source.naive() ? 1 : MOST_IN_FLIGHT)) {
+        int limit = source.manner() == Source.Manner.NAIVE ? 1 : SendSchedule.MOST_IN_FLIGHT;
+        while (sent < made && inFlight.size() < limit) {
             inFlight.add(sent);
-            new Flight(sent++).offer();
+            dispatcher.send(new Flight(sent++));
         }
     }
 
-    /** One batch, from its first request until its last reply. */
-    private final class Flight {
+    private final class Flight implements Dispatcher.Flight {
         private final int batch;
         private final byte[] body;
         private final long firstSentNanos = System.nanoTime();
-        private int nextNode = favourite;
-        private int askedNodes;
-        private int failures;
-        private @Nullable Future<?> nextOffer;
         private @Nullable Receipt receipt;
 
         Flight(int batch) {
@@ -112,55 +108,51 @@ final class Sender {
             nextBody = null;
         }
 
-        void offer() {
-            if (Integer.bitCount(askedNodes) == nodes.size()) return;
-            while ((askedNodes & (1 << nextNode)) != 0) nextNode = (nextNode + 1) % nodes.size();
-            ask(nextNode);
-            if (!source.naive()) offerAfter(lane.settings.hedgeMs());
+        @Override
+        public int batch() {
+            return batch;
         }
 
-        private void ask(int node) {
-            askedNodes |= 1 << node;
-            nextNode = (node + 1) % nodes.size();
+        @Override
+        public boolean isSettled() {
+            return !inFlight.contains(batch);
+        }
+
+        @Override
+        public void post(NodeClient node, NodeClient.Reply reply) {
             lane.requests++;
-            nodes.get(node).post(head, body, (status, reply) -> answered(node, status, reply));
+            node.post(head, body, reply);
         }
 
-        private void offerAfter(int millis) {
-            if (nextOffer != null) nextOffer.cancel(false);
-            nextOffer = lane.loop.schedule(this::offer, millis, TimeUnit.MILLISECONDS);
-        }
-
-        private void answered(int node, int status, byte[] reply) {
-            askedNodes &= ~(1 << node);
+        @Override
+        public void answered(NodeClient node, int status, byte[] reply) {
             if (status == 200) {
                 try {
                     accept(node, lane.receiptOf(reply));
                 } catch (IOException e) {
                     giveUp(status, reply);
                 }
-            } else if (!WORTH_RETRYING.contains(status)) {
-                giveUp(status, reply);
-            } else if (inFlight.contains(batch)) {
-                failures++;
-                offerAfter(Math.min(MOST_RETRY_MILLIS, failures / nodes.size() * RETRY_MILLIS));
-            }
+            } else if (isFinal(status)) giveUp(status, reply);
         }
 
-        private void accept(int node, Receipt got) {
+        private void accept(NodeClient node, Receipt got) {
             if (got.saved() != lane.maker.rowCount(source, batch)) complain("has the wrong count in " + got);
             if (receipt != null) {
                 if (!got.lateWindows().equals(receipt.lateWindows())) complain("got " + receipt + " and then " + got);
                 return;
             }
             receipt = got;
-            favourite = node;
+            if (!got.ingest().isEmpty())
+                dispatcher.redirect(got.ingest().stream().map(lane::clientOf).toList());
             if (batch == 0) openFrom = got.openFrom();
             if (!got.lateWindows().isEmpty()) lateWindows.put(batch, got.lateWindows());
             lane.receiptTimes.add(
                     Math.floorDiv(dueMillis(batch) - lane.clock.millisAt(0), 1000),
                     (System.nanoTime() - firstSentNanos) / 1000);
-            if (Dice.hits(Dice.roll(source.index(), batch), lane.settings.resendPct())) ask(nextNode);
+            if (Dice.hits(Dice.roll(source.index(), batch), lane.settings.resendPct())) {
+                NodeClient other = nodes.get((nodes.indexOf(node) + 1) % nodes.size());
+                post(other, (status, reply, _) -> answered(other, status, reply));
+            }
             land();
         }
 
@@ -171,7 +163,6 @@ final class Sender {
         }
 
         private void land() {
-            if (nextOffer != null) nextOffer.cancel(false);
             inFlight.remove(batch);
             sendBacklog();
         }

@@ -52,12 +52,18 @@ public record Scenario(
             int joinOver,
             boolean binary,
             int hedgeMs,
+            int failoverMs,
             double naivePct,
+            double blindPct,
             double resendPct,
             long exportRows,
             List<Integer> exportAt,
+            Churn churn,
             List<Group> groups,
             Ramp ramp) {}
+
+    /** The shares of the probes that die, drop out for a while or join, each at a random time after the warm-up. */
+    public record Churn(double diePct, double dropOutPct, double joinPct) {}
 
     /** A share of some sites' probes that does something at a time. */
     public record Group(String within, double pct, Habit does, double at, double lasting) {}

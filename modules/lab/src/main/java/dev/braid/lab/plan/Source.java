@@ -13,13 +13,22 @@ public record Source(
         Plan.Site site,
         int trio,
         boolean feed,
-        boolean naive,
+        Manner manner,
         int batchMs,
         long joinsAt,
         Life life) {
     public static final String MEASUREMENTS = "measurements";
     public static final String ROUTE_CHANGES = "route_changes";
     private static final long NEVER = Long.MAX_VALUE / 2;
+
+    private static final int MOST_DROP_OUT_MILLIS = 12_000;
+
+    /** How a source sends: as the Java client does, hedging at a fixed interval, or to one node at a time. */
+    public enum Manner {
+        ADAPTIVE,
+        BLIND,
+        NAIVE
+    }
 
     /** A source that dies stops without saying so. A silent one keeps measuring, and sends its backlog afterwards. */
     public record Life(long stopsAt, boolean dies, long silentFrom, long silentUntil) {
@@ -31,9 +40,10 @@ public record Source(
         for (Plan.Site site : plan.sites()) {
             for (int i = 0; i < site.probes(); i++) sources.add(probe(plan.scenario(), site, i, sources.size()));
             int batchMs = plan.scenario().probes().batchMs();
+            Manner feedManner = plan.scenario().probes().blindPct() >= 100 ? Manner.BLIND : Manner.ADAPTIVE;
             if (site.feed())
                 sources.add(new Source(
-                        sources.size(), site.name() + "-feed", site, 0, true, false, batchMs, 0, Life.STEADY));
+                        sources.size(), site.name() + "-feed", site, 0, true, feedManner, batchMs, 0, Life.STEADY));
         }
         return sources;
     }
@@ -58,15 +68,28 @@ public record Source(
                 case FALL_SILENT -> life = new Life(NEVER, false, at, at + Math.round(1000 * group.lasting()));
             }
         }
+        // Only every third probe takes part, since a site that misses half of its sources waits as for an outage.
+        if (probes.groups().isEmpty() && number % 3 == 2) {
+            Scenario.Churn churn = probes.churn();
+            long fate = Dice.roll(dice, 1);
+            long at = 1000L * scenario.warmUp() + Dice.below(Dice.roll(dice, 2), 1000 * scenario.duration());
+            long back = at + 1000 + Dice.below(Dice.roll(dice, 3), MOST_DROP_OUT_MILLIS - 1000);
+            if (Dice.hits(fate, 3 * churn.diePct())) life = new Life(at, true, NEVER, NEVER);
+            else if (Dice.hits(fate, 3 * (churn.diePct() + churn.dropOutPct()))) life = new Life(NEVER, false, at, back);
+            else if (Dice.hits(fate, 3 * (churn.diePct() + churn.dropOutPct() + churn.joinPct())))
+                joinsAt = Math.max(joinsAt, at - at % probes.batchMs());
+        }
         joinsAt += Dice.below(dice, Math.min(probes.spreadMs(), probes.batchMs()));
-        boolean naive = Dice.hits(Dice.roll(dice, 0), probes.naivePct());
+        Manner manner = Dice.hits(Dice.roll(dice, 0), probes.naivePct())
+                ? Manner.NAIVE
+                : Dice.hits(Dice.roll(dice, 4), probes.blindPct()) ? Manner.BLIND : Manner.ADAPTIVE;
         return new Source(
                 index,
                 site.name() + "-probe-" + number,
                 site,
                 number % site.trios(),
                 false,
-                naive,
+                manner,
                 probes.batchMs(),
                 joinsAt,
                 life);

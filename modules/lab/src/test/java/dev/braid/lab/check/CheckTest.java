@@ -57,7 +57,8 @@ class CheckTest {
 
     private static Plan planWith(List<String> settings) throws IOException {
         String yaml = """
-                {seed: 7, warm_up: 1, duration: 7, cluster: {sites: 2}, probes: {count: 4, rows_per_second: 2000},
+                {seed: 7, warm_up: 1, duration: 7, cluster: {sites: 2}, probes: {count: 4, rows_per_second: 2000,
+                 churn: {die_pct: 0, drop_out_pct: 0, join_pct: 0}},
                  data: {prefixes: 200}, consoles: {count: 1, sites: 1}, queries: {lanternet: [anomalies, region_health]}}
                 """;
         return Layout.of(ScenarioFile.parse(yaml, settings), Hosts.thisMachine(), 7000, true);

@@ -1,0 +1,227 @@
+package dev.braid.client;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when each batch of one source goes to which node. It does no I/O and reads no clock, so that {@link
+ * BatchSender} and the lab's probes share it. Times are milliseconds on a monotonic clock. One thread at a time.
+ *
+ * <p>The oldest batch goes first. A batch whose receipt is slower than recent ones is hedged, which means offered to a
+ * second node too. Early hedges have a budget, and the one that keeps the declared failover time needs none.
+ *
+ * @param <N> a node
+ * @param <B> a batch
+ */
+public final class SendSchedule<N, B> {
+    /** The longest failover time that a site accepts. */
+    public static final int MOST_FAILOVER_MILLIS = 5000;
+
+    public static final int MOST_IN_FLIGHT = 4;
+    public static final long NEVER = Long.MAX_VALUE;
+
+    private static final double HEDGES_PER_RECEIPT = 0.1;
+    private static final long FIRST_BACKOFF_MILLIS = 50;
+    private static final long MOST_BACKOFF_MILLIS = 400;
+    private static final long HOME_RETRY_MILLIS = 10_000;
+
+    /** One request. Report its outcome once, to {@link #saved} or {@link #failed}. */
+    public record Offer<N, B>(N node, B batch, long atMillis) {}
+
+    private final class Target {
+        final N node;
+        long notBeforeMillis = Long.MIN_VALUE;
+        int failures;
+
+        Target(N node) {
+            this.node = node;
+        }
+    }
+
+    private final class Pending {
+        final B batch;
+        final long order;
+        final List<Offer<N, B>> open = new ArrayList<>(2);
+        int offers;
+        long firstOfferMillis;
+
+        Pending(B batch, long order) {
+            this.batch = batch;
+            this.order = order;
+        }
+    }
+
+    private final List<Pending> pending = new ArrayList<>();
+    private final RandomGenerator random;
+    private final long leastHedgeMillis;
+    private final long latestHedgeMillis;
+    private List<Target> targets;
+    private Target home;
+    private Target preferred;
+    private long homeRetryMillis;
+    private long wakeMillis = NEVER;
+    private int inFlightLimit = MOST_IN_FLIGHT;
+    private double hedgeBudget = MOST_IN_FLIGHT;
+    private double meanReceiptMillis = -1;
+    private double receiptDeviationMillis;
+
+    /** Each source has a home among the nodes, drawn at random, which spreads a site's sources evenly. */
+    public SendSchedule(List<N> nodes, int leastHedgeMillis, int failoverMillis, RandomGenerator random) {
+        this.random = random;
+        // The last fifth is for a late timer and a new connection.
+        latestHedgeMillis = failoverMillis * 4L / 5;
+        this.leastHedgeMillis = Math.min(leastHedgeMillis, latestHedgeMillis);
+        targets = nodes.stream().map(Target::new).toList();
+        preferred = home = targets.get(random.nextInt(targets.size()));
+    }
+
+    /** Sends to these nodes from now on, as when a receipt has named the source's own trio. */
+    public void use(List<N> nodes) {
+        if (nodes.equals(nodes())) return;
+        targets = nodes.stream().map(Target::new).toList();
+        preferred = home = targets.get(random.nextInt(targets.size()));
+    }
+
+    public List<N> nodes() {
+        return targets.stream().map(target -> target.node).toList();
+    }
+
+    /** Batches with a lower order go first. */
+    public void add(B batch, long order) {
+        pending.add(new Pending(batch, order));
+        pending.sort(Comparator.comparingLong(each -> each.order));
+    }
+
+    /** Forgets a batch that is saved or can never be. */
+    public void remove(B batch) {
+        pending.removeIf(each -> each.batch.equals(batch));
+    }
+
+    public boolean isEmpty() {
+        return pending.isEmpty();
+    }
+
+    /** The next request to make now. After a null, ask again at {@link #wakeMillis()} or when anything has changed. */
+    public @Nullable Offer<N, B> next(long nowMillis) {
+        wakeMillis = NEVER;
+        for (int place = 0; place < pending.size(); place++) {
+            Pending batch = pending.get(place);
+            Target target = choose(batch, nowMillis);
+            if (target == null) continue;
+            boolean triesHome = triesHome(batch, nowMillis);
+            long due = triesHome ? nowMillis : Math.max(dueMillis(batch, place), target.notBeforeMillis);
+            if (due > nowMillis) {
+                wakeMillis = Math.min(wakeMillis, due);
+                continue;
+            }
+            if (triesHome) homeRetryMillis = nowMillis + HOME_RETRY_MILLIS;
+            else if (batch.offers == 1 && !batch.open.isEmpty()) hedgeBudget = Math.max(0, hedgeBudget - 1);
+            if (batch.offers++ == 0) batch.firstOfferMillis = nowMillis;
+            batch.open.add(new Offer<>(triesHome ? home.node : target.node, batch.batch, nowMillis));
+            return batch.open.getLast();
+        }
+        return null;
+    }
+
+    public long wakeMillis() {
+        return wakeMillis;
+    }
+
+    /** Takes a receipt, and forgets its batch. */
+    public void saved(Offer<N, B> offer, long nowMillis) {
+        boolean first = close(offer);
+        long tookMillis = nowMillis - offer.atMillis();
+        if (targetOf(offer) instanceof Target target) {
+            target.failures = 0;
+            if (first && preferred.equals(home))
+                homeRetryMillis = nowMillis + HOME_RETRY_MILLIS / 2 + random.nextLong(HOME_RETRY_MILLIS);
+            if (first || (target.equals(home) && tookMillis <= hedgeMillis())) preferred = target;
+        }
+        if (!first) return;
+        remove(offer.batch());
+        inFlightLimit = Math.min(MOST_IN_FLIGHT, inFlightLimit + 1);
+        hedgeBudget = Math.min(MOST_IN_FLIGHT, hedgeBudget + HEDGES_PER_RECEIPT);
+        learn(tookMillis);
+    }
+
+    /**
+     * Takes any other outcome. That node is left alone for a while, and one that is overloaded also limits the source to
+     * its oldest batch until receipts come again.
+     *
+     * @param retryAfterMillis what the reply asked for, or zero
+     */
+    public void failed(Offer<N, B> offer, long nowMillis, boolean overloaded, long retryAfterMillis) {
+        close(offer);
+        if (overloaded) inFlightLimit = 1;
+        if (!(targetOf(offer) instanceof Target target)) return;
+        long backoff = Math.min(MOST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(target.failures++, 8));
+        // The random part keeps sources that were refused together from coming back together.
+        long pause = Math.max(backoff, retryAfterMillis) + random.nextLong(1 + Math.min(backoff, 200));
+        target.notBeforeMillis = Math.max(target.notBeforeMillis, nowMillis + pause);
+    }
+
+    private long dueMillis(Pending batch, int place) {
+        long promised = batch.offers == 1 ? batch.firstOfferMillis + latestHedgeMillis : NEVER;
+        if (batch.open.size() > 1) return NEVER;
+        if (place >= inFlightLimit) return promised;
+        if (batch.open.isEmpty()) return Long.MIN_VALUE;
+        boolean paid = batch.offers > 1 || hedgeBudget >= 1;
+        return batch.open.getFirst().atMillis() + (paid ? hedgeMillis() : latestHedgeMillis);
+    }
+
+    /** A source that left its home node sends it a spare copy now and then, so that finding it still down costs no time. */
+    private boolean triesHome(Pending batch, long nowMillis) {
+        return batch.offers == 1
+                && batch.open.size() == 1
+                && !preferred.equals(home)
+                && !isAsked(batch, home)
+                && nowMillis >= Math.max(homeRetryMillis, home.notBeforeMillis);
+    }
+
+    /** Of the nodes that don't have the batch: the one free soonest, then the one that failed least, then in turn. */
+    private @Nullable Target choose(Pending batch, long nowMillis) {
+        Target best = null;
+        int first = targets.indexOf(preferred);
+        for (int i = 0; i < targets.size(); i++) {
+            Target target = targets.get((first + i) % targets.size());
+            if (isAsked(batch, target)) continue;
+            int sooner = best == null
+                    ? -1
+                    : Long.compare(
+                            Math.max(nowMillis, target.notBeforeMillis), Math.max(nowMillis, best.notBeforeMillis));
+            if (best == null || sooner < 0 || (sooner == 0 && target.failures < best.failures)) best = target;
+        }
+        return best;
+    }
+
+    private boolean isAsked(Pending batch, Target target) {
+        for (Offer<N, B> offer : batch.open) if (offer.node().equals(target.node)) return true;
+        return false;
+    }
+
+    /** TCP's retransmission timer (RFC 6298), over receipt times. */
+    private long hedgeMillis() {
+        if (meanReceiptMillis < 0) return latestHedgeMillis;
+        return Math.clamp((long) (meanReceiptMillis + 4 * receiptDeviationMillis), leastHedgeMillis, latestHedgeMillis);
+    }
+
+    private void learn(long tookMillis) {
+        if (meanReceiptMillis < 0) meanReceiptMillis = (double) tookMillis;
+        receiptDeviationMillis += (Math.abs((double) tookMillis - meanReceiptMillis) - receiptDeviationMillis) / 4;
+        meanReceiptMillis += ((double) tookMillis - meanReceiptMillis) / 8;
+    }
+
+    /** False if the batch has already been forgotten. */
+    private boolean close(Offer<N, B> offer) {
+        for (Pending batch : pending) if (batch.open.remove(offer)) return true;
+        return false;
+    }
+
+    private @Nullable Target targetOf(Offer<N, B> offer) {
+        for (Target target : targets) if (target.node.equals(offer.node())) return target;
+        return null;
+    }
+}

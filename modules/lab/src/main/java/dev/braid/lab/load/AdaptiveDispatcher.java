@@ -1,0 +1,55 @@
+package dev.braid.lab.load;
+
+import dev.braid.client.SendSchedule;
+import dev.braid.lab.plan.Source;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Sends as the Java client does, by the same {@link SendSchedule}. */
+final class AdaptiveDispatcher implements Dispatcher {
+    private final Lane lane;
+    private final SendSchedule<NodeClient, Flight> schedule;
+    private @Nullable Future<?> timer;
+
+    AdaptiveDispatcher(Lane lane, Source source, List<NodeClient> nodes) {
+        this.lane = lane;
+        schedule = new SendSchedule<>(
+                nodes, lane.settings.hedgeMs(), lane.settings.failoverMs(), new SplittableRandom(source.index()));
+    }
+
+    @Override
+    public void send(Flight flight) {
+        schedule.add(flight, flight.batch());
+        sendWhatIsDue();
+    }
+
+    @Override
+    public void redirect(List<NodeClient> trio) {
+        schedule.use(trio);
+    }
+
+    private void sendWhatIsDue() {
+        long now = nowMillis();
+        while (schedule.next(now) instanceof SendSchedule.Offer<NodeClient, Flight> offer)
+            offer.batch().post(offer.node(), (status, body, retryAfter) -> answered(offer, status, body, retryAfter));
+        if (timer != null) timer.cancel(false);
+        timer = schedule.wakeMillis() == SendSchedule.NEVER
+                ? null
+                : lane.loop.schedule(this::sendWhatIsDue, schedule.wakeMillis() - now, TimeUnit.MILLISECONDS);
+    }
+
+    private void answered(SendSchedule.Offer<NodeClient, Flight> offer, int status, byte[] body, long retryAfter) {
+        if (status == 200) schedule.saved(offer, nowMillis());
+        else schedule.failed(offer, nowMillis(), status == 429, retryAfter);
+        if (status != 200 && Sender.isFinal(status)) schedule.remove(offer.batch());
+        offer.batch().answered(offer.node(), status, body);
+        sendWhatIsDue();
+    }
+
+    private static long nowMillis() {
+        return System.nanoTime() / 1_000_000;
+    }
+}
