@@ -5,7 +5,8 @@ about: >
 warm_up: 35
 duration: 300
 cluster: {cities: [ams, lon, fra, syd]}
-probes: {count: 100, rows_per_second: 100000, site_skew: 0, naive_pct: 0, binary: true}
+# Steady probes, since the wait for a dead one would hide the delays that are measured here.
+probes: {count: 100, rows_per_second: 100000, site_skew: 0, naive_pct: 0, binary: true, churn: {die_pct: 0, drop_out_pct: 0, join_pct: 0}}
 data: {prefixes: 50000}
 consoles: {count: 4, sites: 2}
 routes: {burst_every: 0}

@@ -4,7 +4,8 @@ about: >
 warm_up: 35
 duration: 55
 cluster: {cities: [ams, nyc, sin, sao, syd, lon, sfo, fra, chi, mad, dal]}
-probes: {count: 220, rows_per_second: 20000}
+# Steady probes, since the wait for a dead one would hide the delays that are measured here.
+probes: {count: 220, rows_per_second: 20000, churn: {die_pct: 0, drop_out_pct: 0, join_pct: 0}}
 consoles: {count: 25, sites: 2}
 queries: {generated: 47}
 steps:

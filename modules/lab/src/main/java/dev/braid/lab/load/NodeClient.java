@@ -126,7 +126,11 @@ final class NodeClient {
             if (!HttpUtil.isKeepAlive(response)) end();
             else if (waiting.isEmpty()) idle.add(this);
             else send(waiting.remove());
-            answered.reply().accept(response.status().code(), ByteBufUtil.getBytes(response.content()), RetryAfter.millis(response.headers().get(HttpHeaderNames.RETRY_AFTER)));
+            answered.reply()
+                    .accept(
+                            response.status().code(),
+                            ByteBufUtil.getBytes(response.content()),
+                            RetryAfter.millis(response.headers().get(HttpHeaderNames.RETRY_AFTER)));
         }
 
         @Override

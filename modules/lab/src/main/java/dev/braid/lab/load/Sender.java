@@ -39,7 +39,10 @@ final class Sender {
         this.lane = lane;
         this.source = source;
         head = lane.requestHead(source);
-        nodes = source.ingestNodes().stream().map(Plan.Node::url).map(lane::clientOf).toList();
+        nodes = source.ingestNodes().stream()
+                .map(Plan.Node::url)
+                .map(lane::clientOf)
+                .toList();
         dispatcher = source.manner() == Source.Manner.ADAPTIVE
                 ? new AdaptiveDispatcher(lane, source, nodes)
                 : new BlindDispatcher(lane, source, nodes);

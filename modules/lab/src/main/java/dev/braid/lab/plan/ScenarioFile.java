@@ -74,7 +74,9 @@ public final class ScenarioFile {
         int failoverMs = scenario.probes().failoverMs();
         require(failoverMs >= 1 && failoverMs <= 5000, "probes.failover_ms must be from 1 to 5,000");
         Scenario.Churn churn = scenario.probes().churn();
-        require(churn.diePct() + churn.dropOutPct() + churn.joinPct() <= 100.0 / 3, "probes.churn may take a third of the probes at most");
+        require(
+                churn.diePct() + churn.dropOutPct() + churn.joinPct() <= 100.0 / 3,
+                "probes.churn may take a third of the probes at most");
         require(scenario.probes().count() > 0, "probes.count must be above 0");
         require(
                 scenario.data().prefixes() > 0 && scenario.data().prefixes() <= 8_000_000,

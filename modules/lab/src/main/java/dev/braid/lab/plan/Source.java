@@ -75,7 +75,8 @@ public record Source(
             long at = 1000L * scenario.warmUp() + Dice.below(Dice.roll(dice, 2), 1000 * scenario.duration());
             long back = at + 1000 + Dice.below(Dice.roll(dice, 3), MOST_DROP_OUT_MILLIS - 1000);
             if (Dice.hits(fate, 3 * churn.diePct())) life = new Life(at, true, NEVER, NEVER);
-            else if (Dice.hits(fate, 3 * (churn.diePct() + churn.dropOutPct()))) life = new Life(NEVER, false, at, back);
+            else if (Dice.hits(fate, 3 * (churn.diePct() + churn.dropOutPct())))
+                life = new Life(NEVER, false, at, back);
             else if (Dice.hits(fate, 3 * (churn.diePct() + churn.dropOutPct() + churn.joinPct())))
                 joinsAt = Math.max(joinsAt, at - at % probes.batchMs());
         }
