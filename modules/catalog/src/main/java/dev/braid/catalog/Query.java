@@ -1,8 +1,13 @@
 package dev.braid.catalog;
 
 import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Stage;
+import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputFromWindow earlier input counts as empty; a version that only changes the sites inherits it
  * @param trios those whose rows count, sorted
  * @param leftOutSites the suspended sites whose rows would otherwise count, sorted
+ * @param inheritedTables the first window of each table that an earlier version began, by {@link LatestTable#id}
  */
 public record Query(
         long id,
@@ -25,9 +31,40 @@ public record Query(
         long holdWindow,
         long inputFromWindow,
         List<String> trios,
-        List<String> leftOutSites) {
+        List<String> leftOutSites,
+        Priority priority,
+        SortedMap<String, Long> inheritedTables) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
+
+    /** A version of normal priority that inherits no table. */
+    public Query(
+            long id,
+            String name,
+            String sql,
+            QueryPlan plan,
+            long firstWindow,
+            long endWindow,
+            @Nullable String stoppedBecause,
+            long holdWindow,
+            long inputFromWindow,
+            List<String> trios,
+            List<String> leftOutSites) {
+        this(
+                id,
+                name,
+                sql,
+                plan,
+                firstWindow,
+                endWindow,
+                stoppedBecause,
+                holdWindow,
+                inputFromWindow,
+                trios,
+                leftOutSites,
+                Priority.NORMAL,
+                Collections.emptySortedMap());
+    }
 
     /** A query with no past and no end, over every trio that it can need. */
     public static Query of(long id, String name, String sql, QueryPlan plan, long firstWindow, Topology topology) {
@@ -57,13 +94,73 @@ public record Query(
                 window,
                 inputFromWindow,
                 trios,
-                leftOutSites);
+                leftOutSites,
+                priority,
+                inheritedTables);
     }
 
     /** This version with its end fixed, and nothing held any more. */
     public Query endingAt(long window, @Nullable String stoppedBecause) {
         return new Query(
-                id, name, sql, plan, firstWindow, window, stoppedBecause, OPEN, inputFromWindow, trios, leftOutSites);
+                id,
+                name,
+                sql,
+                plan,
+                firstWindow,
+                window,
+                stoppedBecause,
+                OPEN,
+                inputFromWindow,
+                trios,
+                leftOutSites,
+                priority,
+                inheritedTables);
+    }
+
+    public Query with(Priority changed, SortedMap<String, Long> tables) {
+        return new Query(
+                id,
+                name,
+                sql,
+                plan,
+                firstWindow,
+                endWindow,
+                stoppedBecause,
+                holdWindow,
+                inputFromWindow,
+                trios,
+                leftOutSites,
+                changed,
+                tables);
+    }
+
+    public Query with(Priority changed) {
+        return with(changed, inheritedTables);
+    }
+
+    /**
+     * This version with the priority of the one that it follows, and with the tables that both read, unless those were lost.
+     *
+     * @param oldestInput where the tables begin if the earlier version kept them only in its checkpoints
+     */
+    public Query following(Query earlier, long oldestInput) {
+        if (StopReasons.isStateLost(earlier.stoppedBecause)) return with(earlier.priority);
+        var known = new TreeMap<String, Long>();
+        for (LatestTable table : LatestTable.of(earlier.plan)) known.put(table.id(), earlier.firstWindowOf(table));
+        long otherwise = earlier.hasUnboundedHistory() ? Math.max(earlier.inputFromWindow, oldestInput) : OPEN;
+        var tables = new TreeMap<String, Long>();
+        for (LatestTable table : LatestTable.of(plan))
+            tables.put(table.id(), Math.min(inputFromWindow, known.getOrDefault(table.id(), otherwise)));
+        return with(earlier.priority, tables);
+    }
+
+    /** The table holds the changes from this window on. */
+    public long firstWindowOf(LatestTable table) {
+        return inheritedTables.getOrDefault(table.id(), inputFromWindow);
+    }
+
+    public boolean hasUnboundedHistory() {
+        return plan.stages().stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED);
     }
 
     public int finalStage() {

@@ -1,6 +1,7 @@
 package dev.braid.operators;
 
 import dev.braid.frame.Rows;
+import dev.braid.operators.plan.LatestTable;
 import java.util.List;
 
 /** A plan that is ready to run. Any thread may use it. Compiling is slow, and happens when a stage is first used. */
@@ -12,6 +13,8 @@ public interface CompiledQuery {
 
     /** A runner in the state that {@link StageRunner#snapshot()} saw, for the same partition. */
     StageRunner restore(int stage, byte[] snapshot);
+
+    Compactor compactor(LatestTable table);
 
     /** Divides a stage's frame by the hash of its keys, one part for each slice of its consumer. */
     List<byte[]> slice(int stage, byte[] frame, int slices);

@@ -1,5 +1,6 @@
 package dev.braid.operators;
 
+import dev.braid.operators.plan.LatestTable;
 import java.util.function.LongConsumer;
 
 /**
@@ -9,6 +10,9 @@ import java.util.function.LongConsumer;
 public interface StageRunner {
     /** The window that it is gathering. */
     long window();
+
+    /** Before its first window, takes in some of the rows that a {@link Compactor} kept of the windows before that. */
+    void seed(LatestTable table, byte[] rows);
 
     /** Takes in one producer's frame, in any order. A producer that is left out counts as empty. */
     void accept(int input, byte[] frame);

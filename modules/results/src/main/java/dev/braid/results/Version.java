@@ -1,6 +1,7 @@
 package dev.braid.results;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Warning;
@@ -105,7 +106,8 @@ final class Version implements Intake.Listener {
     /** Takes a new catalog's word, and calls nobody. */
     void learn(Query newer) {
         query = newer;
-        overran |= next > query.endWindow();
+        boolean disputed = takeBackDisputed(query.stoppedBecause());
+        overran |= !disputed && next > query.endWindow();
         if (next > end() || (around.finalStage(query) == null && !query.isOpen())) next = end();
     }
 
@@ -172,6 +174,7 @@ final class Version implements Intake.Listener {
     /** Syncs, drops what has expired, and has holes filled. */
     void keepHouse() {
         shelf.store.dropBefore(next - around.dataflow().catalog().keepWindows());
+        shelf.store.checkRoom();
         if (safeBefore >= end()) {
             shelf.rest();
             return;
@@ -184,14 +187,14 @@ final class Version implements Intake.Listener {
 
     void addWarnings(List<Warning> warnings) {
         String where = query.name() + " on " + around.self;
-        if (failure != null && !complete())
+        if (failure != null && query.isOpen())
             warnings.add(new Warning(
                     "query-stopped",
                     "the query " + where + " stopped: " + failure,
                     troubleMillis,
                     "that query gives no more windows",
                     "remove the cause, then replace the query"));
-        if (shelf.store.full())
+        if (shelf.store.full() && safeBefore < end())
             warnings.add(new Warning(
                     "results-disk-full",
                     "there is no room for the results of " + where,
@@ -238,8 +241,17 @@ final class Version implements Intake.Listener {
     @Override
     public void failed(String reason) {
         failure = reason;
+        takeBackDisputed(reason);
         closeIntake();
         changed.run();
+    }
+
+    /** This node may hold the wrong one of a disputed window's results, so it gives none from that window on. */
+    private boolean takeBackDisputed(@Nullable String reason) {
+        long disputed = StopReasons.disputedWindow(reason);
+        brokeOffAt = Math.min(brokeOffAt, Math.max(disputed, query.firstWindow()));
+        next = Math.min(next, brokeOffAt);
+        return disputed != Query.OPEN;
     }
 
     private void skipTo(long window) {

@@ -59,9 +59,10 @@ final class VersionChain implements ResultFeed {
     public @Nullable String endedBecause() {
         if (versions.isEmpty()) return DROPPED;
         Version current = current();
-        if (current.complete())
-            return Objects.requireNonNullElse(current.query().stoppedBecause(), DROPPED);
-        return current.failure();
+        if (!current.complete()) return current.failure();
+        String reason =
+                current.query().isOpen() ? current.failure() : current.query().stoppedBecause();
+        return Objects.requireNonNullElse(reason, DROPPED);
     }
 
     @Override

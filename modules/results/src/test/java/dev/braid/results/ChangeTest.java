@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Digest;
@@ -228,6 +229,26 @@ class ChangeTest {
                 .satisfies(report -> assertThat(report.failure()).contains("a2-1", "different frames"));
         assertThat(rig.on("b1-1").results().feed("broken").nextWindow()).isLessThan(rig.now() - 7);
         assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(250);
+    }
+
+    @Test
+    void aWindowWithTwoDigestsIsNotReplayed() {
+        rig.consoles.clear();
+        rig.run(10);
+        long disputed = rig.now() - 4;
+        String reason = StopReasons.dispute("a1-1", "a2-1", disputed, "stage 2");
+        rig.queries.set(0, rig.queries.getFirst().endingAt(rig.now() + 1, reason));
+        rig.publish();
+        rig.run(3);
+        rig.world.machine("b1-1").kill();
+        rig.world.machine("b1-1").start();
+        rig.run(3);
+        for (String node : List.of("a1-1", "b1-1")) {
+            Console replay = rig.read(node, Rig.FIRST);
+            rig.run(2);
+            assertThat(replay.next).isEqualTo(disputed);
+            assertThat(replay.feed().endedBecause()).isEqualTo(reason);
+        }
     }
 
     private static Partition slice(int slice, int slices) {

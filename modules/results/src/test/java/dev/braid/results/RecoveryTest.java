@@ -362,6 +362,23 @@ class RecoveryTest {
     }
 
     @Test
+    void theWarningOfAFullDiskEndsWithItsCauseEvenIfNoMoreWindowsCome() {
+        rig.start(HISTORY).run(10);
+        var disk = rig.world.machine("a1-1").disk();
+        disk.capacityBytes = disk.usedBytes();
+        rig.end(rig.queries.getFirst(), rig.now() + 5, _ -> true);
+        rig.publish();
+        rig.run(20);
+        assertThat(rig.on("a1-1").results().warnings())
+                .extracting(Warning::code)
+                .containsExactly("results-disk-full");
+        disk.capacityBytes = Long.MAX_VALUE;
+        rig.run(30);
+        assertThat(rig.on("a1-1").results().warnings()).isEmpty();
+        assertThat(rig.on("a1-1").results().safeBeforeWindow()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
     void aWindowThatNobodyHasAndNoInputCanGiveIsRefused() {
         rig.start(10).run(100);
         rig.oldestInput = Rig.FIRST + 50;

@@ -8,10 +8,12 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
+import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.WireReader;
@@ -128,6 +130,11 @@ final class ToyQuery implements CompiledQuery {
     }
 
     @Override
+    public Compactor compactor(LatestTable table) {
+        throw new AssertionError("it has no tables");
+    }
+
+    @Override
     public List<byte[]> slice(int stage, byte[] frame, int slices) {
         return IntStream.range(0, slices)
                 .mapToObj(slice -> {
@@ -173,6 +180,11 @@ final class ToyQuery implements CompiledQuery {
         @Override
         public long window() {
             return window;
+        }
+
+        @Override
+        public void seed(LatestTable table, byte[] rows) {
+            throw new AssertionError("it has no tables");
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.braid.control.agreement;
 
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.ClusterFile;
@@ -40,7 +41,8 @@ public final class Blueprint {
         draft.keepWindows = file.keepWindows();
         for (Planner.Declaration declaration : declarations) {
             if (declaration instanceof Planner.DeclaredQuery query)
-                draft.queries.add(draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow));
+                draft.queries.add(draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow)
+                        .with(Priority.PROTECTED));
             else draft.define(declaration);
         }
         draft.replicas.addAll(replicas);

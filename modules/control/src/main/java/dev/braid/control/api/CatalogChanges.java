@@ -60,8 +60,15 @@ final class CatalogChanges {
         long seconds = retention(call.json());
         office.change(
                 call,
-                draft -> draft.keepWindows = seconds,
+                draft -> keep(draft, seconds),
                 () -> call.confirm("Batches and results are kept for " + seconds + " s"));
+    }
+
+    /** A longer retention doesn't bring back what the shorter one let go. */
+    private void keep(Draft draft, long windows) {
+        if (windows > draft.keepWindows)
+            draft.expiredBeforeWindow = office.state().oldestInput(office.window());
+        draft.keepWindows = windows;
     }
 
     /** Adds what the backup has and the cluster lacks. It removes and replaces nothing. */
@@ -87,7 +94,7 @@ final class CatalogChanges {
                         draft -> {
                             queries.declare(draft, state.definitions(), declarations, OptionalLong.empty());
                             revoke(draft, revoked);
-                            draft.keepWindows = Math.max(draft.keepWindows, keepWindows);
+                            keep(draft, Math.max(draft.keepWindows, keepWindows));
                         },
                         () -> call.confirm("Restored "
                                 + (declarations.isEmpty()

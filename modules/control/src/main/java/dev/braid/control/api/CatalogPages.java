@@ -12,6 +12,7 @@ import dev.braid.control.state.ClusterState;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.LatestTable;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -89,6 +90,11 @@ final class CatalogPages {
         Json.putOptional(
                 page, "end_window", query.isOpen() ? OptionalLong.empty() : OptionalLong.of(query.endWindow()));
         page.put("input_from_window", query.inputFromWindow());
+        page.put("priority", query.priority().label());
+        LatestTable.of(query.plan()).stream()
+                .mapToLong(query::firstWindowOf)
+                .max()
+                .ifPresent(window -> page.put("tables_from_window", window));
         Json.putTexts(page, "left_out_sites", query.leftOutSites());
         putColumns(page, query.plan().output());
         return page.put("sql", query.sql());

@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.Trio;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Handover;
 import dev.braid.control.state.QueryCodec;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
@@ -132,8 +134,25 @@ final class QueryChanges {
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (old != null && exists && old.endWindow() >= oldestStart()) first = old.endWindow();
         else if (old != null && from.isEmpty()) first = Math.max(first, old.endWindow() + 1);
-        draft.queries.add(draft.newVersion(name, declared.sql(), declared.plan(), first, first));
+        Query created = draft.newVersion(name, declared.sql(), declared.plan(), first, first);
+        if (from.isPresent() && first < draft.safeBeforeWindow) checkInputStays(state, created);
+        draft.queries.add(old != null && exists ? created.following(old, oldestStart()) : created);
         draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, first);
+    }
+
+    /** A site that doesn't hear of the query would let its first windows expire, and its tables could never be filled. */
+    private void checkInputStays(ClusterState state, Query query) {
+        if (!query.hasUnboundedHistory() && LatestTable.of(query.plan()).isEmpty()) return;
+        for (String name : Zones.trios(state.topology(), query.plan())) {
+            Trio trio = state.topology().trio(name);
+            if (trio.members().stream().filter(office.view()::isUp).count() < 2)
+                throw new Refusal(
+                        503,
+                        trio.site() + " can't be told to keep its old input, so " + query.name()
+                                + " can't start before window "
+                                + state.catalog().safeBeforeWindow()
+                                + " until that site is back");
+        }
     }
 
     private static boolean isSame(Query query, Planner.DeclaredQuery declared) {

@@ -1,6 +1,7 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.control.post.Seconds;
@@ -11,7 +12,6 @@ import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Handover;
 import dev.braid.operators.plan.QueryPlan;
-import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
@@ -203,9 +203,12 @@ public final class Handovers {
         return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow(), false), byTestimony);
     }
 
-    private void conclude(ClusterState state, Draft draft, Handover handover, long end) {
+    private void conclude(ClusterState state, Draft draft, Handover handover, long agreedEnd) {
         draft.handovers.remove(handover);
         List<Query> chain = state.chain(handover.name());
+        // Consoles may have had either of a disputed window's results, so it is taken back with all that follow it.
+        long disputed = StopReasons.disputedWindow(handover.stoppedBecause());
+        long end = Math.min(agreedEnd, Math.max(disputed, chain.getFirst().firstWindow()));
         for (Query query : chain) {
             int index = draft.queries.indexOf(query);
             // The first stays even if it is empty, so that its readers learn what became of it.
@@ -218,16 +221,20 @@ public final class Handovers {
         }
         Query successor = handover.successor();
         if (successor != null) {
-            long inputFrom = Math.min(end, successor.inputFromWindow());
+            Query earlier = chain.getLast();
+            long oldestInput = state.oldestInput(Windows.of(view.millis()));
+            boolean rebuilt = successor.hasUnboundedHistory() && earlier.hasUnboundedHistory();
+            long inputFrom = Math.min(end, (rebuilt ? earlier : successor).inputFromWindow());
             long needsFrom = Math.max(inputFrom, end - Horizons.lookBack(successor.plan()));
             // State with no bound on its history is built again from the input, so it can reach back only as far as
             // that is kept.
-            if (successor.plan().stages().stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED)) {
-                long kept = Math.min(draft.safeBeforeWindow, state.oldestInput(Windows.of(view.millis())));
+            if (successor.hasUnboundedHistory()) {
+                long kept = Math.min(draft.safeBeforeWindow, oldestInput);
                 inputFrom = Math.min(end, Math.max(inputFrom, kept));
                 needsFrom = inputFrom;
             }
-            draft.queries.add(draft.newVersion(handover.name(), successor.sql(), successor.plan(), end, inputFrom));
+            draft.queries.add(draft.newVersion(handover.name(), successor.sql(), successor.plan(), end, inputFrom)
+                    .following(earlier, oldestInput));
             draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, needsFrom);
         }
         concludedNanos = loop.nanos();

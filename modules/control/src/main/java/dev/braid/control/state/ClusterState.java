@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param placer the member that places replicas and serves operators
  * @param definitions the streams, views, tables and functions, oldest first
  * @param mishaps the nodes that failed lately, kept here so that a new placer remembers them
+ * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's
  */
 public record ClusterState(
         Catalog catalog,
@@ -33,7 +34,8 @@ public record ClusterState(
         List<String> suspendedSites,
         List<Move> moves,
         List<Handover> handovers,
-        List<Mishap> mishaps) {
+        List<Mishap> mishaps,
+        long expiredBeforeWindow) {
 
     /** A statement that later SQL may use. */
     public record Definition(String name, String sql) {}
@@ -79,7 +81,7 @@ public record ClusterState(
         long formed =
                 catalog.feeds().stream().mapToLong(Feed::firstWindow).min().orElse(0);
         long kept = presentWindow - catalog.keepWindows() + Math.min(600, catalog.keepWindows() / 2);
-        return Math.max(formed, kept);
+        return Math.max(Math.max(formed, expiredBeforeWindow), kept);
     }
 
     public @Nullable Handover findHandover(String name) {

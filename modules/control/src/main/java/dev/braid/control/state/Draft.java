@@ -39,6 +39,7 @@ public final class Draft {
     public NodeId placer;
     public long keepWindows;
     public long safeBeforeWindow;
+    public long expiredBeforeWindow;
     private long nextQueryId;
 
     public Draft(ClusterState base) {
@@ -58,6 +59,7 @@ public final class Draft {
         safeBeforeWindow = catalog.safeBeforeWindow();
         revokedTokens = new TreeSet<>(catalog.revokedTokens());
         placer = base.placer();
+        expiredBeforeWindow = base.expiredBeforeWindow();
         nextQueryId = base.nextQueryId();
         definitions = new ArrayList<>(base.definitions());
         draining = new TreeSet<>(base.draining());
@@ -71,7 +73,7 @@ public final class Draft {
     public static Draft first(Topology topology, List<NodeId> members, NodeId placer, long firstWindow) {
         Catalog empty = Catalog.first(topology, List.of(), List.of(), List.of(), firstWindow);
         var draft = new Draft(
-                new ClusterState(empty, placer, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of()),
+                new ClusterState(empty, placer, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0),
                 1);
         draft.members.addAll(members);
         return draft;
@@ -192,7 +194,8 @@ public final class Draft {
                 List.copyOf(suspendedSites),
                 List.copyOf(moves),
                 List.copyOf(handovers),
-                List.copyOf(mishaps));
+                List.copyOf(mishaps),
+                expiredBeforeWindow);
     }
 
     /** The open queries that can need some of these trios. */

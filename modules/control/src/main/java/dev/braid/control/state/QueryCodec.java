@@ -1,5 +1,6 @@
 package dev.braid.control.state;
 
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -11,6 +12,8 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Arrays;
+import java.util.List;
+import java.util.TreeMap;
 
 /** Encodes streams, plans and queries. */
 public final class QueryCodec {
@@ -42,11 +45,21 @@ public final class QueryCodec {
         out.varint(query.holdWindow()).varint(query.inputFromWindow());
         Fields.writeTexts(out, query.trios());
         Fields.writeTexts(out, query.leftOutSites());
+        out.varint(query.priority().ordinal());
+        out.list(
+                List.copyOf(query.inheritedTables().entrySet()),
+                (_, table) -> out.text(table.getKey()).varint(table.getValue()));
     }
 
     /** The reader must end where the query does. Fields added since 0.2 follow the base, while bytes remain. */
     static Query readQuery(WireReader in, QueryPlan plan) {
-        return readBaseQuery(in, plan);
+        Query base = readBaseQuery(in, plan);
+        // What ran before there were priorities must not begin to give way.
+        if (in.remaining() == 0) return base.with(Priority.PROTECTED);
+        Priority priority = in.oneOf(Priority.values());
+        var tables = new TreeMap<String, Long>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) tables.put(in.text(), in.varint());
+        return base.with(priority, tables);
     }
 
     /** The fields that 0.2 wrote. */

@@ -34,6 +34,7 @@ final class StateCodec {
     private static final String STREAMS = "streams";
     private static final String REVOKED = "revoked";
     private static final String HANDOVERS = "handovers";
+    private static final String EXPIRED = "expired";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
@@ -89,6 +90,7 @@ final class StateCodec {
                         state.definitions(),
                         (out, definition) -> out.text(definition.name()).text(definition.sql()));
         Fields.writeTexts(section.apply(REVOKED), catalog.revokedTokens());
+        section.apply(EXPIRED).varint(state.expiredBeforeWindow());
         section.apply(HANDOVERS).list(state.handovers(), StateCodec::writeHandover);
         Map<Long, List<Replica>> replicas = catalog.replicas().stream()
                 .collect(Collectors.groupingBy(replica -> replica.partition().query()));
@@ -138,7 +140,8 @@ final class StateCodec {
                 head.suspendedSites(),
                 head.moves(),
                 sections.read(HANDOVERS, in -> Fields.readList(in, StateCodec::readHandover)),
-                head.mishaps());
+                head.mishaps(),
+                sections.readOr(EXPIRED, WireReader::varint, 0L));
     }
 
     private static void writeHead(WireWriter out, ClusterState state) {

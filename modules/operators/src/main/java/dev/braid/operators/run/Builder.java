@@ -25,6 +25,9 @@ final class Builder {
 
     final Map<Integer, InputNode> inputs = new HashMap<>();
 
+    /** By the index of their operators. */
+    final Map<Integer, LatestNode> tables = new HashMap<>();
+
     private final List<Operator> operators;
     private final List<Shape> shapes;
     private final Demand demand;
@@ -86,7 +89,11 @@ final class Builder {
                         : add(new SlideNode(shape, slide.oldest(), slide.newest()), merged(slide.input()));
             case Operator.Join join -> join(join, demand.of(index));
             case Operator.JoinAggregate join -> joinAggregate(join);
-            case Operator.Latest latest -> add(new LatestNode(shape, latest, context), node(latest.input()));
+            case Operator.Latest latest -> {
+                var table = new LatestNode(shape, latest, context);
+                tables.put(index, table);
+                yield add(table, node(latest.input()));
+            }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
             case Operator.Union union -> {
                 var sources = new Node[union.inputs().size()];

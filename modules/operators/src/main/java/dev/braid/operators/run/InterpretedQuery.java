@@ -6,10 +6,12 @@ import dev.braid.frame.LongColumn;
 import dev.braid.frame.NetColumn;
 import dev.braid.frame.Rows;
 import dev.braid.frame.TextColumn;
+import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Coding;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
@@ -91,6 +93,11 @@ public final class InterpretedQuery implements CompiledQuery {
         Pipeline pipeline = pipeline(stage, new Context("", ""));
         pipeline.load(snapshot);
         return pipeline;
+    }
+
+    @Override
+    public Compactor compactor(LatestTable table) {
+        return new LatestCompactor(prepare(table.siteStage()).output(), table);
     }
 
     @Override

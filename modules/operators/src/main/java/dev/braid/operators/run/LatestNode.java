@@ -53,6 +53,11 @@ final class LatestNode extends Node implements Lookup {
         store(chunk, deleted.test(chunk));
     }
 
+    /** Takes rows of earlier windows. Their order is by time first, so they can compete as if they were this window's. */
+    void seed(byte[] frame) {
+        shape.newReader().read(frame, chunk -> store(chunk, deleted.test(chunk)));
+    }
+
     @Override
     void finish() {
         Limits.checkTable(liveWeight, "a table of latest rows");
@@ -124,7 +129,7 @@ final class LatestNode extends Node implements Lookup {
         }
     }
 
-    private void sendLive(Sink sink) {
+    void sendLive(Sink sink) {
         int[] rows = live.stream().toArray();
         selector.send(held, rows, rows.length, sink);
     }

@@ -3,6 +3,7 @@ package dev.braid.operators.run;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
@@ -21,6 +22,7 @@ final class Pipeline implements StageRunner {
     private final Context context;
     private final List<Node> nodes;
     private final Map<Integer, InputNode> inputs;
+    private final Map<Integer, LatestNode> tables;
     private final FrameWriter writer;
     private final boolean replicated;
     private byte @Nullable [] frame;
@@ -32,6 +34,7 @@ final class Pipeline implements StageRunner {
         this.context = context;
         nodes = builder.nodes;
         inputs = builder.inputs;
+        tables = builder.tables;
         writer = new FrameWriter(coding);
         replicated = coding == Coding.DENSE;
         output.feed(writer);
@@ -41,6 +44,13 @@ final class Pipeline implements StageRunner {
     @Override
     public long window() {
         return context.window;
+    }
+
+    @Override
+    public void seed(LatestTable table, byte[] rows) {
+        LatestNode node = tables.get(table.operator());
+        if (node != null) node.seed(rows);
+        measure();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.braid.replica.flow;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
 import java.util.List;
 
@@ -22,6 +23,6 @@ public record Producer(
         boolean ingests) {
     /** Why a query stops when two senders disagree. */
     public static String mismatch(Partition partition, long window, NodeId one, NodeId other) {
-        return one + " and " + other + " gave different frames for window " + window + " of stage " + partition.stage();
+        return StopReasons.dispute(one, other, window, "stage " + partition.stage());
     }
 }

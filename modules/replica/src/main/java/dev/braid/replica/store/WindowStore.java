@@ -28,6 +28,7 @@ public final class WindowStore {
     private static final int READ_BYTES = 128 << 10;
 
     private static final int MOST_UNWRITTEN = 4;
+    private static final long LEAST_ROOM_BYTES = 1 << 20;
 
     private final Loop loop;
     private final Disk disk;
@@ -122,6 +123,11 @@ public final class WindowStore {
     /** Whether the last write found no room. */
     public boolean full() {
         return full;
+    }
+
+    /** Lets writes be tried again once the disk has room, even if no new value comes to find that out. */
+    public void checkRoom() {
+        full = full && disk.freeBytes() < LEAST_ROOM_BYTES;
     }
 
     /** Closes its files until they are next needed. */

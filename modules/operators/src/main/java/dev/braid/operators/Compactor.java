@@ -1,0 +1,14 @@
+package dev.braid.operators;
+
+import java.util.List;
+
+/** Keeps the newest row of each key among a table's changes, deletions too. One thread at a time. */
+public interface Compactor {
+    /** Takes a frame of the table's site stage, or one that a compactor gave, in any order. */
+    void add(byte[] frame);
+
+    /** The rows as canonical frames, divided by the hash of their keys. */
+    List<byte[]> frames(int parts);
+
+    long heapBytes();
+}

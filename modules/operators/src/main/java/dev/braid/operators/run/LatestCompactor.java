@@ -1,0 +1,36 @@
+package dev.braid.operators.run;
+
+import dev.braid.operators.Compactor;
+import dev.braid.operators.codec.Coding;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Operator;
+import java.util.List;
+
+/** A table with no filter, whose changes all count as one window's. */
+final class LatestCompactor implements Compactor {
+    private final Shape shape;
+    private final int[] keys;
+    private final LatestNode rows;
+
+    LatestCompactor(Shape shape, LatestTable table) {
+        this.shape = shape;
+        keys = Builder.array(table.keys());
+        rows = new LatestNode(shape, new Operator.Latest(0, table.keys(), table.order(), null), () -> 0);
+    }
+
+    @Override
+    public void add(byte[] frame) {
+        rows.seed(frame);
+    }
+
+    @Override
+    public List<byte[]> frames(int parts) {
+        byte[] whole = Frames.canonical(shape, rows::sendLive);
+        return parts == 1 ? List.of(whole) : Slicer.slice(shape, keys, whole, parts, Coding.DENSE);
+    }
+
+    @Override
+    public long heapBytes() {
+        return rows.stateBytes();
+    }
+}
