@@ -21,4 +21,9 @@ public interface CompiledQuery {
 
     /** The rows in a frame of the final stage. */
     Rows resultRows(byte[] frame);
+
+    /** How many rows a frame of the final stage leaves out because the result was too large. */
+    default long moreRows(byte[] frame) {
+        return 0;
+    }
 }

@@ -1,5 +1,6 @@
 package dev.braid.operators;
 
+import dev.braid.operators.plan.SortKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -126,12 +127,39 @@ class LargeStateTest {
     }
 
     @Test
-    void aResultTooLargeForConsolesStopsOnlyAReplicatedQuery() {
+    void aLargeResultGivesItsFirstRowsAndCountsTheRest() {
         builder.endStage(builder.project(scan, List.of(scan.ref(1))), 0, List.of());
-        QueryPlan plan = builder.endPlan(builder.input(0, false, 0), 0, List.of());
-        assertThat(resultSize(Engine.compile(plan), 10_000)).isEqualTo(10_000);
-        assertThatThrownBy(() -> resultSize(Engine.compile(plan), 10_001)).hasMessageContaining("Add a LIMIT");
+        QueryPlan plan = builder.endPlan(builder.input(0, false, 0), 0, List.of(new SortKey(0, true, false)));
+        CompiledQuery query = Engine.compile(plan);
+        StageRunner runner = query.stageRunner(1, 0);
+        for (int keys : new int[] {5_000, 5_001, 300_000, 7}) {
+            int window = (int) runner.window();
+            for (int site = 0; site < 2; site++) {
+                byte[] frame = siteFrame(query, window, (long) site * keys, keys);
+                assertThat(query.resultRows(frame).size()).isLessThanOrEqualTo(10_000);
+                runner.accept(0, frame);
+            }
+            assertThat(TestRows.boxed(query.resultRows(runner.finish())))
+                    .isEqualTo(LongStream.range(0, Math.min(10_000, 2 * keys))
+                            .mapToObj(rank -> List.of(2L * keys - 1 - rank))
+                            .toList());
+            assertThat(query.moreRows(runner.finish())).isEqualTo(Math.max(0, 2 * keys - 10_000));
+            runner.advance();
+        }
         assertThat(resultSize(Engine.compileUnreplicated(plan), 10_001)).isEqualTo(10_001);
+    }
+
+    @Test
+    void aResultOfLongTextsIsCutByItsBytes() {
+        Expr text = new Expr.Literal("\1".repeat(60_000), Type.VARCHAR);
+        builder.endStage(builder.project(scan, List.of(scan.ref(1), text)), 0, List.of());
+        CompiledQuery query = end(builder.input(0, false, 0));
+        StageRunner runner = query.stageRunner(1, 0);
+        runner.accept(0, siteFrame(query, 0, 0, 200));
+        assertThat(query.resultRows(runner.finish()).size()).isEqualTo(70);
+        Result result = Result.of(query, runner.finish());
+        assertThat(result.rowsJson().length).isLessThan(16 << 20);
+        assertThat(result.moreRows()).isEqualTo(200 - 35);
     }
 
     @Test

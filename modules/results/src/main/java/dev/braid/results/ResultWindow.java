@@ -2,5 +2,13 @@ package dev.braid.results;
 
 import java.util.List;
 
-/** One window of a query's results, the same at every node. The rows are a JSON array of objects, in UTF-8. */
-public record ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {}
+/**
+ * One window of a query's results, the same at every node. The rows are a JSON array of objects, in UTF-8.
+ *
+ * @param moreRows how many further rows were cut off because the result was too large
+ */
+public record ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson, long moreRows) {
+    public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
+        this(window, missingSources, leftOutSites, rowsJson, 0);
+    }
+}

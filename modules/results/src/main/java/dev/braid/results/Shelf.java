@@ -1,5 +1,6 @@
 package dev.braid.results;
 
+import dev.braid.operators.Result;
 import dev.braid.catalog.Query;
 import dev.braid.frame.JsonRows;
 import dev.braid.operators.QueryLimitException;
@@ -20,7 +21,9 @@ final class Shelf {
     private static final int RECENT_WINDOWS = 16;
 
     private static final int READ_WINDOWS = 64;
-    private static final int MOST_JSON_BYTES = Messenger.MAX_MESSAGE_BYTES / 2;
+    
+/** Comes before the number of rows that were cut off, if any were. No JSON starts with it. */
+private static final int MORE_ROWS = 0;
 
     /** How many windows one search looks at, which is 16 files. */
     private static final int SEARCH_WINDOWS = 4096;
@@ -45,14 +48,10 @@ final class Shelf {
     /** What is stored, and passed between nodes, for a frame of the final stage. Any thread may call it. */
     static byte[] render(QueryCode code, byte[] frame) {
         Envelope envelope = Envelope.decode(frame);
-        byte[] json = JsonRows.array(code.get().resultRows(envelope.payload()));
-        if (json.length > MOST_JSON_BYTES)
-            throw new QueryLimitException(
-                    "a window's rows take over " + (MOST_JSON_BYTES >> 20) + " MiB as JSON. Add a LIMIT.");
-        return new WireWriter(json.length + 16)
-                .varint(envelope.coverage().totalMissing())
-                .raw(json)
-                .toBytes();
+        Result result = Result.of(code.get(), envelope.payload());
+        WireWriter out = new WireWriter(result.rowsJson().length + 16).varint(envelope.coverage().totalMissing());
+        if (result.moreRows() > 0) out.u8(MORE_ROWS).varint(result.moreRows());
+        return out.raw(result.rowsJson()).toBytes();
     }
 
     void addNewest(long window, byte[] stored) {
@@ -104,6 +103,12 @@ final class Shelf {
 
     private ResultWindow result(long window, byte[] stored) {
         var in = new WireReader(stored);
-        return new ResultWindow(window, in.bounded(Integer.MAX_VALUE), leftOutSites, in.raw(in.remaining()));
+        int missingSources = in.bounded(Integer.MAX_VALUE);
+        long moreRows = 0;
+if (stored[in.position()] == MORE_ROWS) {
+in.skip(1);
+moreRows = in.varint();
+}
+        return new ResultWindow(window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows);
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.runner;
 
+import dev.braid.operators.Result;
 import dev.braid.agent.formats.TextValues;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
@@ -58,6 +59,9 @@ public final class RunCommand implements Tool {
     @Option(names = "--skip-empty", description = "Leave out the windows that have no rows.")
     boolean skipEmpty;
 
+    @Option(names = "--cluster-limits", description = "Cut a large result short, as a cluster does.")
+    boolean clusterLimits;
+
     @Option(names = "--explain", description = "Print the stages of each query instead of running it.")
     boolean explain;
 
@@ -105,7 +109,7 @@ public final class RunCommand implements Tool {
             throw new MalformedException("the input runs from window " + first + " to " + last
                     + ", over 31 days; if no timestamp is wrong, give both --from and --to");
         var runs = new LinkedHashMap<String, ReferenceRun>();
-        plans.forEach((name, plan) -> runs.put(name, new ReferenceRun(plan, timeline.regions(), first)));
+        plans.forEach((name, plan) -> runs.put(name, clusterLimits ? ReferenceRun.asInCluster(plan, timeline.regions(), first) : new ReferenceRun(plan, timeline.regions(), first)));
         for (long window = first; window <= last && !out.checkError(); window++) {
             List<ReferenceRun.Input> inputs = timeline.inputs(window);
             runs.forEach((name, run) -> printNext(name, run, inputs, out));
@@ -115,11 +119,11 @@ public final class RunCommand implements Tool {
     private void printNext(String name, ReferenceRun run, List<ReferenceRun.Input> inputs, PrintWriter out) {
         long window = run.window();
         try {
-            Rows rows = run.next(inputs);
-            if (skipEmpty && rows.size() == 0) return;
-            out.print("{\"query\":\"" + name + "\",\"window\":" + window
-                    + ",\"late\":false,\"missing_sources\":0,\"rows\":"
-                    + new String(JsonRows.array(rows), StandardCharsets.UTF_8) + "}\n");
+            Result result = clusterLimits ? run.nextDelivered(inputs) : new Result(JsonRows.array(run.next(inputs)), 0);
+            String rows = new String(result.rowsJson(), StandardCharsets.UTF_8);
+            if (skipEmpty && rows.equals("[]")) return;
+            out.print("{\"query\":\"" + name + "\",\"window\":" + window + ",\"late\":false,\"missing_sources\":0"
+                    + (result.moreRows() > 0 ? ",\"more_rows\":" + result.moreRows() : "") + ",\"rows\":" + rows + "}\n");
         } catch (QueryLimitException e) {
             throw new MalformedException(name + " stopped at window " + window + ": " + e.getMessage());
         }

@@ -102,6 +102,20 @@ class RunCommandTest {
     }
 
     @Test
+    void aLargeResultIsWholeUnlessAClustersIsAskedFor() throws IOException {
+        var rows = new StringBuilder("ts,n\n");
+        for (int n = 0; n < 10_003; n++) rows.append("1800000000100,").append(n).append('\n');
+        String script = file("all.sql", "CREATE QUERY every AS SELECT n FROM s ORDER BY n DESC");
+        String input = "s=" + file("rows.csv", rows.toString());
+        assertThat(run(script, "--query", "every", "--input", input))
+                .doesNotContain("more_rows")
+                .endsWith("{\"n\":0}]}\n");
+        assertThat(run(script, "--query", "every", "--input", input, "--cluster-limits"))
+                .contains("\"more_rows\":3,\"rows\":[{\"n\":10002},")
+                .endsWith("{\"n\":3}]}\n");
+    }
+
+    @Test
     void mistakesNameTheFileLineAndCause() throws IOException {
         assertThat(run("--input", "s=" + file("a.jsonl", ROWS + "\n{\"ts\": 1800000000100, \"n\": \"many\"}")))
                 .contains("a.jsonl: line 5", "many");

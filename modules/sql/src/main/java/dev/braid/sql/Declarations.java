@@ -1,5 +1,6 @@
 package dev.braid.sql;
 
+import dev.braid.sql.algebra.TimeBounds;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -120,6 +121,7 @@ final class Declarations {
         Rel rel = Optimizer.optimize(query.rel());
         if (Lineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
         Costs.check(rel);
+TimeBounds.check(query.rel(), select.at());
         List<Field> fields = Lists.map(
                 Lists.upTo(query.names().size()),
                 i -> new Field(query.names().get(i), rel.types().get(i), true));

@@ -1,5 +1,6 @@
 package dev.braid.sql;
 
+import dev.braid.operators.Result;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.operators.CompiledQuery;
@@ -44,6 +45,11 @@ public final class ReferenceRun {
         this(plan, Engine.compileUnreplicated(plan), regions, firstWindow, 1);
     }
 
+    /** A run with all of a cluster's limits, among them that on a result's size. */
+    public static ReferenceRun asInCluster(QueryPlan plan, Collection<String> regions, long firstWindow) {
+        return new ReferenceRun(plan, Engine.compile(plan), regions, firstWindow, 1);
+    }
+
     /** Runs each stage that may be split as several slices, which changes no result. */
     ReferenceRun(QueryPlan plan, CompiledQuery query, Collection<String> regions, long firstWindow, int slices) {
         this.plan = plan;
@@ -65,6 +71,15 @@ public final class ReferenceRun {
 
     /** Runs one window and gives its result. Throws {@link QueryLimitException} as a cluster would stop the query. */
     public Rows next(List<Input> inputs) {
+        return query.resultRows(nextFrame(inputs));
+    }
+
+    /** The same, in the form in which consoles get it. */
+    public Result nextDelivered(List<Input> inputs) {
+        return Result.of(query, nextFrame(inputs));
+    }
+
+    private byte[] nextFrame(List<Input> inputs) {
         var current = new ArrayList<List<Output>>();
         outputs.addFirst(current);
         for (int stage = 0; stage < plan.stages().size(); stage++) {
@@ -73,7 +88,7 @@ public final class ReferenceRun {
         }
         if (outputs.size() > longestLag) outputs.removeLast();
         window++;
-        return query.resultRows(current.getLast().getFirst().frame());
+        return current.getLast().getFirst().frame();
     }
 
     private List<Output> runSites(int index, List<Input> inputs) {

@@ -1,5 +1,7 @@
 package dev.braid.sql;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.operators.plan.UserFunction;
@@ -165,6 +167,37 @@ public class HandwrittenQueriesTest {
                 "SELECT n, v, GREATEST(v, 0.00000001) + v * 0 FROM (SELECT n, CASE WHEN n IS NULL THEN 0.00000001"
                         + " WHEN n = 0 THEN 0 END AS v FROM ms(@, @))");
         agree("SELECT COALESCE(n, d, 0.5), GREATEST(n, d, NULL), LEAST(n, 2.5) FROM m");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.n, b.d FROM m a JOIN (SELECT d FROM m) b ON a.n = b.d",
+                "SELECT a.n, b.x FROM m a LEFT JOIN (SELECT x FROM m) b ON b.x = a.n",
+                "SELECT a.d, b.x FROM m a FULL JOIN (SELECT x FROM m) b ON a.d = b.x",
+                "SELECT a.d, b.n FROM m a JOIN (SELECT n FROM m) b ON a.d IS NOT DISTINCT FROM b.n",
+                "SELECT a.d FROM m a JOIN (SELECT ROUND(d, 1) AS e FROM m) b ON a.d = b.e",
+                "SELECT k FROM (SELECT n AS k FROM m) a JOIN (SELECT d AS k FROM m) b USING (k)",
+                "SELECT k FROM (SELECT x AS k FROM m) a LEFT JOIN (SELECT n AS k FROM m) b USING (k)",
+                "SELECT k FROM (SELECT n AS k FROM m) a RIGHT JOIN (SELECT x AS k FROM m) b USING (k)",
+                "SELECT n FROM m WHERE n IN (SELECT x FROM m)",
+                "SELECT d FROM m WHERE d NOT IN (SELECT n FROM m WHERE n > 0)",
+                "SELECT a.x FROM m a WHERE EXISTS (SELECT * FROM r b WHERE b.n = a.x)",
+                "SELECT a.d, (SELECT SUM(b.n) FROM r b WHERE b.n = a.d) FROM m a",
+                "SELECT n FROM m UNION SELECT d FROM m UNION ALL SELECT x FROM m",
+                "SELECT n IN (1, 2.0, 3e0), x IN (1, 2.5), d IN (n, x), n BETWEEN d AND x, NULLIF(n, d), NULLIF(d, x) FROM m",
+                "SELECT CASE n WHEN 1.0 THEN d WHEN x THEN 2 ELSE x END, COALESCE(n, d, x), LEAST(n, d, x) FROM m",
+                "SELECT n + d - x, n * d * x, n % 1.5, d % 2e0, POWER(ABS(n) + 1, d), ATAN2(n, d + 9) FROM m",
+                "SELECT n, k FROM m JOIN (VALUES (1), (2.0), (-3e0)) AS v(k) ON n = k",
+                "SELECT n, k FROM m JOIN (VALUES (1), (2.5), (-1)) AS v(k) ON k = n"
+            })
+    void numbersOfDifferentTypesMix(String query) throws SQLException {
+        agree(query);
+    }
+
+    @Test
+    void aKeyTooLargeForTheCommonTypeMatchesNothing() throws SQLException {
+        agree("SELECT COUNT(*) FROM m a JOIN (SELECT d FROM m) b ON a.n * 1000000000000000000 IS NOT DISTINCT FROM b.d");
     }
 
     @Test

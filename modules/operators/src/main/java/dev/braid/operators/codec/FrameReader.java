@@ -37,7 +37,21 @@ public final class FrameReader {
         Coding coding = in.oneOf(CODINGS);
         LaneCoder coder = coders[coding.ordinal()];
         if (coder == null) coders[coding.ordinal()] = coder = coding.newCoder();
+        readMoreRows(in);
         while (in.remaining() > 0) sink.push(readBlock(in, coder));
+    }
+
+    /** See {@link FrameWriter#withMoreRows}. */
+    public static long moreRows(byte[] frame) {
+        var in = new WireReader(frame);
+        in.skip(FrameWriter.HEADER_BYTES);
+        return readMoreRows(in);
+    }
+
+    private static long readMoreRows(WireReader in) {
+        if (in.remaining() == 0 || in.array()[in.position()] != 0) return 0;
+        in.skip(1);
+        return in.varint();
     }
 
     private Chunk readBlock(WireReader in, LaneCoder coder) {

@@ -13,7 +13,9 @@ import dev.braid.wire.WireWriter;
  * so a frame is canonical if its rows come sorted and in full chunks.
  */
 public final class FrameWriter implements Sink {
-    private final Coding coding;
+    static final int HEADER_BYTES = 2;
+
+private final Coding coding;
     private final LaneCoder coder;
     private final long[] scratch = new long[Chunk.ROWS];
     private WireWriter out;
@@ -38,6 +40,16 @@ public final class FrameWriter implements Sink {
         byte[] frame = out.toBytes();
         out = out.array().length > 4 * frame.length + 1024 ? start(frame.length) : begin(out.clear());
         return frame;
+    }
+
+    /** The same frame, saying that it leaves out some rows of a result: an empty first block, then their number. */
+    public static byte[] withMoreRows(byte[] frame, long rows) {
+        return new WireWriter(frame.length + 16)
+                .raw(frame, 0, HEADER_BYTES)
+                .u8(0)
+                .varint(rows)
+                .raw(frame, HEADER_BYTES, frame.length - HEADER_BYTES)
+                .toBytes();
     }
 
     public long bytes() {

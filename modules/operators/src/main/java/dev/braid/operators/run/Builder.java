@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.vector.Limits;
 import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
@@ -58,6 +59,16 @@ final class Builder {
         if (shape.aggregation() != null && order.isEmpty())
             return canonical ? merged(last).sorted() : node(last);
         return canonical ? add(TopNode.sorting(shape, order), node(last)) : node(last);
+    }
+
+    /** The node that emits as many of the last operator's rows as a result may have, in the result's order. */
+    ResultLimitNode result(List<SortKey> order) {
+        int last = operators.size() - 1;
+        Shape shape = shapes.get(last);
+        Node rows = shape.aggregation() != null && order.isEmpty() ? merged(last) : node(last);
+        var limit = new ResultLimitNode();
+        rows.feed(chunk -> limit.count(chunk.size()));
+        return add(limit, add(TopNode.first(Limits.RESULT_ROWS, shape, order), rows));
     }
 
     private Node node(int index) {

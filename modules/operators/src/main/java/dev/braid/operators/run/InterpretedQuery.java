@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.codec.FrameReader;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
 import dev.braid.frame.LongColumn;
@@ -116,6 +117,11 @@ public final class InterpretedQuery implements CompiledQuery {
         return rows;
     }
 
+    @Override
+    public long moreRows(byte[] frame) {
+        return FrameReader.moreRows(frame);
+    }
+
     private static void append(Vector vector, int count, Column column) {
         for (int row = 0; row < count; row++) {
             if (vector.isNull(row)) column.addNull();
@@ -132,9 +138,22 @@ public final class InterpretedQuery implements CompiledQuery {
         Prepared it = prepare(stage);
         var builder = new Builder(it.program().operators(), it.shapes(), context);
         boolean last = stage == prepared.length - 1;
-        Node output = builder.output(it.program().order(), coding == Coding.DENSE || last);
-        if (coding == Coding.DENSE && last) output = builder.add(new ResultLimitNode(), output);
-        return new Pipeline(context, builder, output, coding);
+        if (coding == Coding.QUICK || !(last || givesResultRows(stage))) {
+            Node output = builder.output(it.program().order(), coding == Coding.DENSE || last);
+            return new Pipeline(context, builder, output, null, coding);
+        }
+        ResultLimitNode limit = builder.result(prepare(prepared.length - 1).program().order());
+        Node output = last ? limit : builder.add(TopNode.sorting(it.output(), List.of()), limit);
+        return new Pipeline(context, builder, output, limit, coding);
+    }
+
+    /** Whether the final stage only sorts this stage's rows, so that those past the limit need not travel. */
+    private boolean givesResultRows(int stage) {
+        List<Stage.Edge> edges = plan.stages().getLast().inputs();
+        return edges.size() == 1
+                && edges.getFirst().from() == stage
+                && prepare(stage).output().aggregation() == null
+                && prepare(prepared.length - 1).program().operators().size() == 1;
     }
 
     private synchronized Prepared prepare(int stage) {

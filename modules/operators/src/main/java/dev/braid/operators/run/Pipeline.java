@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
@@ -24,13 +25,15 @@ final class Pipeline implements StageRunner {
     private final Map<Integer, InputNode> inputs;
     private final Map<Integer, LatestNode> tables;
     private final FrameWriter writer;
-    private final boolean replicated;
+    private final @Nullable ResultLimitNode limit;
+private final boolean replicated;
     private byte @Nullable [] frame;
     private @Nullable LongConsumer meter;
     private long meteredBytes;
     private int unmeasuredRows;
 
-    Pipeline(Context context, Builder builder, Node output, Coding coding) {
+    Pipeline(Context context, Builder builder, Node output, @Nullable ResultLimitNode limit, Coding coding) {
+this.limit = limit;
         this.context = context;
         nodes = builder.nodes;
         inputs = builder.inputs;
@@ -58,6 +61,7 @@ final class Pipeline implements StageRunner {
         if (frame != null) throw new IllegalStateException("window " + window() + " has finished");
         InputNode node = inputs.get(input);
         if (node != null) node.accept(inputFrame);
+if (limit != null) limit.count(FrameReader.moreRows(inputFrame));
     }
 
     /**
@@ -85,6 +89,7 @@ final class Pipeline implements StageRunner {
             node.finished = true;
         }
         frame = writer.take();
+if (limit != null && limit.moreRows() > 0) frame = FrameWriter.withMoreRows(frame, limit.moreRows());
         if (replicated) Limits.checkFrame(frame.length);
         measure();
         return frame;

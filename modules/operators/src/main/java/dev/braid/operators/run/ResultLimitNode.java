@@ -3,22 +3,34 @@ package dev.braid.operators.run;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 
-/** Passes on a final stage's rows, unless there are more than consoles should be sent. */
+/**
+ * Passes on the first of a result's sorted rows, up to the one that reaches the limit on bytes, and counts the rest. That
+ * last row is kept so that cutting each producer's rows first gives the same result.
+ */
 final class ResultLimitNode extends Node {
-    private long rows;
+    private long total;
+    private long passed;
     private long weight;
+
+    /** Counts rows of the result, whether or not they come this far. */
+    void count(long rows) {
+        total += rows;
+    }
+
+    long moreRows() {
+        return total - passed;
+    }
 
     @Override
     public void push(Chunk chunk) {
-        rows += chunk.size();
-        weight += chunk.weight(0, chunk.size());
-        Limits.checkResult(rows, weight);
-        emit(chunk);
+        int count = 0;
+        for (; count < chunk.size() && weight <= Limits.RESULT_BYTES; count++) weight += chunk.weight(count, count + 1);
+        passed += count;
+        emit(new Chunk(chunk.columns(), count));
     }
 
     @Override
     void advance() {
-        rows = 0;
-        weight = 0;
+        total = passed = weight = 0;
     }
 }

@@ -45,7 +45,11 @@ final class TopNode extends Node {
     }
 
     static TopNode sorting(Shape shape, List<SortKey> order) {
-        return new TopNode(shape, new Operator.TopN(0, List.of(), order, 0, Long.MAX_VALUE, Operator.Ranking.NONE));
+        return first(Long.MAX_VALUE, shape, order);
+    }
+
+    static TopNode first(long rows, Shape shape, List<SortKey> order) {
+        return new TopNode(shape, new Operator.TopN(0, List.of(), order, 0, rows, Operator.Ranking.NONE));
     }
 
     @Override

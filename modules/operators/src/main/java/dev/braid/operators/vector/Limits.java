@@ -19,9 +19,9 @@ public final class Limits {
     private static final long FRAME_BYTES = 16L << 20;
 
     /** A result goes to every console every second. */
-    private static final int RESULT_ROWS = 10_000;
+    public static final int RESULT_ROWS = 10_000;
 
-    private static final long RESULT_BYTES = 4L << 20;
+    public static final long RESULT_BYTES = 4L << 20;
 
     private Limits() {}
 
@@ -44,12 +44,6 @@ public final class Limits {
     public static void checkFrame(long bytes) {
         if (bytes > FRAME_BYTES)
             throw tooBig("what one stage sends in a window", FRAME_BYTES, "Filter or aggregate earlier.");
-    }
-
-    public static void checkResult(long rows, long weight) {
-        if (rows > RESULT_ROWS)
-            throw new TooBigException("a window's result has over " + RESULT_ROWS + " rows. Add a LIMIT or a filter.");
-        if (weight > RESULT_BYTES) throw tooBig("a window's result", RESULT_BYTES, "Add a LIMIT, or select less.");
     }
 
     private static TooBigException tooBig(String what, long limit, String advice) {

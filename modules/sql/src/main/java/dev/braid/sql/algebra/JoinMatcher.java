@@ -1,5 +1,6 @@
 package dev.braid.sql.algebra;
 
+import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Op;
@@ -54,10 +55,27 @@ final class JoinMatcher {
             containment = new Pair(a, b, false);
             return true;
         }
-        if ((op != Op.EQUAL && op != Op.NOT_DISTINCT) || !a.type().equals(b.type())) return false;
+        if (op != Op.EQUAL && op != Op.NOT_DISTINCT) return false;
+        if (!a.type().equals(b.type())) {
+            // A number that the common type can't hold becomes null, so the condition is still checked on each pair.
+            Type type = common(a.type(), b.type());
+            keys.add(new Pair(cast(a, type), cast(b, type), op == Op.NOT_DISTINCT));
+            return false;
+        }
         if (Exprs.isConstant(a) && Exprs.isConstant(b)) return sameWindowBound(a, b);
         keys.add(new Pair(a, b, op == Op.NOT_DISTINCT));
         return true;
+    }
+
+    /** The type in which the engine compares two numbers, or an address and a prefix. */
+    private static Type common(Type a, Type b) {
+        if (a.equals(Type.INET) || a.equals(Type.CIDR)) return Type.CIDR;
+        if (a.equals(Type.DOUBLE) || b.equals(Type.DOUBLE)) return Type.DOUBLE;
+        return Type.decimal(Math.max(a.scale(), b.scale()));
+    }
+
+    private static Expr cast(Expr value, Type type) {
+        return value.type().equals(type) ? value : Expr.call(Op.CAST, type, value);
     }
 
     private boolean sameWindowBound(Expr a, Expr b) {

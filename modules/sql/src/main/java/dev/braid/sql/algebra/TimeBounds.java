@@ -1,0 +1,145 @@
+package dev.braid.sql.algebra;
+
+import dev.braid.frame.Type;
+import dev.braid.operators.plan.AggregateCall;
+import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.Op;
+import dev.braid.sql.algebra.RelativeTime.Moment;
+import dev.braid.sql.script.Position;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/**
+ * Refuses a comparison of times that asks for rows which its input doesn't have. A stream's name stands for one second,
+ * so {@code ts > THIS_SECOND() - INTERVAL '5' MINUTE} would quietly count one second and not five minutes.
+ */
+public final class TimeBounds {
+    private static final List<Op> COMPARISONS =
+            List.of(Op.EQUAL, Op.NOT_DISTINCT, Op.LESS, Op.LESS_OR_EQUAL, Op.GREATER, Op.GREATER_OR_EQUAL);
+
+    private final Position query;
+
+    private TimeBounds(Position query) {
+        this.query = query;
+    }
+
+    /** Checks a query as it was written, with its views. */
+    public static void check(Rel rel, Position at) {
+        new TimeBounds(at).columns(rel);
+    }
+
+    /** What is known of each column as a time. */
+    private List<RelativeTime> columns(Rel rel) {
+        List<List<RelativeTime>> inputs = Lists.map(rel.inputs(), this::columns);
+        List<RelativeTime> input = inputs.stream().flatMap(List::stream).toList();
+        List<RelativeTime> known =
+                switch (rel) {
+                    case Rel.Scan _ -> List.of(RelativeTime.of(Moment.ofRows(new Object())));
+                    case Rel.Values _ -> List.of();
+                    case Rel.Calc calc -> {
+                        check(Lists.concat(calc.filters(), calc.columns()), input);
+                        // Once it is a column, THIS_SECOND() is the time of these rows and of no others.
+                        Moment own = Moment.ofSecond(new Object());
+                        yield Lists.map(
+                                calc.columns(),
+                                column -> RelativeTime.of(column, input).map(m -> m == Moment.NOW ? own : m));
+                    }
+                    case Rel.Span span -> each(input, moment -> moment.earlier(span.oldest(), span.newest()));
+                    case Rel.Latest _ -> each(input, moment -> moment.earlier(Integer.MAX_VALUE, 1));
+                    case Rel.Aggregate aggregate -> {
+                        check(Lists.concat(aggregate.keys(), Exprs.within(aggregate.calls())), input);
+                        yield Lists.concat(
+                                Lists.map(aggregate.keys(), key -> RelativeTime.of(key, input)),
+                                Lists.map(aggregate.calls(), call -> picked(call, input)));
+                    }
+                    case Rel.Join join -> {
+                        check(Lists.concat(Exprs.conjuncts(join.match().condition()), Exprs.within(join.calls())), input);
+                        yield join.givesRightColumns()
+                                ? input
+                                : Lists.concat(inputs.getFirst(), Lists.map(join.calls(), call -> picked(call, input)));
+                    }
+                    case Rel.TopN _ -> input;
+                    case Rel.Union _ ->
+                        Lists.map(
+                                Lists.upTo(rel.width()),
+                                c -> RelativeTime.anyOf(Lists.map(inputs, columns -> columns.get(c))));
+                };
+        var all = new ArrayList<>(known);
+        while (all.size() < rel.width()) all.add(RelativeTime.UNKNOWN);
+        return all;
+    }
+
+    /** Changes each moment once, so that columns that shared one still do. */
+    private static List<RelativeTime> each(List<RelativeTime> columns, UnaryOperator<Moment> change) {
+        Map<Moment, Moment> changed = new IdentityHashMap<>();
+        return Lists.map(columns, column -> column.map(moment -> changed.computeIfAbsent(moment, change)));
+    }
+
+    private static RelativeTime picked(AggregateCall call, List<RelativeTime> input) {
+        return switch (call.kind()) {
+            case MIN, MAX, ARG_MIN, ARG_MAX, AVG, PERCENTILE_DISC, PERCENTILE_CONT ->
+                RelativeTime.of(call.args().getFirst(), input).map(moment -> moment.earlier(0, 0));
+            default -> RelativeTime.UNKNOWN;
+        };
+    }
+
+    private void check(List<Expr> exprs, List<RelativeTime> input) {
+        for (Expr expr : exprs) {
+            check(Exprs.args(expr), input);
+            if (!(expr instanceof Expr.Call(Op op, List<Expr> args, Type _)) || !COMPARISONS.contains(op)) continue;
+            for (RelativeTime left : signs(args.get(0), input))
+                for (RelativeTime right : signs(args.get(1), input)) check(op, left.minus(right));
+        }
+    }
+
+    /** An absolute value bounds its argument on both sides. */
+    private static List<RelativeTime> signs(Expr expr, List<RelativeTime> input) {
+        if (!Exprs.is(expr, Op.ABS)) return List.of(RelativeTime.of(expr, input));
+        RelativeTime inner = RelativeTime.of(Exprs.args(expr).getFirst(), input);
+        return List.of(inner, inner.times(-1));
+    }
+
+    /** Checks the comparison of a difference with zero. */
+    private void check(Op op, RelativeTime difference) {
+        RelativeTime.Gap gap = difference.gap();
+        if (gap == null) return;
+        Moment first = gap.first();
+        Moment second = gap.second();
+        // A rounded time only may reach back so far, which a window over the rows is taken to have allowed for.
+        if (gap.least() != gap.most() && (first.windowed || second.windowed)) return;
+        if (gap.most() > 0) checkReach(first, second, gap.most());
+        if (gap.least() < 0) checkReach(second, first, -gap.least());
+        if (gap.least() == 0 && gap.most() == 0 && (op == Op.LESS || op == Op.GREATER)) {
+            Moment lesser = op == Op.LESS ? first : second;
+            Moment greater = op == Op.LESS ? second : first;
+            if (!lesser.windowed && lesser != Moment.NOW && lesser.earliest >= greater.latest)
+                throw query.refuse("a condition here asks for rows from before this second, but a stream's name stands "
+                        + "for this second alone; read them FROM LAGGED(TABLE t, DESCRIPTOR(ts), size)");
+        }
+    }
+
+    /** Refuses unless the earlier side has rows from so long before the later side's. */
+    private void checkReach(Moment later, Moment earlier, long millis) {
+        if (earlier.isStartOfThisSecond() && later.latest != later.earliest && millis <= Windows.LENGTH_MILLIS) return;
+        // Each of this second's rows needs its partners, and some lie at the second's very start.
+        boolean everyRow = !later.windowed && later.rows != earlier.rows;
+        long needed = millis - (everyRow ? later.earliest : later.latest + (later.latest > later.earliest ? 1 : 0));
+        if (-earlier.earliest >= needed) return;
+        if (earlier == Moment.NOW)
+            throw query.refuse("a condition here compares a row's time with one after this second, where no row is");
+        long seconds = Math.ceilDiv(needed, Windows.LENGTH_MILLIS);
+        throw query.refuse(("a condition here reaches %d s back, but the rows that it compares %s. Read the earlier rows "
+                        + "FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), "
+                        + "or FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '%1$d' SECOND) to leave out this second")
+                .formatted(
+                        seconds,
+                        earlier.windowed
+                                ? "reach only " + Math.ceilDiv(-earlier.earliest, Windows.LENGTH_MILLIS) + " s back"
+                                : "are those of this second alone",
+                        seconds + 1));
+    }
+}

@@ -1,0 +1,86 @@
+package dev.braid.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.operators.plan.SqlException;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bound on time either takes effect, or is refused with the form to use. */
+class TimeBoundsTest {
+    private static final String VIEWS = """
+            CREATE VIEW hop5 AS SELECT * FROM HOP(TABLE r, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' SECOND);
+            CREATE VIEW lag5 AS SELECT * FROM LAGGED(TABLE r, DESCRIPTOR(ts), INTERVAL '5' SECOND);
+            CREATE VIEW counts AS SELECT THIS_SECOND() AS ts, tag, COUNT(*) AS c FROM m GROUP BY tag;
+            CREATE VIEW recent AS SELECT * FROM m WHERE ts > THIS_SECOND() - INTERVAL '9' SECOND;
+            CREATE QUERY q AS SELECT COUNT(*) FROM
+            """;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            m WHERE ts > THIS_SECOND() - INTERVAL '5' MINUTE | INTERVAL '301' SECOND
+            m WHERE ts + INTERVAL '1' SECOND >= THIS_SECOND() | INTERVAL '2' SECOND
+            m WHERE ok OR NOT (ts < THIS_SECOND() - 2 * INTERVAL '5' SECOND) | INTERVAL '11' SECOND
+            m WHERE EPOCH_MS(THIS_SECOND()) / 1000 - EPOCH_MS(ts) / 1000 < 60 | INTERVAL '61' SECOND
+            m WHERE ts >= FLOOR(THIS_SECOND() TO MINUTE) | INTERVAL '60' SECOND
+            m WHERE ts < THIS_SECOND() | LAGGED
+            m WHERE ts > THIS_SECOND() + INTERVAL '5' SECOND | after this second
+            m HAVING MAX(ts) < THIS_SECOND() - INTERVAL '10' SECOND | this second alone
+            m HAVING MAX(ts) > MIN(ts) + INTERVAL '10' SECOND | this second alone
+            m HAVING SUM(n) FILTER (WHERE ts > THIS_SECOND() - INTERVAL '3' SECOND) > 1 | this second alone
+            recent | INTERVAL '10' SECOND
+            lag5 WHERE ts > THIS_SECOND() - INTERVAL '6' SECOND | only 5 s back
+            m JOIN r ON m.n = r.n AND m.ts BETWEEN r.ts AND r.ts + INTERVAL '60' SECOND | INTERVAL '61' SECOND
+            m JOIN r ON m.n = r.n AND m.ts BETWEEN r.ts AND r.ts + INTERVAL '0.2' SECOND | INTERVAL '2' SECOND
+            m LEFT JOIN r ON m.n = r.n WHERE r.ts = m.ts - INTERVAL '1' SECOND | this second alone
+            m JOIN r ON m.n = r.n AND ABS(EPOCH_MS(m.ts) - EPOCH_MS(r.ts)) < 5000 | this second alone
+            m JOIN r ON m.n = r.n AND FLOOR(m.ts TO MINUTE) = FLOOR(r.ts TO MINUTE) | this second alone
+            m JOIN hop5 h ON m.n = h.n AND m.ts < h.ts + INTERVAL '5' SECOND | only 4 s back
+            m JOIN hop5 h ON m.n = h.n AND m.ts >= h.window_start | this second alone
+            m WHERE EXISTS (SELECT * FROM r WHERE r.n = m.n AND r.ts > m.ts - INTERVAL '9' SECOND) | this second alone
+            counts a JOIN counts b ON a.tag = b.tag AND b.ts > a.ts - INTERVAL '9' SECOND | this second alone
+            (SELECT ts FROM m UNION ALL SELECT ts FROM r) WHERE ts > THIS_SECOND() - INTERVAL '9' SECOND | this second alone
+            """)
+    void refusesABoundThatCannotTakeEffect(String from, String advice) {
+        assertThatThrownBy(() -> Agreement.plan(VIEWS + from))
+                .isInstanceOf(SqlException.class)
+                .hasMessageContaining(advice);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "m WHERE ts >= THIS_SECOND() AND ts < THIS_SECOND() + INTERVAL '0.5' SECOND",
+                "m WHERE FLOOR(ts TO SECOND) = THIS_SECOND() AND ts > '2027-01-15 08:00:01'",
+                "m HAVING MAX(ts) > MIN(ts) + INTERVAL '0.5' SECOND",
+                "m JOIN r ON m.n = r.n AND m.ts >= r.ts AND FLOOR(m.ts TO SECOND) = FLOOR(r.ts TO SECOND)",
+                "m JOIN lag5 l ON m.n = l.n AND m.ts BETWEEN l.ts AND l.ts + INTERVAL '5' SECOND",
+                "hop5 WHERE ts >= window_start AND ts < window_end AND ts > THIS_SECOND() - INTERVAL '4' SECOND",
+                "lag5 WHERE ts < THIS_SECOND() AND window_start < window_end",
+                "hop5 a JOIN hop5 b ON a.n = b.n AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '2' SECOND",
+                "LATEST(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE ts < THIS_SECOND() - INTERVAL '9' DAY",
+                "counts a JOIN counts b ON a.tag = b.tag AND b.ts = a.ts - INTERVAL '2' SECOND"
+            })
+    void acceptsABoundWithinTheRows(String from) {
+        assertThat(Agreement.plan(VIEWS + from).stages()).isNotEmpty();
+    }
+
+    @Test
+    void theAdvisedFormGivesTheStandardAnswer() throws SQLException {
+        try (var data = new TestData(3)) {
+            int rows = Agreement.check(
+                    data,
+                    """
+                    CREATE QUERY q AS SELECT m.ts, r.ts AS earlier
+                    FROM m JOIN HOP(TABLE r, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '4' SECOND) r
+                    ON m.n = r.n AND m.ts BETWEEN r.ts AND r.ts + INTERVAL '3' SECOND""",
+                    window -> "SELECT m.ts, r.ts FROM m JOIN r ON m.n = r.n AND m.ts BETWEEN r.ts AND r.ts + 3000"
+                            + " WHERE m.ts // 1000 = " + window + " ORDER BY ALL");
+            assertThat(rows).isPositive();
+        }
+    }
+}
