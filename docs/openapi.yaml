@@ -475,6 +475,7 @@ components:
         late: {type: boolean}
         missing_sources: {type: integer}
         left_out_sites: {type: array, items: {type: string}}
+        more_rows: {type: integer, format: int64, description: How many rows were cut off the end of a large result}
         rows: {type: array, items: {type: object, description: The query's columns}}
     Status:
       type: object

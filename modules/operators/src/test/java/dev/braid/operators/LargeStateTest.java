@@ -1,6 +1,5 @@
 package dev.braid.operators;
 
-import dev.braid.operators.plan.SortKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.SortKey;
 import dev.braid.wire.Windows;
 import java.util.Collections;
 import java.util.List;

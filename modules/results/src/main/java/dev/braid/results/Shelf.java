@@ -1,10 +1,7 @@
 package dev.braid.results;
 
-import dev.braid.operators.Result;
 import dev.braid.catalog.Query;
-import dev.braid.frame.JsonRows;
-import dev.braid.operators.QueryLimitException;
-import dev.braid.overlay.Messenger;
+import dev.braid.operators.Result;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Envelope;
@@ -21,9 +18,9 @@ final class Shelf {
     private static final int RECENT_WINDOWS = 16;
 
     private static final int READ_WINDOWS = 64;
-    
-/** Comes before the number of rows that were cut off, if any were. No JSON starts with it. */
-private static final int MORE_ROWS = 0;
+
+    /** Comes before the number of rows that were cut off, if any were. No JSON starts with it. */
+    private static final int MORE_ROWS = 0;
 
     /** How many windows one search looks at, which is 16 files. */
     private static final int SEARCH_WINDOWS = 4096;
@@ -49,7 +46,8 @@ private static final int MORE_ROWS = 0;
     static byte[] render(QueryCode code, byte[] frame) {
         Envelope envelope = Envelope.decode(frame);
         Result result = Result.of(code.get(), envelope.payload());
-        WireWriter out = new WireWriter(result.rowsJson().length + 16).varint(envelope.coverage().totalMissing());
+        WireWriter out = new WireWriter(result.rowsJson().length + 16)
+                .varint(envelope.coverage().totalMissing());
         if (result.moreRows() > 0) out.u8(MORE_ROWS).varint(result.moreRows());
         return out.raw(result.rowsJson()).toBytes();
     }
@@ -105,10 +103,10 @@ private static final int MORE_ROWS = 0;
         var in = new WireReader(stored);
         int missingSources = in.bounded(Integer.MAX_VALUE);
         long moreRows = 0;
-if (stored[in.position()] == MORE_ROWS) {
-in.skip(1);
-moreRows = in.varint();
-}
+        if (stored[in.position()] == MORE_ROWS) {
+            in.skip(1);
+            moreRows = in.varint();
+        }
         return new ResultWindow(window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows);
     }
 }

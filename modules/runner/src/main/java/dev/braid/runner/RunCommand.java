@@ -1,10 +1,9 @@
 package dev.braid.runner;
 
-import dev.braid.operators.Result;
 import dev.braid.agent.formats.TextValues;
 import dev.braid.frame.JsonRows;
-import dev.braid.frame.Rows;
 import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.Result;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Tool;
@@ -109,7 +108,11 @@ public final class RunCommand implements Tool {
             throw new MalformedException("the input runs from window " + first + " to " + last
                     + ", over 31 days; if no timestamp is wrong, give both --from and --to");
         var runs = new LinkedHashMap<String, ReferenceRun>();
-        plans.forEach((name, plan) -> runs.put(name, clusterLimits ? ReferenceRun.asInCluster(plan, timeline.regions(), first) : new ReferenceRun(plan, timeline.regions(), first)));
+        plans.forEach((name, plan) -> runs.put(
+                name,
+                clusterLimits
+                        ? ReferenceRun.asInCluster(plan, timeline.regions(), first)
+                        : new ReferenceRun(plan, timeline.regions(), first)));
         for (long window = first; window <= last && !out.checkError(); window++) {
             List<ReferenceRun.Input> inputs = timeline.inputs(window);
             runs.forEach((name, run) -> printNext(name, run, inputs, out));
@@ -123,7 +126,8 @@ public final class RunCommand implements Tool {
             String rows = new String(result.rowsJson(), StandardCharsets.UTF_8);
             if (skipEmpty && rows.equals("[]")) return;
             out.print("{\"query\":\"" + name + "\",\"window\":" + window + ",\"late\":false,\"missing_sources\":0"
-                    + (result.moreRows() > 0 ? ",\"more_rows\":" + result.moreRows() : "") + ",\"rows\":" + rows + "}\n");
+                    + (result.moreRows() > 0 ? ",\"more_rows\":" + result.moreRows() : "") + ",\"rows\":" + rows
+                    + "}\n");
         } catch (QueryLimitException e) {
             throw new MalformedException(name + " stopped at window " + window + ": " + e.getMessage());
         }

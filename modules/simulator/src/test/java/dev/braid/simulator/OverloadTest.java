@@ -46,6 +46,14 @@ GROUP BY target ORDER BY total DESC, target LIMIT 5;
 """;
 
     private static final String EVERY_ROW = "CREATE QUERY costly AS SELECT site, rtt_us FROM measurements;";
+
+    /** Over 10,000 rows in a window pass the limit on pairs, and a full join can't be split. */
+    private static final String EVERY_PAIR = """
+CREATE QUERY costly AS
+WITH keyed AS (SELECT CHAR_LENGTH(source) * 0 AS zero FROM measurements)
+SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
+""";
+
     private static final long HEAP_BYTES = 8 << 20;
     private static final Planner PLANNER = new RememberingPlanner();
 
@@ -100,11 +108,25 @@ GROUP BY target ORDER BY total DESC, target LIMIT 5;
         assertStopsAlone("MiB for all its queries");
     }
 
+    @Test
+    void aResultOfTooManyRowsIsCutShortAndTheQueryGoesOn() {
+        start(1, EVERY_ROW);
+        raiseLoad(1500);
+        world.runFor(Duration.ofSeconds(8));
+        assertThat(costly().stoppedBecause()).isNull();
+        assertThat(consoles).noneMatch(Console::isLagging);
+        assertThat(deliveries.of("costly").values())
+                .filteredOn(window -> window.moreRows() > 0)
+                .hasSizeGreaterThan(2)
+                .allSatisfy(window -> assertThat(new String(window.rowsJson(), StandardCharsets.UTF_8).split("site"))
+                        .hasSize(10_001));
+    }
+
     /** With nodes in doubt, a query ends at the present, which is some windows after the last that it gave. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aStoppedQueryTellsItsConsolesWhyAndKeepsItsWindows(boolean nodesInDoubt) {
-        start(1, EVERY_ROW);
+        start(1, EVERY_PAIR);
         raiseLoad(1500);
         await(() -> cluster.catalog().queries().getLast().holdWindow() != Query.OPEN, 10);
         if (nodesInDoubt)
@@ -112,14 +134,14 @@ GROUP BY target ORDER BY total DESC, target LIMIT 5;
                 machine.kill();
                 machine.start();
             }
-        awaitStop("over 10000 rows");
+        awaitStop("a join pairs over");
         long last = deliveries.of("costly").lastKey();
         assertThat(costly().endWindow() > last + 1).isEqualTo(nodesInDoubt);
 
         world.runFor(Duration.ofSeconds(30));
         consoles.clear();
         follow(costly());
-        awaitStop("over 10000 rows");
+        awaitStop("a join pairs over");
         assertThat(consoles).allMatch(console -> console.nextWindow() == last + 1);
     }
 

@@ -1,6 +1,5 @@
 package dev.braid.sql;
 
-import dev.braid.sql.algebra.TimeBounds;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -12,6 +11,7 @@ import dev.braid.sql.algebra.Lineage;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Optimizer;
 import dev.braid.sql.algebra.Rel;
+import dev.braid.sql.algebra.TimeBounds;
 import dev.braid.sql.algebra.TooLargeException;
 import dev.braid.sql.bind.JavaFunction;
 import dev.braid.sql.bind.Names;
@@ -121,7 +121,7 @@ final class Declarations {
         Rel rel = Optimizer.optimize(query.rel());
         if (Lineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
         Costs.check(rel);
-TimeBounds.check(query.rel(), select.at());
+        TimeBounds.check(query.rel(), select.at());
         List<Field> fields = Lists.map(
                 Lists.upTo(query.names().size()),
                 i -> new Field(query.names().get(i), rel.types().get(i), true));

@@ -1,10 +1,10 @@
 package dev.braid.sql;
 
-import dev.braid.operators.Result;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
+import dev.braid.operators.Result;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.plan.QueryPlan;

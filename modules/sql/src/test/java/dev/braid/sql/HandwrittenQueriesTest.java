@@ -1,7 +1,5 @@
 package dev.braid.sql;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.operators.plan.UserFunction;
@@ -9,6 +7,8 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The features that the generated queries don't reach, against DuckDB. There, {@code @} is the window. */
 public class HandwrittenQueriesTest {
@@ -197,7 +197,8 @@ public class HandwrittenQueriesTest {
 
     @Test
     void aKeyTooLargeForTheCommonTypeMatchesNothing() throws SQLException {
-        agree("SELECT COUNT(*) FROM m a JOIN (SELECT d FROM m) b ON a.n * 1000000000000000000 IS NOT DISTINCT FROM b.d");
+        agree(
+                "SELECT COUNT(*) FROM m a JOIN (SELECT d FROM m) b ON a.n * 1000000000000000000 IS NOT DISTINCT FROM b.d");
     }
 
     @Test

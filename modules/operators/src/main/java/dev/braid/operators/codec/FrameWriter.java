@@ -15,7 +15,7 @@ import dev.braid.wire.WireWriter;
 public final class FrameWriter implements Sink {
     static final int HEADER_BYTES = 2;
 
-private final Coding coding;
+    private final Coding coding;
     private final LaneCoder coder;
     private final long[] scratch = new long[Chunk.ROWS];
     private WireWriter out;

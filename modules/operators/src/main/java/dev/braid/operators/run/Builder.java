@@ -1,6 +1,5 @@
 package dev.braid.operators.run;
 
-import dev.braid.operators.vector.Limits;
 import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
@@ -11,6 +10,7 @@ import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,6 +1,5 @@
 package dev.braid.operators.run;
 
-import dev.braid.operators.codec.FrameReader;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
 import dev.braid.frame.LongColumn;
@@ -12,6 +11,7 @@ import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Coding;
+import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Program;
@@ -142,7 +142,8 @@ public final class InterpretedQuery implements CompiledQuery {
             Node output = builder.output(it.program().order(), coding == Coding.DENSE || last);
             return new Pipeline(context, builder, output, null, coding);
         }
-        ResultLimitNode limit = builder.result(prepare(prepared.length - 1).program().order());
+        ResultLimitNode limit =
+                builder.result(prepare(prepared.length - 1).program().order());
         Node output = last ? limit : builder.add(TopNode.sorting(it.output(), List.of()), limit);
         return new Pipeline(context, builder, output, limit, coding);
     }

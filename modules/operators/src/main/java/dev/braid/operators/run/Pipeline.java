@@ -1,8 +1,8 @@
 package dev.braid.operators.run;
 
-import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Coding;
+import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Program;
@@ -26,14 +26,14 @@ final class Pipeline implements StageRunner {
     private final Map<Integer, LatestNode> tables;
     private final FrameWriter writer;
     private final @Nullable ResultLimitNode limit;
-private final boolean replicated;
+    private final boolean replicated;
     private byte @Nullable [] frame;
     private @Nullable LongConsumer meter;
     private long meteredBytes;
     private int unmeasuredRows;
 
     Pipeline(Context context, Builder builder, Node output, @Nullable ResultLimitNode limit, Coding coding) {
-this.limit = limit;
+        this.limit = limit;
         this.context = context;
         nodes = builder.nodes;
         inputs = builder.inputs;
@@ -61,7 +61,7 @@ this.limit = limit;
         if (frame != null) throw new IllegalStateException("window " + window() + " has finished");
         InputNode node = inputs.get(input);
         if (node != null) node.accept(inputFrame);
-if (limit != null) limit.count(FrameReader.moreRows(inputFrame));
+        if (limit != null) limit.count(FrameReader.moreRows(inputFrame));
     }
 
     /**
@@ -89,7 +89,7 @@ if (limit != null) limit.count(FrameReader.moreRows(inputFrame));
             node.finished = true;
         }
         frame = writer.take();
-if (limit != null && limit.moreRows() > 0) frame = FrameWriter.withMoreRows(frame, limit.moreRows());
+        if (limit != null && limit.moreRows() > 0) frame = FrameWriter.withMoreRows(frame, limit.moreRows());
         if (replicated) Limits.checkFrame(frame.length);
         measure();
         return frame;

@@ -71,8 +71,8 @@ record RelativeTime(Map<Moment, Double> factors, double least, double most) {
         if (expr instanceof Expr.Ref ref) return columns.get(ref.column());
         if (expr instanceof Expr.Literal(String text, Type type))
             return text == null || !isNumber(type) ? UNKNOWN : constant(Double.parseDouble(text));
-        if (!(expr instanceof Expr.Call(Op op, List<Expr> args, Type type)) || !(isNumber(type) || type.equals(Type.TIMESTAMP)))
-            return UNKNOWN;
+        if (!(expr instanceof Expr.Call(Op op, List<Expr> args, Type type))
+                || !(isNumber(type) || type.equals(Type.TIMESTAMP))) return UNKNOWN;
         if (op == Op.SUBTRACT && flooredTo(args.get(0), args.get(1)) instanceof Expr unit)
             return of(args.getFirst(), columns).floored(of(unit, columns).most());
         List<RelativeTime> parts = Lists.map(args, arg -> of(arg, columns));
@@ -115,7 +115,8 @@ record RelativeTime(Map<Moment, Double> factors, double least, double most) {
     RelativeTime times(double number) {
         var scaled = new LinkedHashMap<>(factors);
         scaled.replaceAll((_, factor) -> factor * number);
-        return new RelativeTime(scaled, Math.min(least * number, most * number), Math.max(least * number, most * number));
+        return new RelativeTime(
+                scaled, Math.min(least * number, most * number), Math.max(least * number, most * number));
     }
 
     RelativeTime minus(RelativeTime other) {

@@ -36,38 +36,35 @@ public final class TimeBounds {
     private List<RelativeTime> columns(Rel rel) {
         List<List<RelativeTime>> inputs = Lists.map(rel.inputs(), this::columns);
         List<RelativeTime> input = inputs.stream().flatMap(List::stream).toList();
-        List<RelativeTime> known =
-                switch (rel) {
-                    case Rel.Scan _ -> List.of(RelativeTime.of(Moment.ofRows(new Object())));
-                    case Rel.Values _ -> List.of();
-                    case Rel.Calc calc -> {
-                        check(Lists.concat(calc.filters(), calc.columns()), input);
-                        // Once it is a column, THIS_SECOND() is the time of these rows and of no others.
-                        Moment own = Moment.ofSecond(new Object());
-                        yield Lists.map(
-                                calc.columns(),
-                                column -> RelativeTime.of(column, input).map(m -> m == Moment.NOW ? own : m));
-                    }
-                    case Rel.Span span -> each(input, moment -> moment.earlier(span.oldest(), span.newest()));
-                    case Rel.Latest _ -> each(input, moment -> moment.earlier(Integer.MAX_VALUE, 1));
-                    case Rel.Aggregate aggregate -> {
-                        check(Lists.concat(aggregate.keys(), Exprs.within(aggregate.calls())), input);
-                        yield Lists.concat(
-                                Lists.map(aggregate.keys(), key -> RelativeTime.of(key, input)),
-                                Lists.map(aggregate.calls(), call -> picked(call, input)));
-                    }
-                    case Rel.Join join -> {
-                        check(Lists.concat(Exprs.conjuncts(join.match().condition()), Exprs.within(join.calls())), input);
-                        yield join.givesRightColumns()
-                                ? input
-                                : Lists.concat(inputs.getFirst(), Lists.map(join.calls(), call -> picked(call, input)));
-                    }
-                    case Rel.TopN _ -> input;
-                    case Rel.Union _ ->
-                        Lists.map(
-                                Lists.upTo(rel.width()),
-                                c -> RelativeTime.anyOf(Lists.map(inputs, columns -> columns.get(c))));
-                };
+        List<RelativeTime> known = switch (rel) {
+            case Rel.Scan _ -> List.of(RelativeTime.of(Moment.ofRows(new Object())));
+            case Rel.Values _ -> List.of();
+            case Rel.Calc calc -> {
+                check(Lists.concat(calc.filters(), calc.columns()), input);
+                // Once it is a column, THIS_SECOND() is the time of these rows and of no others.
+                Moment own = Moment.ofSecond(new Object());
+                yield Lists.map(
+                        calc.columns(), column -> RelativeTime.of(column, input).map(m -> m == Moment.NOW ? own : m));
+            }
+            case Rel.Span span -> each(input, moment -> moment.earlier(span.oldest(), span.newest()));
+            case Rel.Latest _ -> each(input, moment -> moment.earlier(Integer.MAX_VALUE, 1));
+            case Rel.Aggregate aggregate -> {
+                check(Lists.concat(aggregate.keys(), Exprs.within(aggregate.calls())), input);
+                yield Lists.concat(
+                        Lists.map(aggregate.keys(), key -> RelativeTime.of(key, input)),
+                        Lists.map(aggregate.calls(), call -> picked(call, input)));
+            }
+            case Rel.Join join -> {
+                check(Lists.concat(Exprs.conjuncts(join.match().condition()), Exprs.within(join.calls())), input);
+                yield join.givesRightColumns()
+                        ? input
+                        : Lists.concat(inputs.getFirst(), Lists.map(join.calls(), call -> picked(call, input)));
+            }
+            case Rel.TopN _ -> input;
+            case Rel.Union _ ->
+                Lists.map(
+                        Lists.upTo(rel.width()), c -> RelativeTime.anyOf(Lists.map(inputs, columns -> columns.get(c))));
+        };
         var all = new ArrayList<>(known);
         while (all.size() < rel.width()) all.add(RelativeTime.UNKNOWN);
         return all;
@@ -132,14 +129,16 @@ public final class TimeBounds {
         if (earlier == Moment.NOW)
             throw query.refuse("a condition here compares a row's time with one after this second, where no row is");
         long seconds = Math.ceilDiv(needed, Windows.LENGTH_MILLIS);
-        throw query.refuse(("a condition here reaches %d s back, but the rows that it compares %s. Read the earlier rows "
-                        + "FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), "
-                        + "or FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '%1$d' SECOND) to leave out this second")
-                .formatted(
-                        seconds,
-                        earlier.windowed
-                                ? "reach only " + Math.ceilDiv(-earlier.earliest, Windows.LENGTH_MILLIS) + " s back"
-                                : "are those of this second alone",
-                        seconds + 1));
+        throw query.refuse(
+                ("a condition here reaches %d s back, but the rows that it compares %s. Read the earlier rows "
+                                + "FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), "
+                                + "or FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '%1$d' SECOND) to leave out this second")
+                        .formatted(
+                                seconds,
+                                earlier.windowed
+                                        ? "reach only " + Math.ceilDiv(-earlier.earliest, Windows.LENGTH_MILLIS)
+                                                + " s back"
+                                        : "are those of this second alone",
+                                seconds + 1));
     }
 }
