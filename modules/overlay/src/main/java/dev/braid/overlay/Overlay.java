@@ -114,6 +114,6 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
 
     @Override
     public List<Warning> warnings() {
-        return Troubles.of(links.peers(), geography, loop.wallMillis());
+        return Troubles.of(links, geography, loop.wallMillis());
     }
 }

@@ -11,9 +11,8 @@ import dev.braid.wire.WireWriter;
  * @param echo the low half of the receiver's session, or zero while the sender doesn't know it
  * @param number never repeats within a session, and serves as the nonce
  */
-public record Header(Kind kind, int from, int to, Route route, long session, int echo, long number) {
+public record Header(int version, Kind kind, int from, int to, Route route, long session, int echo, long number) {
     public static final int MAX_BYTES = 35;
-    private static final int VERSION = 1;
     private static final Kind[] KINDS = Kind.values();
 
     /** What a datagram is for. Sent by ordinal. */
@@ -27,14 +26,20 @@ public record Header(Kind kind, int from, int to, Route route, long session, int
 
     public static Header read(WireReader in) {
         int first = in.u8();
-        if (first >> 4 != VERSION || (first >> 2 & 3) >= KINDS.length)
-            throw new MalformedException("not a datagram of protocol version " + VERSION);
+        if ((first >> 2 & 3) >= KINDS.length) throw new MalformedException("not a kind of datagram");
         return new Header(
-                KINDS[first >> 2 & 3], in.i32(), in.i32(), Route.read(in, first & 3), in.i64(), in.i32(), in.varint());
+                first >> 4,
+                KINDS[first >> 2 & 3],
+                in.i32(),
+                in.i32(),
+                Route.read(in, first & 3),
+                in.i64(),
+                in.i32(),
+                in.varint());
     }
 
     void write(WireWriter out) {
-        out.u8(VERSION << 4 | kind.ordinal() << 2 | route.relays()).i32(from).i32(to);
+        out.u8(version << 4 | kind.ordinal() << 2 | route.relays()).i32(from).i32(to);
         route.write(out);
         out.i64(session).i32(echo).varint(number);
     }

@@ -4,6 +4,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Keyring;
+import dev.braid.overlay.datagram.Protocol;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
@@ -60,6 +61,7 @@ public final class Links {
     private final Metrics.Counter strangers;
     private final Metrics.Counter forged;
     private final Metrics.Counter replayed;
+    private final IncompatiblePeers incompatible;
     private final RecentPeak stalls;
     private long ticks;
     private long tickedAt;
@@ -86,6 +88,7 @@ public final class Links {
         strangers = rejected(metrics, "unknown_node");
         forged = rejected(metrics, "wrong_secret");
         replayed = rejected(metrics, "replayed");
+        incompatible = new IncompatiblePeers(loop, geography.self().id(), rejected(metrics, "wrong_version"));
         metrics.gauge("braid_overlay_peers", "Nodes to which this one keeps a link", peers::size);
     }
 
@@ -131,6 +134,10 @@ public final class Links {
 
     public @Nullable Peer existing(int code) {
         return peers.get(code);
+    }
+
+    public IncompatiblePeers incompatible() {
+        return incompatible;
     }
 
     public List<Peer> peers() {
@@ -181,6 +188,11 @@ public final class Links {
         }
         Keyring.Bytes opened = keyring.open(header, buffer, offset, in.position() - offset, length);
         if (opened == null) forged.add(1);
+        else if (header.to() == self && !Protocol.speaks(header.version()))
+            incompatible.heard(
+                    Objects.requireNonNull(geography.topology().findNode(header.from()))
+                            .id(),
+                    header.version());
         else if (header.to() != self) {
             boolean hasFlags = header.kind() == Header.Kind.URGENT && opened.length() > 0;
             long claimed = hasFlags ? Claim.bytesPerSecond(PathHeader.claim(opened.array()[0])) : 0;

@@ -3,6 +3,7 @@ package dev.braid.overlay.link;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Header.Kind;
 import dev.braid.overlay.datagram.Keyring;
+import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.link.Chunk.Lane;
 import dev.braid.wire.WireWriter;
@@ -60,7 +61,7 @@ final class Packets {
         boolean backlog = links.awakeNanos(now) < BACKLOG_NANOS;
         if (backlog && (challenges > 0 || !refused.route().isDirect())) return;
         if (++challenges > MAX_CHALLENGES_PER_TICK) return;
-        body.clear().i32(refused.echo()).u8(PathHeader.ABSENT);
+        body.clear().i32(refused.echo()).u8(Protocol.NEWEST).u8(PathHeader.ABSENT);
         if (packet != null) {
             var arrivals = new Arrivals(packet);
             arrivals.add(packet, now);

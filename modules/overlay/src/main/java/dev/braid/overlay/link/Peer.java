@@ -159,9 +159,11 @@ public final class Peer implements Link {
     /** Returns false for a datagram that has been seen before, or is out of date. */
     boolean receive(Header header, WireReader in) {
         long now = links.loop.nanos();
-        int refusedEcho = header.kind() == Header.Kind.CHALLENGE ? in.i32() : 0;
+        boolean challenge = header.kind() == Header.Kind.CHALLENGE;
+        int refusedEcho = challenge ? in.i32() : 0;
+        int offeredVersion = challenge ? in.u8() : header.version();
         PathHeader packet = PathHeader.read(in, header.route());
-        Session.Verdict verdict = session.judge(header, refusedEcho, now);
+        Session.Verdict verdict = session.judge(header, refusedEcho, offeredVersion, now);
         if (verdict == Session.Verdict.STALE) return false;
         if (verdict == Session.Verdict.UNKNOWN) {
             packets.challenge(header, packet, now);
@@ -186,6 +188,7 @@ public final class Peer implements Link {
     private void restart(Route arrivedBy, long now) {
         packets.forgetArrivals();
         paths.restart(arrivedBy, now);
+        links.incompatible().forget(id());
         links.restarted(this);
     }
 

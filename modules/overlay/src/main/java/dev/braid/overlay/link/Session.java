@@ -2,6 +2,7 @@ package dev.braid.overlay.link;
 
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Header.Kind;
+import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.ReplayWindow;
 import dev.braid.overlay.datagram.Route;
 import java.util.random.RandomGenerator;
@@ -26,6 +27,7 @@ final class Session {
     private final RandomGenerator random;
     private final int self;
     private final int peer;
+    private int version = Protocol.OLDEST;
     private long spare;
     private long local;
     private long remote;
@@ -49,8 +51,11 @@ final class Session {
         window = null;
     }
 
-    /** @param refusedEcho for a challenge, the echo of the datagram that it answers */
-    Verdict judge(Header header, int refusedEcho, long now) {
+    /**
+     * @param refusedEcho for a challenge, the echo of the datagram that it answers
+     * @param offeredVersion the newest protocol version that a challenge offers, or the datagram's own
+     */
+    Verdict judge(Header header, int refusedEcho, int offeredVersion, long now) {
         boolean toCurrentName = header.echo() == (int) local;
         if (window != null && toCurrentName && header.session() == remote) {
             if (!window.admit(header.number())) return Verdict.STALE;
@@ -68,6 +73,7 @@ final class Session {
             return challenge || awaitingPeer ? Verdict.STALE : Verdict.UNKNOWN;
         }
         confirmed = !challenge;
+        version = Protocol.agree(offeredVersion);
         pairedAt = now;
         local = spare;
         spare = freshName();
@@ -79,12 +85,13 @@ final class Session {
 
     Header header(Kind kind, Route route) {
         return paired()
-                ? new Header(kind, self, peer, route, local, (int) remote, nextNumber++)
-                : new Header(kind, self, peer, route, spare, 0, nextNumber++);
+                ? new Header(version, kind, self, peer, route, local, (int) remote, nextNumber++)
+                : new Header(Protocol.OLDEST, kind, self, peer, route, spare, 0, nextNumber++);
     }
 
     Header challenge(Header refused, Route route) {
-        return new Header(Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
+        return new Header(
+                refused.version(), Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
     }
 
     /** Odd, so that its echo is never zero. */

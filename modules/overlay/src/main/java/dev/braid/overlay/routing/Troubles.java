@@ -2,6 +2,7 @@ package dev.braid.overlay.routing;
 
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.link.Geography;
+import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Nanos;
 import dev.braid.overlay.link.Peer;
 import dev.braid.overlay.link.Reach;
@@ -16,12 +17,12 @@ public final class Troubles {
 
     private Troubles() {}
 
-    public static List<Warning> of(List<Peer> peers, Geography geography, long wallMillis) {
-        var warnings = new ArrayList<Warning>();
+    public static List<Warning> of(Links links, Geography geography, long wallMillis) {
+        var warnings = new ArrayList<>(links.incompatible().warnings());
         var detoured = new TreeMap<String, List<Routes.Flow>>();
-        for (Peer peer : peers) {
+        for (Peer peer : links.peers()) {
             Routes.Flow flow = peer.flow();
-            if (flow == null) continue;
+            if (flow == null || links.incompatible().contains(peer.id())) continue;
             if (peer.unreachableNanos() > WORTH_TELLING_NANOS)
                 warnings.add(new Warning(
                         "node-unreachable",

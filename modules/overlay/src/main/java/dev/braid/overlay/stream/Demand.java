@@ -40,7 +40,6 @@ record Demand(
         long cursor = in.signedVarint();
         long limit = cursor + in.bounded(MAX_WINDOWS_AHEAD);
         long neededFrom = cursor + in.bounded(MAX_WINDOWS_AHEAD);
-        Need need = NEEDS[Math.clamp(neededFrom - limit, 0, NEEDS.length - 1)];
         return new Demand(
                 feed,
                 version,
@@ -48,7 +47,7 @@ record Demand(
                 cursor,
                 limit,
                 Math.min(neededFrom, limit),
-                need,
+                in.oneOf(NEEDS),
                 in.oneOf(SHARES),
                 in.bounded(STRANDS - 1));
     }
@@ -56,11 +55,8 @@ record Demand(
     Note toNote() {
         WireWriter out =
                 Note.begin(Chunk.Type.SUBSCRIBE).varint(feed).varint(version).text(key.name());
-        // The need is sent as a first needed window beyond the limit, which older releases take for plain catch-up.
-        long needed =
-                neededFrom + need.ordinal() - cursor > MAX_WINDOWS_AHEAD ? neededFrom : neededFrom + need.ordinal();
-        out.signedVarint(cursor).varint(limit - cursor).varint(needed - cursor);
-        return new Note(out.u8(share.ordinal()).u8(strand));
+        out.signedVarint(cursor).varint(limit - cursor).varint(neededFrom - cursor);
+        return new Note(out.u8(need.ordinal()).u8(share.ordinal()).u8(strand));
     }
 
     boolean asksTheSameAs(Demand other) {
