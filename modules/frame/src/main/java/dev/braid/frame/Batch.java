@@ -5,14 +5,17 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** All of a source's rows from {@code from} up to {@code until}, in the encoding that is sent, stored and digested. */
 public final class Batch {
-    private static final int VERSION = 1;
+    private static final int SPAN_FORMAT = 1, ONE_OFF_FORMAT = 2;
+    private static final OneOff.Timing[] TIMINGS = OneOff.Timing.values();
     private static final BitSet NONE = new BitSet(0);
 
     private final byte[] bytes;
+    private final @Nullable OneOff oneOff;
     private final String source;
     private final long from;
     private final long until;
@@ -25,7 +28,9 @@ public final class Batch {
         this.bytes = bytes;
         var in = new WireReader(bytes);
         int version = in.u8();
-        if (version != VERSION) throw new MalformedException("unknown batch format " + version);
+        if (version != SPAN_FORMAT && version != ONE_OFF_FORMAT)
+            throw new MalformedException("unknown batch format " + version);
+        oneOff = version == ONE_OFF_FORMAT ? new OneOff(in.oneOf(TIMINGS), in.digest()) : null;
         source = in.text();
         from = in.varint();
         until = from + in.varint();
@@ -36,7 +41,7 @@ public final class Batch {
 
     public static Batch of(String source, long from, long until, boolean last, Rows rows) {
         var out = new WireWriter(64 + 16 * rows.size());
-        out.u8(VERSION)
+        out.u8(SPAN_FORMAT)
                 .text(source)
                 .varint(from)
                 .varint(until - from)
@@ -44,6 +49,33 @@ public final class Batch {
                 .varint(rows.size());
         BatchColumns.write(rows, out);
         return new Batch(out.toBytes());
+    }
+
+    /** The same rows as a one-off. */
+    public Batch asOneOff(OneOff mark) {
+        return new Batch(oneOffHeader(mark, from, until)
+                .raw(bytes, columnsAt, bytes.length - columnsAt)
+                .toBytes());
+    }
+
+    /** The same one-off, with this time in every row. */
+    public Batch stampedAt(long millis) {
+        var in = new WireReader(bytes, columnsAt, bytes.length - columnsAt);
+        WireWriter out = oneOffHeader(Objects.requireNonNull(oneOff), millis, millis + 1);
+        BatchColumns.replaceTimes(in, rowCount, millis, out);
+        return new Batch(out.toBytes());
+    }
+
+    private WireWriter oneOffHeader(OneOff mark, long newFrom, long newUntil) {
+        var out = new WireWriter(bytes.length + 32)
+                .u8(ONE_OFF_FORMAT)
+                .u8(mark.timing().ordinal());
+        return out.digest(mark.id())
+                .text(source)
+                .varint(newFrom)
+                .varint(newUntil - newFrom)
+                .bool(true)
+                .varint(rowCount);
     }
 
     /** Reads only the header of bytes that came from {@link #bytes()}. */
@@ -70,6 +102,20 @@ public final class Batch {
         Digest known = digest;
         if (known == null) digest = known = Digest.of(bytes);
         return known;
+    }
+
+    public @Nullable OneOff oneOff() {
+        return oneOff;
+    }
+
+    /** Whether its rows came with no time, and get theirs from the trio. */
+    public boolean isStamped() {
+        return oneOff != null && oneOff.timing() != OneOff.Timing.GIVEN;
+    }
+
+    /** Whether they also came with an idempotency key. */
+    public boolean isStampedOnce() {
+        return oneOff != null && oneOff.timing() == OneOff.Timing.STAMPED_ONCE;
     }
 
     public String source() {

@@ -46,6 +46,15 @@ final class BatchColumns {
         if (in.remaining() > 0) throw new MalformedException("the batch has more columns than its stream");
     }
 
+    /** Copies all the columns, with one value throughout the first, which has no nulls. */
+    static void replaceTimes(WireReader in, int count, long millis, WireWriter out) {
+        in.bool();
+        in.varint();
+        in.skip(count * in.u8());
+        out.bool(false).signedVarint(millis).u8(1).raw(new byte[count]);
+        out.raw(in.array(), in.position(), in.remaining());
+    }
+
     private static void skip(WireReader in, Column column, int count) {
         if (column instanceof LongColumn) {
             in.varint();

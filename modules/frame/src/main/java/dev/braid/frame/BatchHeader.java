@@ -1,5 +1,6 @@
 package dev.braid.frame;
 
+import dev.braid.wire.Digest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,17 @@ final class BatchHeader {
     @Nullable
     String site;
 
+    /** Only in a line of an export. */
+    @Nullable
+    Digest oneOffId;
+
     long from = ABSENT;
     long until = ABSENT;
     boolean last;
     boolean hasRows;
     List<Long> lateWindows = List.of();
+
+    boolean isOneOff() {
+        return from == ABSENT && until == ABSENT;
+    }
 }

@@ -5,11 +5,15 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns requests for one stream into batches. It throws {@link MalformedException} if a request is wrong as a whole. It
@@ -43,26 +47,53 @@ public final class BatchParser {
         rowReader = new JsonRowReader(rows);
     }
 
-    /**
-     * Reads the JSON form. Without {@code from} and {@code until} it is a one-off: it covers just its rows, is its source's
-     * last, and a row with no {@code ts} gets {@code nowMillis}.
-     */
+    /** Reads the JSON form from a file. Without {@code from} and {@code until}, a row with no time gets {@code nowMillis}. */
     public ParsedBatch json(byte[] body, int offset, int length, long nowMillis) {
         var sieve = new RowSieve();
         BatchHeader header =
-                plainReader.read(length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length));
-        if (header == null) header = readAnyJson(body, offset, length, sieve);
-        if (header.source == null || !header.hasRows) throw new MalformedException("a batch needs source and rows");
-        if (header.from == BatchHeader.ABSENT && header.until == BatchHeader.ABSENT) coverOneOff(header, nowMillis);
-        RowSieve.checkHeader(header.source, header.from, header.until);
-        Rows good = sieve.keepGood(rows, header.from, header.until);
-        Batch batch = Batch.of(header.source, header.from, header.until, header.last, good);
-        return new ParsedBatch(batch, header.site, sieve.rejections(), header.lateWindows);
+                read(length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length), sieve);
+        if (header.isOneOff()) cover(header, nowMillis);
+        return parsed(header, batchOf(header, goodRows(header, sieve)), null, sieve);
+    }
+
+    /**
+     * Reads the JSON form from a request. Without {@code from} and {@code until} it is a {@link OneOff}, whose rows with
+     * no time are left for the trio to stamp.
+     *
+     * @param key the request's idempotency key, if it has one
+     * @param nonce differs from that of every other request
+     */
+    public ParsedBatch request(byte[] body, @Nullable String key, Digest nonce) {
+        var sieve = new RowSieve();
+        BatchHeader header = read(body, sieve);
+        if (!header.isOneOff()) return parsed(header, batchOf(header, goodRows(header, sieve)), null, sieve);
+
+        long placeholder = 0;
+        for (int row = 0; row < rows.size(); row++)
+            if (!rows.column(0).isNull(row))
+                placeholder = Math.max(placeholder, rows.longs(0).get(row) + 1);
+        cover(header, placeholder);
+        Rows good = goodRows(header, sieve);
+        var timed = new Rows(rows.schema());
+        var untimed = new Rows(rows.schema());
+        for (int row = 0; row < good.size(); row++)
+            (good.longs(0).get(row) == placeholder ? untimed : timed).addFrom(good, row);
+
+        // Rows that all have their times are their own identity, so such a request can be repeated with no key.
+        Digest id = untimed.size() == 0 ? new Digest(0, 0) : nonce;
+        if (key != null) id = Digest.of(batchOf(header, good).digest() + key);
+        var stamping = new OneOff(key == null ? OneOff.Timing.STAMPED : OneOff.Timing.STAMPED_ONCE, id);
+        Batch toStamp = batchOf(header, untimed).asOneOff(stamping);
+        if (timed.size() == 0) return parsed(header, toStamp, null, sieve);
+        header.until = Math.min(header.until, placeholder);
+        Batch given = batchOf(header, timed).asOneOff(new OneOff(OneOff.Timing.GIVEN, id));
+        return parsed(header, given, untimed.size() == 0 ? null : toStamp, sieve);
     }
 
     /** Reads the binary form, which is {@link Batch#bytes()}, and keeps the array. */
     public ParsedBatch binary(byte[] body) {
         Batch batch = Batch.decode(body);
+        if (batch.oneOff() != null) throw new MalformedException("a one-off must be sent as JSON");
         RowSieve.checkHeader(batch.source(), batch.from(), batch.until());
         checkRowCount(batch.rowCount());
         rows.truncate(0);
@@ -71,13 +102,34 @@ public final class BatchParser {
         Rows good = sieve.keepGood(rows, batch.from(), batch.until());
         if (good.size() < rows.size())
             batch = Batch.of(batch.source(), batch.from(), batch.until(), batch.last(), good);
-        return new ParsedBatch(batch, null, sieve.rejections(), List.of());
+        return new ParsedBatch(batch, null, null, sieve.rejections(), List.of());
     }
 
-    private BatchHeader readAnyJson(byte[] body, int offset, int length, RowSieve sieve) {
+    private BatchHeader read(byte[] body, RowSieve sieve) {
+        BatchHeader header = plainReader.read(body);
+        if (header == null) header = readAnyJson(body, sieve);
+        if (header.source == null || !header.hasRows) throw new MalformedException("a batch needs source and rows");
+        return header;
+    }
+
+    private Rows goodRows(BatchHeader header, RowSieve sieve) {
+        RowSieve.checkHeader(Objects.requireNonNull(header.source), header.from, header.until);
+        return sieve.keepGood(rows, header.from, header.until);
+    }
+
+    private static Batch batchOf(BatchHeader header, Rows good) {
+        Batch batch = Batch.of(Objects.requireNonNull(header.source), header.from, header.until, header.last, good);
+        return header.oneOffId == null ? batch : batch.asOneOff(new OneOff(OneOff.Timing.GIVEN, header.oneOffId));
+    }
+
+    private static ParsedBatch parsed(BatchHeader header, Batch batch, @Nullable Batch untimed, RowSieve sieve) {
+        return new ParsedBatch(batch, untimed, header.site, sieve.rejections(), header.lateWindows);
+    }
+
+    private BatchHeader readAnyJson(byte[] body, RowSieve sieve) {
         var header = new BatchHeader();
         rows.truncate(0);
-        try (JsonParser json = JSON.createParser(body, offset, length)) {
+        try (JsonParser json = JSON.createParser(body)) {
             if (json.nextToken() != JsonToken.START_OBJECT)
                 throw new MalformedException("a batch must be a JSON object");
             for (String name = json.nextFieldName(); name != null; name = json.nextFieldName())
@@ -98,6 +150,7 @@ public final class BatchParser {
             switch (name) {
                 case "source" -> header.source = JsonValues.text(json, token);
                 case "site" -> header.site = JsonValues.text(json, token);
+                case "one_off" -> header.oneOffId = digest(JsonValues.text(json, token));
                 case "from" -> header.from = JsonValues.timestamp(json, token);
                 case "until" -> header.until = JsonValues.timestamp(json, token);
                 case "last" -> {
@@ -132,7 +185,13 @@ public final class BatchParser {
         }
     }
 
-    private void coverOneOff(BatchHeader header, long nowMillis) {
+    private static Digest digest(String hex) {
+        JsonValues.expect(hex.length() == 32 && hex.chars().allMatch(HexFormat::isHexDigit), "32 hexadecimal digits");
+        return new Digest(HexFormat.fromHexDigitsToLong(hex, 0, 16), HexFormat.fromHexDigitsToLong(hex, 16, 32));
+    }
+
+    /** Gives the rows that have no time this one, and makes the batch span just its rows. */
+    private void cover(BatchHeader header, long nowMillis) {
         LongColumn times = rows.longs(0);
         header.last = true;
         header.from = rows.size() == 0 ? nowMillis : Long.MAX_VALUE;

@@ -41,6 +41,8 @@ public final class JsonRows {
             json.writeNumberField("from", batch.from());
             json.writeNumberField("until", batch.until());
             if (batch.last()) json.writeBooleanField("last", true);
+            OneOff oneOff = batch.oneOff();
+            if (oneOff != null) json.writeStringField("one_off", oneOff.id().toString());
             json.writeFieldName("rows");
             writeArray(rows, json);
             json.writeArrayFieldStart("late_windows");

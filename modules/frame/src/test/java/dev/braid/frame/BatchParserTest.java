@@ -3,8 +3,10 @@ package dev.braid.frame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -96,6 +98,22 @@ class BatchParserTest {
                 .batch();
         assertThat(List.of(batch.from(), batch.until(), batch.last(), batch.rowCount()))
                 .containsExactly(4990L, 5001L, true, 2);
+    }
+
+    @Test
+    void aRequestsRowsWithNoTimeAreStampedApartAndExportedWithTheirIdentity() {
+        byte[] body = "{\"source\":\"a\",\"rows\":[{\"target\":\"::1\"},{},{\"ts\":4990,\"target\":\"::2\"}]}"
+                .getBytes(StandardCharsets.UTF_8);
+        ParsedBatch parsed = parser.request(body, null, new Digest(1, 2));
+        assertThat(parsed.rejected()).extracting(ParsedBatch.Rejection::row).containsExactly(1);
+        assertThat(List.of(parsed.batch().from(), parsed.batch().until())).containsExactly(4990L, 4991L);
+        var lines = new ArrayList<Digest>();
+        for (ParsedBatch each : List.of(parsed, parser.request(body, null, new Digest(1, 3)))) {
+            byte[] line = JsonRows.exportLine(each.untimed().stampedAt(7000), SCHEMA, List.of());
+            assertThat(new String(line, StandardCharsets.UTF_8)).contains("[{\"ts\":7000,\"target\":\"::1\"");
+            lines.add(parser.json(line, 0, line.length, -1).batch().digest());
+        }
+        assertThat(lines).doesNotHaveDuplicates();
     }
 
     @Test

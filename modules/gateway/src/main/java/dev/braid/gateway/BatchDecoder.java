@@ -5,12 +5,14 @@ import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,8 @@ final class BatchDecoder {
     private static final int MOST_KEPT_ROWS = 4096;
 
     private final Loop loop;
+    private final long startNonce;
+    private long requests;
     private final IdentityHashMap<StreamDefinition, Deque<BatchParser>> idleParsers = new IdentityHashMap<>();
 
     /** What a body turned out to be. */
@@ -35,30 +39,37 @@ final class BatchDecoder {
 
     BatchDecoder(Backend backend) {
         loop = backend.loop();
+        startNonce = loop.random().nextLong();
         backend.control().watch(_ -> idleParsers.clear());
     }
 
-    void decode(StreamDefinition stream, byte[] body, boolean binary, boolean offLoop, Consumer<Outcome> done) {
-        long nowMillis = loop.wallMillis();
+    void decode(
+            StreamDefinition stream,
+            byte[] body,
+            boolean binary,
+            @Nullable String key,
+            boolean offLoop,
+            Consumer<Outcome> done) {
+        var nonce = new Digest(startNonce, ++requests);
         Deque<BatchParser> idle = idleParsers.computeIfAbsent(stream, _ -> new ArrayDeque<>());
         BatchParser parser = idle.isEmpty() ? new BatchParser(stream.schema()) : idle.pop();
         Consumer<Outcome> finish = outcome -> {
             if (idle.size() < MOST_IDLE_PARSERS && isSmall(outcome)) idle.push(parser);
             done.accept(outcome);
         };
-        if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(parser, body, binary, nowMillis), finish);
-        else finish.accept(parse(parser, body, binary, nowMillis));
+        if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(parser, body, binary, key, nonce), finish);
+        else finish.accept(parse(parser, body, binary, key, nonce));
     }
 
     private static boolean isSmall(Outcome outcome) {
         return outcome instanceof Outcome.Good(var parsed)
-                && parsed.batch().rowCount() + parsed.rejected().size() <= MOST_KEPT_ROWS;
+                && parsed.rowCount() + parsed.rejected().size() <= MOST_KEPT_ROWS;
     }
 
     /** A body that trips the parser must not stop the node, or its sender would go on to stop the other two. */
-    private static Outcome parse(BatchParser parser, byte[] body, boolean binary, long nowMillis) {
+    private static Outcome parse(BatchParser parser, byte[] body, boolean binary, @Nullable String key, Digest nonce) {
         try {
-            ParsedBatch parsed = binary ? parser.binary(body) : parser.json(body, 0, body.length, nowMillis);
+            ParsedBatch parsed = binary ? parser.binary(body) : parser.request(body, key, nonce);
             // The batch remembers it, which spares the loop.
             Objects.requireNonNull(parsed.batch().digest());
             return new Outcome.Good(parsed);

@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import dev.braid.frame.Batch;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -12,6 +13,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +98,8 @@ final class BatchIntake {
 
         @Override
         public void run(boolean offLoop, Runnable done) {
-            decoder.decode(stream, body, binary, offLoop, outcome -> {
+            String key = exchange.request().header("idempotency-key");
+            decoder.decode(stream, body, binary, key, offLoop, outcome -> {
                 switch (outcome) {
                     case BatchDecoder.Outcome.Good(var parsed) -> save(parsed);
                     case BatchDecoder.Outcome.Bad(var refusal) -> exchange.refuse(refusal);
@@ -116,25 +119,45 @@ final class BatchIntake {
             try {
                 IngestTarget target =
                         IngestTarget.find(backend, pass, stream, parsed.site() == null ? siteInAddress : parsed.site());
-                backend.ingest()
-                        .save(target.site(), stream.name(), parsed.batch(), answerer(exchange, parsed, startNanos));
+                List<String> ownTrio =
+                        target.otherTrioOf(backend, parsed.batch().source(), exchange.secure());
+                saveParts(target, parsed, answerer(exchange, parsed, ownTrio, startNanos));
             } catch (Refusal refusal) {
                 exchange.refuse(refusal);
             }
         }
     }
 
-    /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
-    private Consumer<SaveOutcome> answerer(Exchange exchange, ParsedBatch parsed, long startNanos) {
-        return outcome -> answer(exchange, parsed, outcome, startNanos);
+    /** The rows with times go first, since only they can be refused for good. */
+    private void saveParts(IngestTarget target, ParsedBatch parsed, Consumer<SaveOutcome> reply) {
+        String stream = target.stream().name();
+        Batch untimed = parsed.untimed();
+        backend.ingest().save(target.site(), stream, parsed.batch(), first -> {
+            if (untimed == null || !(first instanceof SaveOutcome.Saved)) reply.accept(first);
+            else
+                loop.defer(() -> backend.ingest()
+                        .save(
+                                target.site(),
+                                stream,
+                                untimed,
+                                second -> reply.accept(second instanceof SaveOutcome.Saved ? first : second)));
+        });
     }
 
-    private void answer(Exchange exchange, ParsedBatch parsed, SaveOutcome outcome, long startNanos) {
+    /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
+    private Consumer<SaveOutcome> answerer(
+            Exchange exchange, ParsedBatch parsed, List<String> ownTrio, long startNanos) {
+        return outcome -> answer(exchange, parsed, ownTrio, outcome, startNanos);
+    }
+
+    private void answer(
+            Exchange exchange, ParsedBatch parsed, List<String> ownTrio, SaveOutcome outcome, long startNanos) {
         switch (outcome) {
             case SaveOutcome.Saved saved -> {
-                exchange.reply(200, Json.CONTENT_TYPE, receipt(parsed, saved));
+                exchange.reply(
+                        200, Json.CONTENT_TYPE, ReceiptJson.of(parsed.rowCount(), parsed.rejected(), saved, ownTrio));
                 receiptTiming.record(loop.nanos() - startNanos);
-                savedRows.add(parsed.batch().rowCount());
+                savedRows.add(parsed.rowCount());
                 rejectedRows.add(parsed.rejected().size());
             }
             case SaveOutcome.Overlaps(long coveredUntil) ->
@@ -145,24 +168,5 @@ final class BatchIntake {
             case SaveOutcome.Overloaded(String reason) -> exchange.refuse(new Refusal(429, reason));
             case SaveOutcome.Unavailable(String reason) -> exchange.refuse(new Refusal(503, reason));
         }
-    }
-
-    private static byte[] receipt(ParsedBatch parsed, SaveOutcome.Saved saved) {
-        return Json.object(out -> {
-            out.writeNumberField("saved", parsed.batch().rowCount());
-            out.writeArrayFieldStart("late_windows");
-            for (long window : saved.lateWindows()) out.writeNumber(window);
-            out.writeEndArray();
-            out.writeNumberField("open_from", saved.openFromMillis());
-            if (parsed.rejected().isEmpty()) return;
-            out.writeArrayFieldStart("rejected");
-            for (ParsedBatch.Rejection rejection : parsed.rejected()) {
-                out.writeStartObject();
-                out.writeNumberField("row", rejection.row());
-                out.writeStringField("error", rejection.error());
-                out.writeEndObject();
-            }
-            out.writeEndArray();
-        });
     }
 }

@@ -103,7 +103,9 @@ final class Exports {
         }
 
         private void onPage(List<ExportOutcome.SavedBatch> batches) {
-            page.addAll(batches);
+            // A late try at stamping a one-off got no receipt, and another took its place.
+            for (ExportOutcome.SavedBatch saved : batches)
+                if (!saved.batch().isStamped() || saved.lateWindows().isEmpty()) page.add(saved);
             if (batches.isEmpty()) reply.end();
             carryOn();
         }

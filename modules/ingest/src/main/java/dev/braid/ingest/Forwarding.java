@@ -8,16 +8,24 @@ import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes saves and exports to a trio that this node isn't in, at a site that has several. */
 final class Forwarding {
-    /** A member that hasn't answered by then may be dead, so the next is asked as well. */
-    private static final long HEDGE_NANOS = 50_000_000;
+    /** A member that owes answers and has given none at all for so long is down or frozen. A busy one keeps answering. */
+    private static final long SILENCE_NANOS = 150_000_000;
+
+    /** For so long, or until it answers, such a member is asked last. */
+    private static final long SHUN_NANOS = 2_000_000_000;
+
+    private static final long STAMP_NANOS = 10_000_000_000L;
 
     private static final long SAVE_NANOS = 3_000_000_000L, EXPORT_NANOS = 6_000_000_000L, PAGE_NANOS = 15_000_000_000L;
     private static final long MAX_FORWARDED_BYTES = 40 << 20;
@@ -28,7 +36,7 @@ final class Forwarding {
 
     private final Loop loop;
     private final Calls calls;
-    private final Map<String, Integer> favourites = new HashMap<>();
+    private final Map<NodeId, Contact> contacts = new HashMap<>();
     private final LinkedHashMap<Long, ExportOutcome.Pages> exports = new LinkedHashMap<>(16, 0.75f, true);
     private long forwardedBytes;
 
@@ -43,6 +51,7 @@ final class Forwarding {
         else
             new Save(
                             trio,
+                            batch,
                             new WireWriter(batch.bytes().length + 64)
                                     .text(stream)
                                     .bytes(batch.bytes()),
@@ -83,8 +92,7 @@ final class Forwarding {
     }
 
     private void export(Trio trio, int tried, WireWriter request, Consumer<ExportOutcome> reply) {
-        NodeId member =
-                trio.members().get((favourite(trio) + tried) % trio.members().size());
+        NodeId member = trio.members().get(tried);
         Consumer<ExportOutcome> answered = outcome -> {
             if (outcome instanceof ExportOutcome.NotYet
                     && tried + 1 < trio.members().size()) export(trio, tried + 1, request, reply);
@@ -111,53 +119,98 @@ final class Forwarding {
                 () -> failed.accept(member + " stopped answering"));
     }
 
-    private int favourite(Trio trio) {
-        return favourites.computeIfAbsent(
-                trio.name(), _ -> loop.random().nextInt(trio.members().size()));
+    private Contact contact(NodeId member) {
+        return contacts.computeIfAbsent(member, _ -> new Contact(loop.nanos()));
     }
 
+    /** What a forwarder has seen of a member of another trio. */
+    private static final class Contact {
+        long heardNanos;
+
+        long shunnedUntilNanos;
+
+        Contact(long nowNanos) {
+            heardNanos = shunnedUntilNanos = nowNanos;
+        }
+    }
+
+    /**
+     * One batch, at one member at a time. A slow member is waited for, since a second copy would only slow its trio more.
+     * The batch moves on only from a member that can't take it, or has stopped answering altogether.
+     */
     private final class Save {
         private final Trio trio;
         private final WireWriter request;
         private final Consumer<SaveOutcome> reply;
-        private final int first;
-        private Loop.@Nullable Timer hedge;
-        private int asked;
-        private int declined;
+        private final boolean repeatable;
+        private final List<NodeId> untried = new ArrayList<>(3);
+        private Loop.@Nullable Timer watch;
+        private int attempt;
         private boolean ended;
 
-        Save(Trio trio, WireWriter request, Consumer<SaveOutcome> reply) {
+        /** All forwarders try a source's members in the same order, so its hedges meet at one and cost a lookup there. */
+        Save(Trio trio, Batch batch, WireWriter request, Consumer<SaveOutcome> reply) {
             this.trio = trio;
             this.request = request;
             this.reply = reply;
-            first = favourite(trio);
+            repeatable = !batch.isStamped() || batch.isStampedOnce();
+            untried.addAll(trio.members());
+            Collections.rotate(untried, batch.source().hashCode());
             forwardedBytes += request.size() + FORWARDING_OVERHEAD_BYTES;
         }
 
         void askNext() {
-            if (hedge != null) hedge.cancel();
-            if (asked == trio.members().size()) return;
-            int index = (first + asked++) % trio.members().size();
-            hedge = loop.schedule(HEDGE_NANOS + 100L * request.size(), this::askNext);
+            NodeId member = takeUntried();
+            Contact contact = contact(member);
+
+            int thisAttempt = ++attempt;
+
             calls.call(
-                    new Calls.Target(trio.members().get(index), trio.name(), Messenger.Priority.LIVE, SAVE_NANOS),
+                    new Calls.Target(
+                            member, trio.name(), Messenger.Priority.LIVE, repeatable ? SAVE_NANOS : STAMP_NANOS),
                     Calls.Request.SAVE,
                     request,
-                    in -> answered(index, Outcomes.readSave(in)),
-                    () -> answered(index, new SaveOutcome.Unavailable("trio " + trio.name() + " doesn't answer")));
+                    in -> {
+                        SaveOutcome outcome = Outcomes.readSave(in);
+                        contact.heardNanos = loop.nanos();
+                        boolean unable = outcome instanceof SaveOutcome.Unavailable;
+                        contact.shunnedUntilNanos = contact.heardNanos + (unable ? SHUN_NANOS : 0);
+                        answered(thisAttempt, outcome);
+                    },
+                    () -> answered(
+                            thisAttempt, new SaveOutcome.Unavailable("trio " + trio.name() + " doesn't answer")));
+            if (repeatable && !untried.isEmpty()) watch(contact, loop.nanos());
         }
 
-        private void answered(int index, SaveOutcome outcome) {
-            if (ended) return;
-            boolean open = outcome instanceof SaveOutcome.Unavailable || outcome instanceof SaveOutcome.Overloaded;
-            if (open && ++declined < trio.members().size()) {
+        private NodeId takeUntried() {
+            for (int i = 0; i < untried.size(); i++)
+                if (loop.nanos() - contact(untried.get(i)).shunnedUntilNanos >= 0) return untried.remove(i);
+            return untried.removeFirst();
+        }
+
+        private void watch(Contact contact, long askedNanos) {
+            long patienceNanos = SILENCE_NANOS + 100L * request.size();
+            long sinceNanos = contact.heardNanos - askedNanos > 0 ? contact.heardNanos : askedNanos;
+            watch = loop.schedule(sinceNanos + patienceNanos - loop.nanos(), () -> {
+                if (contact.heardNanos - sinceNanos > 0) {
+                    watch(contact, askedNanos);
+                    return;
+                }
+                contact.shunnedUntilNanos = loop.nanos() + SHUN_NANOS;
+                askNext();
+            });
+        }
+
+        private void answered(int ofAttempt, SaveOutcome outcome) {
+            boolean unable = outcome instanceof SaveOutcome.Unavailable;
+            if (ended || (unable && ofAttempt != attempt)) return;
+            if (watch != null) watch.cancel();
+            if (unable && repeatable && !untried.isEmpty()) {
                 askNext();
                 return;
             }
             ended = true;
             forwardedBytes -= request.size() + FORWARDING_OVERHEAD_BYTES;
-            if (hedge != null) hedge.cancel();
-            if (!open) favourites.put(trio.name(), index);
             reply.accept(outcome);
         }
     }

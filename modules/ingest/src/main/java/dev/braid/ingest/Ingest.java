@@ -1,14 +1,21 @@
 package dev.braid.ingest;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.platform.Warning;
+import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's part in every trio that it belongs to. */
 public interface Ingest {
+    /** The one of a site's trios that keeps a source's batches. */
+    static Trio trioOf(List<Trio> trios, String source) {
+        return trios.get(trios.size() == 1 ? 0 : Math.floorMod(Digest.of(source).low(), trios.size()));
+    }
+
     /** Saves a batch of a stream that the site ingests. The reply comes once, within a few seconds. */
     void save(String site, String stream, Batch batch, Consumer<SaveOutcome> reply);
 

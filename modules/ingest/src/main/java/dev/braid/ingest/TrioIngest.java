@@ -13,7 +13,6 @@ import dev.braid.ingest.link.Peer;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
-import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -87,8 +86,7 @@ public final class TrioIngest implements Ingest {
             reply.accept(new SaveOutcome.Unavailable("this node doesn't know the site's trio yet"));
             return;
         }
-        Trio trio = trios.get(
-                trios.size() == 1 ? 0 : Math.floorMod(Digest.of(batch.source()).low(), trios.size()));
+        Trio trio = Ingest.trioOf(trios, batch.source());
         TrioMember member = members.get(trio.name());
         if (member != null) member.save(stream, batch, null, reply);
         else forwarding.save(trio, stream, batch, reply);

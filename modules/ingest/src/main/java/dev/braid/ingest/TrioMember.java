@@ -80,6 +80,7 @@ final class TrioMember implements Peer.Handler {
     private final Copies[] copies = new Copies[2];
     private final Receipts receipts;
     private final Intake intake;
+    private final Stamper stamper;
     private final Exports exports;
     private final PageServer pages;
     private final Retention retention;
@@ -124,6 +125,7 @@ final class TrioMember implements Peer.Handler {
         var lateness = new Lateness(ledger, fetcher);
         receipts = new Receipts(platform, name, peers, store.log(), lateness, roster, health);
         intake = new Intake(peers, store, ledger, roster, holdings, history, receipts, watchdog);
+        stamper = new Stamper(loop, peers, ledger, fetcher);
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness);
         sealed = new SealedWindows(store, ledger, fetcher);
         pages = new PageServer(store);
@@ -181,6 +183,12 @@ final class TrioMember implements Peer.Handler {
     }
 
     void save(String stream, Batch batch, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
+        if (batch.isStamped() && recovery.isReady())
+            stamper.save(stream, batch, (stamped, outcome) -> saveTimed(stream, stamped, null, outcome), reply);
+        else saveTimed(stream, batch, forwarder, reply);
+    }
+
+    private void saveTimed(String stream, Batch batch, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
         watchdog.wake();
         if (recovery.isReady()) intake.save(stream, batch, forwarder, reply);
         else reply.accept(new SaveOutcome.Unavailable(merging()));

@@ -322,6 +322,7 @@ public final class Roster {
     }
 
     private void await(Source source, Label batch, long nowMillis) {
+        if (source.id.isOneOff()) return;
         source.awaited = true;
         source.awaitedFromWindow = ledger.judgedBefore();
         source.awaitedAt = health.nowMillis();

@@ -148,6 +148,7 @@ public final class Intake {
     }
 
     private @Nullable Entry overlapped(Label batch) {
+        if (batch.source().isOneOff()) return null;
         boolean rosterKnows = batch.firstWindow() >= ledger.sealedBefore() - Roster.LOOKBACK_WINDOWS / 2;
         if (rosterKnows && batch.from() >= roster.newestUntil(batch.source())) return null;
         Label latest = store.overlapped(batch);

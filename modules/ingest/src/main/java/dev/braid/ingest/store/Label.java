@@ -1,6 +1,7 @@
 package dev.braid.ingest.store;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.OneOff;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
@@ -24,10 +25,17 @@ public record Label(Kind kind, Digest key, SourceId source, long from, long unti
 
     /** Equal bytes in two streams are two batches, so the key mixes in the digest of the stream's name. */
     public static Label of(String stream, Digest streamDigest, Batch batch) {
-        Digest digest = batch.digest();
+        OneOff oneOff = batch.oneOff();
+        Digest digest = oneOff != null && batch.isStampedOnce() ? oneOff.id() : batch.digest();
         var key = new Digest(digest.high() ^ streamDigest.high(), digest.low() ^ streamDigest.low());
-        var source = new SourceId(stream, batch.source());
+        if (batch.isStampedOnce()) key = stampedOnceKey(key.high(), Windows.of(batch.from()));
+        var source = new SourceId(stream, oneOff == null ? batch.source() : "");
         return new Label(Kind.BATCH, key, source, batch.from(), batch.until(), batch.last(), Marks.NONE);
+    }
+
+    /** The key of a request with an idempotency key, which can be told from the others in its window's seal. */
+    public static Digest stampedOnceKey(long id, long window) {
+        return new Digest(id, new SplittableRandom(id + window).nextLong());
     }
 
     public static Label of(Kind kind, long window) {

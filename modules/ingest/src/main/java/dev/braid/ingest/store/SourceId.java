@@ -11,6 +11,11 @@ public record SourceId(String stream, String name) implements Comparable<SourceI
         return new SourceId(in.text(), in.text());
     }
 
+    /** All of a stream's one-offs come from one nameless source, which is never awaited and never overlaps itself. */
+    public boolean isOneOff() {
+        return name.isEmpty();
+    }
+
     public void write(WireWriter out) {
         out.text(stream).text(name);
     }

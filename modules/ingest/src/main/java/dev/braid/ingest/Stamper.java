@@ -1,0 +1,140 @@
+package dev.braid.ingest;
+
+import dev.braid.frame.Batch;
+import dev.braid.ingest.copy.Fetcher;
+import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.seal.Seal;
+import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Page;
+import dev.braid.platform.Loop;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Gives rows that came with no time the site's, in a window that counts them. A try that turns out late counts nowhere,
+ * so it is stamped again. The stamp lies between a request's arrival and its receipt, so requests keep their order.
+ *
+ * <p>A request with an idempotency key may be under way at several members. Each stamps it only for the first unsealed
+ * window, and only if no earlier seal holds it, so one window at most counts it. Within a window all make the same batch.
+ */
+final class Stamper {
+    /** How long a key is remembered. The seals of so many windows are always kept. */
+    private static final long KEY_WINDOWS = Ledger.MARGIN_WINDOWS - 1;
+
+    private static final long POLL_NANOS = 10_000_000;
+    private static final long TIMEOUT_NANOS = 2_800_000_000L;
+    private static final long MOST_LEAD_MILLIS = 4000;
+
+    /** Saves a batch that has its time. */
+    interface Saver {
+        void save(Batch batch, Consumer<SaveOutcome> reply);
+    }
+
+    private final Loop loop;
+    private final Peers peers;
+    private final Ledger ledger;
+    private final Fetcher fetcher;
+
+    /** The window that counted each request with a key, oldest first. It is filled only when such a request asks. */
+    private final LinkedHashMap<Long, Long> countedIn = new LinkedHashMap<>();
+
+    private long indexedBefore;
+
+    Stamper(Loop loop, Peers peers, Ledger ledger, Fetcher fetcher) {
+        this.loop = loop;
+        this.peers = peers;
+        this.ledger = ledger;
+        this.fetcher = fetcher;
+    }
+
+    void save(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
+        if (batch.isStampedOnce()) new Keyed(stream, batch, saver, reply).step();
+        else saveUnkeyed(batch, 0, saver, reply);
+    }
+
+    /** Each further try is stamped further ahead, so that even a batch that takes a second to copy gets in. */
+    private void saveUnkeyed(Batch batch, long leadMillis, Saver saver, Consumer<SaveOutcome> reply) {
+        long stamp = Math.max(peers.siteMillis(), Windows.startMillis(ledger.closedBefore())) + leadMillis;
+        saver.save(batch.stampedAt(stamp), outcome -> {
+            if (!(outcome instanceof SaveOutcome.Saved saved)) reply.accept(outcome);
+            else if (saved.lateWindows().isEmpty()) replyAfter(stamp, () -> reply.accept(outcome));
+            else if (leadMillis == MOST_LEAD_MILLIS)
+                reply.accept(new SaveOutcome.Unavailable("the trio is too slow to save rows in the present window"));
+            else loop.defer(() -> saveUnkeyed(batch, Math.max(MOST_LEAD_MILLIS / 16, 2 * leadMillis), saver, reply));
+        });
+    }
+
+    private void replyAfter(long stampMillis, Runnable reply) {
+        long aheadMillis = stampMillis + 1 - peers.siteMillis();
+        if (aheadMillis > 0) loop.schedule(aheadMillis * 1_000_000, reply);
+        else reply.run();
+    }
+
+    /** Reads a page's worth of the seals that it hasn't yet, and says whether those were all. */
+    private boolean indexSeals() {
+        long oldest = Math.max(ledger.firstWindow(), ledger.sealedBefore() - KEY_WINDOWS);
+        indexedBefore = Math.max(indexedBefore, oldest);
+        while (!countedIn.isEmpty() && countedIn.firstEntry().getValue() < oldest) countedIn.pollFirstEntry();
+        for (int read = 0; read < Page.WINDOWS && indexedBefore < ledger.sealedBefore(); read++, indexedBefore++) {
+            Seal seal = ledger.seal(indexedBefore);
+            if (seal == null) {
+                fetcher.wantSeal(indexedBefore);
+                return false;
+            }
+            for (Digest key : seal.batches().keys())
+                if (key.equals(Label.stampedOnceKey(key.high(), indexedBefore)))
+                    countedIn.put(key.high(), indexedBefore);
+        }
+        return indexedBefore == ledger.sealedBefore();
+    }
+
+    private final class Keyed {
+        private final Batch batch;
+        private final Saver saver;
+        private final Consumer<SaveOutcome> reply;
+        private final long id;
+        private final long arrivalWindow = Windows.of(peers.siteMillis());
+        private final long deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
+        private long triedWindow;
+        private boolean answered;
+
+        Keyed(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
+            this.batch = batch;
+            this.saver = saver;
+            this.reply = reply;
+            id = Label.of(stream, Digest.of(stream), batch).key().high();
+        }
+
+        void step() {
+            if (answered) return;
+            if (indexSeals()) {
+                Long window = countedIn.get(id);
+                if (window != null) {
+                    answer(new SaveOutcome.Saved(List.of(), Windows.endMillis(window)));
+                    return;
+                }
+                tryFirstUnsealed();
+            }
+            if (loop.nanos() - deadlineNanos < 0) loop.schedule(POLL_NANOS, this::step);
+            else answer(new SaveOutcome.Unavailable("the site's present window is not sealed yet"));
+        }
+
+        private void tryFirstUnsealed() {
+            long window = ledger.sealedBefore();
+            if (window < arrivalWindow || window < ledger.closedBefore() || window == triedWindow) return;
+            triedWindow = window;
+            saver.save(batch.stampedAt(Windows.endMillis(window) - 1), outcome -> {
+                if (!(outcome instanceof SaveOutcome.Saved)) answer(outcome);
+            });
+        }
+
+        private void answer(SaveOutcome outcome) {
+            if (!answered) reply.accept(outcome);
+            answered = true;
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.BatchParser;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OneOffTest {
+    private TestSite site = new TestSite(1).start().run(5000);
+    private final List<SaveOutcome> outcomes = new ArrayList<>();
+    private long requests;
+
+    @Test
+    void identicalRequestsInOneMillisecondAllCountAndNobodyWaitsForTheirSource() {
+        long first = site.window();
+        for (int i = 0; i < 100; i++) site.send(i % 3, TestSite.STREAM, oneOff("{}", null), outcomes::add);
+        site.run(5000);
+        assertThat(outcomes)
+                .hasSize(100)
+                .allMatch(outcome -> SavingTest.late(outcome).isEmpty());
+        assertThat(counted()).isEqualTo(100);
+        assertThat(site.worstDelayMillis(first)).isLessThan(200);
+    }
+
+    @Test
+    void requestsWithTimesNeverOverlapAndARepeatCountsOnce() {
+        String row = "{\"ts\":" + (site.world.millis() + 100) + "}";
+        for (String rows : List.of(row, row + "," + row, row))
+            assertThat(SavingTest.late(site.save(0, oneOff(rows, null)))).isEmpty();
+        site.run(3000);
+        assertThat(counted()).isEqualTo(2);
+    }
+
+    @Test
+    void aNodeWithASlowClockStampsTheSitesTime() {
+        site.machine(0).stepClock(-30_000);
+        site.run(5000).runToPhase(500);
+        long window = site.window();
+        assertThat(SavingTest.late(site.save(0, oneOff("{}", null)))).isEmpty();
+        assertThat(site.run(2000).windows().get(window).batches()).hasSize(1);
+    }
+
+    @Test
+    void aRequestWhoseCopiesMissTheirWindowIsStampedAgain() {
+        site.wires.delayNanos = 20_000_000;
+        site.run(3000);
+        for (int phase = 950; phase < 1000; phase += 5)
+            assertThat(SavingTest.late(site.runToPhase(phase).save(0, oneOff("{}", null))))
+                    .isEmpty();
+        site.run(3000);
+        assertThat(counted()).isEqualTo(10);
+    }
+
+    @Test
+    void aKeyIsRememberedByEveryMemberAcrossRestarts() {
+        long sent = site.window();
+        SaveOutcome first = site.save(0, oneOff("{}", "a"));
+        assertThat(first).isEqualTo(new SaveOutcome.Saved(List.of(), Windows.endMillis(sent)));
+        site.machine(1).losePower();
+        site.run(200_000).machine(1).start();
+        site.run(10_000);
+        for (int node = 0; node < 3; node++)
+            assertThat(site.save(node, oneOff("{}", "a"))).isEqualTo(first);
+        site.save(1, oneOff("{}", "b"));
+        site.run(3000);
+        assertThat(counted()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void requestsWithKeysThatRaceThroughPausesCountOnce(long seed) {
+        site = new TestSite(seed).start().run(5000);
+        var random = new SplittableRandom(seed);
+        for (int key = 0; key < 20; key++) {
+            int paused = random.nextInt(3);
+            site.machine(paused).pause();
+            for (int node = 0; node < 3; node++)
+                site.run(random.nextInt(700)).send(node, TestSite.STREAM, oneOff("{}", "k" + key), _ -> {});
+            site.machine(paused).resume();
+            site.run(random.nextInt(3000));
+        }
+        site.run(15_000);
+        for (int key = 0; key < 20; key++)
+            assertThat(SavingTest.late(site.save(key % 3, oneOff("{}", "k" + key))))
+                    .isEmpty();
+        site.run(3000);
+        assertThat(counted()).isEqualTo(20);
+    }
+
+    private Batch oneOff(String rows, String key) {
+        byte[] body = ("{\"source\":\"me\",\"rows\":[" + rows + "]}").getBytes(StandardCharsets.UTF_8);
+        return new BatchParser(TestSite.SCHEMA)
+                .request(body, key, new Digest(1, ++requests))
+                .batch();
+    }
+
+    private int counted() {
+        return site.windows().values().stream()
+                .mapToInt(window -> window.batches().size())
+                .sum();
+    }
+}
