@@ -34,6 +34,7 @@ paths:
       description: After 429, 503 or no reply, send it again. Any other 4xx saved nothing.
       x-role: ingest
       parameters:
+        - {name: Idempotency-Key, in: header, description: Makes a one-off request with no times safe to repeat for 5 minutes., schema: {type: string}}
         - {name: Braid-Columns, in: header, description: The columns that a binary batch assumes., schema: {type: string}}
       requestBody:
         required: true
@@ -457,6 +458,7 @@ components:
         until: {type: integer, format: int64}
         last: {type: boolean}
         rows: {type: array, maxItems: 1000000, items: {type: object, description: The stream's columns}}
+        one_off: {type: string, readOnly: true, description: The identity of a one-off request.}
         late_windows: {type: array, readOnly: true, items: {type: integer, format: int64}}
     Receipt:
       type: object
@@ -465,6 +467,7 @@ components:
         saved: {type: integer}
         late_windows: {type: array, items: {type: integer, format: int64}}
         open_from: {type: integer, format: int64}
+        ingest: {type: array, items: {type: string}, description: "The source's own trio, if this node is not in it."}
         rejected: {type: array, items: {type: object, properties: {row: {type: integer}, error: {type: string}}}}
     Window:
       type: object
