@@ -3,21 +3,30 @@ package dev.braid.admin;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.SecretPermissions;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.agreement.Blueprint;
 import dev.braid.control.agreement.Members;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.gateway.http.Certificate;
 import dev.braid.platform.Tool;
 import dev.braid.sql.SqlPlanner;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -61,12 +70,12 @@ public final class CheckConfigCommand implements Tool {
     }
 
     private void checkMachineSettings(ClusterFile file) throws IOException {
-        Path secret = file.secretFile();
-        if (secret != null && Files.getPosixFilePermissions(secret).contains(PosixFilePermission.OTHERS_READ))
-            doubts.add("anyone on this machine can read " + secret + "; run chmod 600 on it");
         ClusterFile.Tls tls = file.tls();
-        for (Path pem : tls == null ? List.<Path>of() : List.of(tls.certificate(), tls.key()))
-            if (!Files.isReadable(pem)) doubts.add(pem + " can't be read here, and every node needs it");
+        for (Path secret : file.secretFiles())
+            if (SecretPermissions.isExposed(secret))
+                doubts.add("every user of this machine can read " + secret
+                        + "; run `chmod o-rw` on it, as a node does before it starts");
+        if (tls != null) checkCertificate(tls);
         if (file.plaintextHttp())
             doubts.add(
                     "with plaintext_http, tokens and results cross the network unencrypted; use `tls` outside a private network");
@@ -75,6 +84,23 @@ public final class CheckConfigCommand implements Tool {
                         .anyMatch(node -> !node.http().matches("(127\\.|localhost:|\\[::1]).*")))
             doubts.add(
                     "with neither `tls` nor `plaintext_http`, HTTP is served on loopback addresses only, so probes can't reach the nodes");
+    }
+
+    /** The files may exist only on the nodes, but any that are here must be ones that a node would serve. */
+    private void checkCertificate(ClusterFile.Tls tls) throws IOException {
+        List<Path> missing = Stream.of(tls.certificate(), tls.key())
+                .filter(pem -> !Files.isReadable(pem))
+                .toList();
+        for (Path pem : missing) doubts.add(pem + " can't be read here, and every node needs it");
+        if (missing.contains(tls.certificate())) return;
+        try (InputStream pem = Files.newInputStream(tls.certificate())) {
+            ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem)).checkValidity();
+        } catch (CertificateExpiredException | CertificateNotYetValidException outOfDate) {
+            throw new MalformedException(tls.certificate() + " is not valid today (" + outOfDate.getMessage() + ")");
+        } catch (CertificateException _) {
+            throw new MalformedException(tls.certificate() + " holds no PEM certificate");
+        }
+        if (missing.isEmpty()) Certificate.load(tls);
     }
 
     private void checkSites(Catalog catalog) {

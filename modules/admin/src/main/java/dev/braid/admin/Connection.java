@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.TokenNames;
 import dev.braid.cluster.Topology;
 import dev.braid.gateway.access.Role;
 import dev.braid.gateway.access.Token;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Option;
 
 /** The options that say how to reach a cluster and how to show its answers. */
 final class Connection {
-    static final String TOKEN_NAME = "command-line";
+
     private static final int MOST_NODES_TRIED = 8;
     private static final Duration TOKEN_LIFE = Duration.ofDays(1);
 
@@ -118,7 +119,8 @@ final class Connection {
                 .map(node -> (tls == null ? "http://" : "https://") + node.http())
                 .toList();
         long expires = System.currentTimeMillis() + TOKEN_LIFE.toMillis();
-        String token = new Tokens(file().secrets()).sign(Token.create(TOKEN_NAME, Role.ADMIN, List.of(), expires));
+        String token = new Tokens(file().secrets())
+                .sign(Token.create(TokenNames.COMMAND_LINE, Role.ADMIN, List.of(), expires));
         Path own = tls != null && Files.isReadable(tls.certificate()) ? tls.certificate() : null;
         return new ControlClient(addresses, token, authority != null ? authority : own);
     }

@@ -1,5 +1,6 @@
 package dev.braid.admin;
 
+import dev.braid.cluster.TokenNames;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -15,7 +16,7 @@ public final class RevokeCommand implements Tool {
     @Mixin
     Connection cluster;
 
-    @Parameters(arity = "0..1", paramLabel = "ID_OR_NAME", description = "A token's id, or the name of one or more.")
+    @Parameters(arity = "0..1", paramLabel = "TOKEN", description = "A token, its id, or the name of one or more.")
     @Nullable
     String token;
 
@@ -24,11 +25,13 @@ public final class RevokeCommand implements Tool {
 
     @Override
     public Integer call() throws IOException {
-        if (Connection.TOKEN_NAME.equals(token))
-            throw new MalformedException("that would lock these commands out; change the cluster's secret instead");
-        if (token != null && undo) return cluster.change("DELETE", "revocations/" + Connection.escape(token), "");
-        if (token != null)
-            return cluster.change("POST", "revocations", Connection.object().put("token", token));
+        if (token != null) {
+            String name = TokenNames.withoutSecret(token);
+            if (!TokenNames.isName(name)) throw new MalformedException("give a token, its id or its name");
+            return undo
+                    ? cluster.change("DELETE", "revocations/" + Connection.escape(name), "")
+                    : cluster.change("POST", "revocations", Connection.object().put("token", name));
+        }
         cluster.show(
                 cluster.get("revocations"),
                 page -> page.path("revoked").forEach(revoked -> Screen.print(revoked.asText())));

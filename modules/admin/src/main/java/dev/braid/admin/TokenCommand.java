@@ -1,6 +1,7 @@
 package dev.braid.admin;
 
 import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.TokenNames;
 import dev.braid.gateway.access.Role;
 import dev.braid.gateway.access.Token;
 import dev.braid.gateway.access.Tokens;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Option;
 /** {@code braid token}. */
 @Command(name = "token", description = "Prints a bearer token. It needs only the cluster file and its secret.")
 public final class TokenCommand implements Tool {
-    private static final Pattern NAME = Pattern.compile("[\\w.@-]{1,64}");
+
     private static final Pattern LIFETIME = Pattern.compile("([1-9]\\d{0,5})([smhd])");
 
     @Mixin
@@ -53,7 +54,9 @@ public final class TokenCommand implements Tool {
     @Override
     public Integer call() throws IOException {
         ClusterFile cluster = clusterFile.read();
-        if (name != null && !NAME.matcher(name).matches())
+        if (TokenNames.COMMAND_LINE.equals(name))
+            throw new MalformedException("the name " + name + " is kept for these commands' own tokens");
+        if (name != null && !TokenNames.isName(name))
             throw new MalformedException("--name takes up to 64 letters, digits and the signs . _ @ -");
         if (!sites.isEmpty() && role.includes(Role.ANALYST))
             throw new MalformedException("--site is for the roles ingest and read: queries concern all sites");

@@ -67,4 +67,14 @@ class InitCommandTest {
                 .hasMessageContaining("needs three nodes");
         assertThat(directory).isEmptyDirectory();
     }
+
+    @Test
+    void refusesACertificateThatNoNodeCouldServe() throws Exception {
+        run(new InitCommand(), directory.toString());
+        Path file = directory.resolve("cluster.yaml");
+        Files.writeString(file, Files.readString(file).replace("# tls:", "tls:"));
+        assertThat(check()).contains("node.pem can't be read here");
+        Files.writeString(directory.resolve("node.pem"), "garbage");
+        assertThatThrownBy(this::check).hasMessageContaining("node.pem holds no PEM certificate");
+    }
 }

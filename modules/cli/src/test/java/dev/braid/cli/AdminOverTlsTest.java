@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -38,6 +39,17 @@ class AdminOverTlsTest {
         writeIdentity("node");
         writeIdentity("other");
         site = new OneSite(directory, "tls: {certificate: node.crt, key: node.key}");
+        assertThat(succeed("check-config")).contains("is usable");
+        Files.writeString(
+                directory.resolve("mixed.yaml"),
+                Files.readString(directory.resolve("cluster.yaml")).replace("node.key", "other.key"));
+        assertThat(run("check-config --cluster mixed.yaml").output()).contains("its own");
+        Path key = Files.createFile(directory.resolve("new.key"));
+        Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
+        assertThat(site.braid("keygen").redirectOutput(key.toFile()).start().waitFor())
+                .isZero();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(key)))
+                .isEqualTo("rw-r-----");
         site.launch();
         while (run("status").status() != 0) site.assertAlive();
         String url = "https://" + site.address(0);

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,5 +62,12 @@ public record ClusterFile(
     public Bind bind(NodeId id) {
         Node node = topology.node(id);
         return binds.getOrDefault(id, new Bind(node.peer(), node.http()));
+    }
+
+    /** The secret's file and the TLS key's, where there are any. */
+    public List<Path> secretFiles() {
+        return Stream.of(secretFile, tls == null ? null : tls.key())
+                .filter(Objects::nonNull)
+                .toList();
     }
 }

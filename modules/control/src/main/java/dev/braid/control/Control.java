@@ -19,6 +19,11 @@ public interface Control {
     @Nullable
     Catalog catalog();
 
+    /** False from a start until other nodes have shown that the catalog here is not an old one. */
+    default boolean isCurrent() {
+        return true;
+    }
+
     /** Calls the listener with the present version, if any, and with newer ones. Versions may be skipped. */
     void watch(Consumer<Catalog> listener);
 

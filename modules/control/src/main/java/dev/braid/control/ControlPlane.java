@@ -15,6 +15,7 @@ import dev.braid.control.post.Post;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.post.Shelf;
 import dev.braid.control.post.Spreader;
+import dev.braid.control.post.StartupCheck;
 import dev.braid.control.report.ClusterView;
 import dev.braid.control.report.Health;
 import dev.braid.control.report.Reporter;
@@ -50,6 +51,7 @@ public final class ControlPlane implements Control {
     private final NodeId self;
     private final ClusterFile file;
     private final Shelf shelf;
+    private final StartupCheck startupCheck;
     private final Voter voter;
     private final Succession succession;
     private final Founder founder;
@@ -108,12 +110,18 @@ public final class ControlPlane implements Control {
                         () -> shelf.edition() == null
                                 ? 0
                                 : shelf.state().moves().size());
+        startupCheck = new StartupCheck(loop, post, shelf);
         loop.defer(this::tick);
     }
 
     @Override
     public @Nullable Catalog catalog() {
         return catalog;
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return startupCheck.hasPassed();
     }
 
     @Override
@@ -133,6 +141,13 @@ public final class ControlPlane implements Control {
                     0,
                     "It does no work",
                     "Run `braid nodes add " + self + "`, or stop it"));
+        else if (!isCurrent())
+            warnings.add(new Warning(
+                    "catalog-unconfirmed",
+                    "This node has not yet heard from another whether its catalog is current",
+                    0,
+                    "It refuses tokens, since they may have been revoked",
+                    "Start the other nodes of its site, or check its peer port"));
         if (stranger != null && loop.wallMillis() - stranger.sinceMillis() < STRANGER_WARNING_MILLIS)
             warnings.add(stranger);
         return warnings;

@@ -10,10 +10,14 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.SecretFile;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.TokenNames;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Producer;
 import dev.braid.wire.Windows;
+import dev.braid.wire.WireWriter;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -357,5 +361,63 @@ class OperationsTest {
         assertThat(rig.request("POST", "queries", "light:a").status()).isEqualTo(503);
         rig.ok("POST", "catalog/recover?force=true", members);
         rig.ok("POST", "queries", "light:a");
+    }
+
+    @Test
+    void aNodeOnAnOldDiskIsNotCurrentUntilItHasTheRevocation() {
+        var node = new NodeId("oceania1-2");
+        var oldDisk = rig.machine(node).disk().copy();
+        rig.ok("POST", "revocations", "{\"token\": \"intern\"}");
+        rig.run(2);
+        rig.machine(node).losePower();
+        rig.machine(node).disk().restore(oldDisk);
+        rig.deafToCatalogs.add(node);
+        rig.machine(node).start();
+        rig.run(10);
+        Control control = rig.peers.get(node.name()).control;
+        assertThat(control.catalog().revokedTokens()).isEmpty();
+        assertThat(control.isCurrent()).isFalse();
+
+        rig.deafToCatalogs.clear();
+        rig.await("the news", 3, control::isCurrent);
+        assertThat(control.catalog().revokedTokens()).containsExactly("intern");
+    }
+
+    @Test
+    void aSiteThatRestartsWhileCutOffGoesByItsOwnCatalog() {
+        rig.isolate("oceania1");
+        List<Node> nodes = rig.catalog().topology().site("oceania1").nodes();
+        nodes.forEach(node -> rig.machine(node.id()).losePower());
+        nodes.forEach(node -> rig.machine(node.id()).start());
+        rig.run(0.1);
+        rig.await(
+                "its own word",
+                3,
+                () -> nodes.stream()
+                        .allMatch(
+                                node -> rig.peers.get(node.id().name()).control.isCurrent()));
+    }
+
+    @Test
+    void aTokensTextIsRevokedByItsIdAndKeptNowhere() {
+        byte[] claims = new WireWriter()
+                .text("0123456789abcdef")
+                .text("intern")
+                .raw(new byte[43])
+                .toBytes();
+        String token =
+                TokenNames.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(claims);
+        assertThat(rig.ok("POST", "revocations", "{\"token\": \"" + token + "\"}")
+                        .toString())
+                .doesNotContain(token);
+        assertThat(rig.catalog().revokedTokens()).containsExactly("0123456789abcdef");
+        assertThat(rig.request("POST", "revocations", "{\"token\": \"" + SecretFile.newKey() + "\"}")
+                        .status())
+                .isEqualTo(400);
+
+        rig.ok("DELETE", "revocations/" + token, "");
+        assertThat(rig.catalog().revokedTokens()).isEmpty();
+        rig.ok("POST", "catalog/restore", "{\"format\": 1, \"retention_s\": 60, \"revoked\": [\"" + token + "\"]}");
+        assertThat(rig.catalog().revokedTokens()).containsExactly("0123456789abcdef");
     }
 }

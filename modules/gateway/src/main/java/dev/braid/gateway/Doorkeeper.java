@@ -1,12 +1,12 @@
 package dev.braid.gateway;
 
+import dev.braid.cluster.TokenNames;
 import dev.braid.gateway.access.Role;
 import dev.braid.gateway.access.Token;
 import dev.braid.gateway.access.Tokens;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.Request;
-import dev.braid.platform.Loop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.cookie.Cookie;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
@@ -47,13 +47,13 @@ final class Doorkeeper {
         }
     }
 
-    private final Loop loop;
+    private final Backend backend;
     private final Map<String, Pass> verified = new HashMap<>();
     private Tokens tokens;
     private Set<String> revoked = Set.of();
 
     Doorkeeper(Backend backend, List<byte[]> secrets) {
-        loop = backend.loop();
+        this.backend = backend;
         tokens = new Tokens(secrets);
         backend.control().watch(catalog -> revoked = new HashSet<>(catalog.revokedTokens()));
     }
@@ -101,9 +101,11 @@ final class Doorkeeper {
         Pass pass = verified.get(text);
         if (pass == null) pass = verify(text);
         Token token = pass.token();
-        if (loop.wallMillis() >= token.expiresMillis()) throw new Refusal(401, "the token has expired");
+        if (backend.loop().wallMillis() >= token.expiresMillis()) throw new Refusal(401, "the token has expired");
         if (revoked.contains(token.id()) || revoked.contains(token.name()))
             throw new Refusal(401, "the token has been revoked");
+        // The operator's commands hold the secret itself, and are needed most when a node is alone.
+        if (!backend.control().isCurrent() && !token.name().equals(TokenNames.COMMAND_LINE)) throw backend.notReady();
         return pass;
     }
 

@@ -10,6 +10,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.results.ResultFeed;
 import dev.braid.wire.Windows;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** {@code GET /metrics}: the components' figures, and those that are worked out only for a scrape. */
@@ -60,19 +61,22 @@ final class MetricsPage {
         metrics.forget(STOPPED);
         Catalog catalog = backend.control().catalog();
         if (catalog == null) return;
-        for (Query query : catalog.queries()) {
+        var newest = new TreeMap<String, Query>();
+        for (Query query : catalog.queries()) newest.put(query.name(), query);
+        for (Query query : newest.values()) {
             ResultFeed feed = backend.results().feed(query.name());
-            if (feed == null || query.endWindow() != Long.MAX_VALUE) continue;
-            boolean stopped = feed.endedBecause() != null;
-            long waitingMillis = Math.max(0, backend.loop().wallMillis() - Windows.endMillis(feed.nextWindow()));
+            // A query that ends with no reason has been dropped.
+            if (!query.isOpen() && query.stoppedBecause() == null) continue;
+            boolean stopped = !query.isOpen() || (feed != null && feed.endedBecause() != null);
             metrics.gauge(STOPPED, "Whether the query has been stopped", () -> stopped ? 1 : 0, "query", query.name());
-            if (!stopped)
-                metrics.gauge(
-                        OVERDUE,
-                        "How long ago the next window ended; over 2 is stale",
-                        () -> (double) waitingMillis / 1000,
-                        "query",
-                        query.name());
+            if (feed == null || stopped) continue;
+            long waitingMillis = Math.max(0, backend.loop().wallMillis() - Windows.endMillis(feed.nextWindow()));
+            metrics.gauge(
+                    OVERDUE,
+                    "How long ago the next window ended; over 2 is stale",
+                    () -> (double) waitingMillis / 1000,
+                    "query",
+                    query.name());
         }
     }
 }

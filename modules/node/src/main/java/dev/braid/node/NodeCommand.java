@@ -3,6 +3,7 @@ package dev.braid.node;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Member;
+import dev.braid.node.shell.EscapingLog;
 import dev.braid.node.shell.Fatal;
 import dev.braid.platform.Tool;
 import dev.braid.sql.SqlPlanner;
@@ -30,6 +31,7 @@ public final class NodeCommand implements Tool {
         var self = new NodeId(name);
         if (!cluster.topology().contains(self))
             throw new MalformedException(clusterFile + " has no node named " + name);
+        System.setErr(new EscapingLog(System.err));
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Fatal.halt(cause));
         try (var node = new RunningNode(
                 cluster,

@@ -3,6 +3,7 @@ package dev.braid.node;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretFile;
+import dev.braid.cluster.SecretPermissions;
 import dev.braid.control.Member;
 import dev.braid.gateway.Backend;
 import dev.braid.gateway.Gateway;
@@ -73,6 +74,7 @@ public final class RunningNode implements AutoCloseable {
                 && !httpAddress.getAddress().isLoopbackAddress())
             throw new MalformedException("plain HTTP on " + cluster.bind(self).http() + " would show tokens to the"
                     + " network; set tls in the cluster file, or plaintext_http: true, or use a loopback address");
+        closeSecrets();
         Certificate certificate = cluster.tls() == null ? null : new Certificate(cluster.tls());
         loop = new NettyLoop(shell.sockets(), shell.fatal());
         try {
@@ -124,17 +126,40 @@ public final class RunningNode implements AutoCloseable {
             alerts = new Alerts(loop, loop::execute, member.results(), cluster.alertmanager(), metrics);
         Path secretFile = cluster.secretFile();
         if (secretFile != null)
-            watches.add(new FileWatch<>(loop, List.of(secretFile), () -> SecretFile.read(secretFile), secrets -> {
-                member.secrets(secrets);
-                gateway.secrets(secrets);
-            }));
+            watches.add(new FileWatch<>(
+                    loop,
+                    List.of(secretFile),
+                    () -> {
+                        closeSecrets();
+                        return SecretFile.read(secretFile);
+                    },
+                    secrets -> {
+                        member.secrets(secrets);
+                        gateway.secrets(secrets);
+                    }));
         if (certificate != null) {
-            watches.add(new FileWatch<>(loop, certificate.files(), certificate::load, certificate::use));
+            watches.add(new FileWatch<>(
+                    loop,
+                    certificate.files(),
+                    () -> {
+                        closeSecrets();
+                        return certificate.load();
+                    },
+                    certificate::use));
             metrics.gauge(
                     "braid_tls_expiry_timestamp_seconds",
                     "When the certificate expires",
                     () -> (double) certificate.expiresMillis() / 1000);
         }
+    }
+
+    private void closeSecrets() throws IOException {
+        for (Path file : cluster.secretFiles())
+            if (SecretPermissions.closeIfExposed(file))
+                LOG.warn(
+                        "Every user of this machine could read {}, so their access has been taken away."
+                                + " If one of them may have read it, change it",
+                        file);
     }
 
     private List<Warning> warnings(Member member) {

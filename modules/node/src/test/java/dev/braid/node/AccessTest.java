@@ -6,7 +6,10 @@ import static dev.braid.node.TestNode.WINDOWS;
 import static dev.braid.node.TestNode.batch;
 import static dev.braid.node.TestNode.token;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.braid.cluster.SecretPermissions;
+import dev.braid.cluster.TokenNames;
 import dev.braid.gateway.access.Role;
 import dev.braid.gateway.access.Token;
 import dev.braid.gateway.access.Tokens;
@@ -15,6 +18,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -103,6 +107,35 @@ class AccessTest {
             }
             assertThat(status("GET", WINDOWS, token(token))).isEqualTo(401);
         }
+    }
+
+    @Test
+    void onlyTheOperatorsCommandsGetInUntilTheCatalogIsKnownToBeCurrent() throws IOException {
+        node.member.current = false;
+        assertThat(status("GET", WINDOWS, READ)).isEqualTo(503);
+        assertThat(status("POST", "/v1/sql", token(Token.create(Role.ADMIN)))).isEqualTo(503);
+        String commands = token(Token.create(TokenNames.COMMAND_LINE, Role.ADMIN, List.of(), Token.NEVER));
+        assertThat(status("GET", "/v1/status", commands)).isEqualTo(200);
+    }
+
+    @Test
+    void aTokensTextYieldsItsId() {
+        Token token = Token.create(Role.READ);
+        assertThat(TokenNames.withoutSecret("Bearer " + token(token))).isEqualTo(token.id());
+        assertThat(TokenNames.withoutSecret(token(token).substring(0, 40))).isEqualTo(token.id());
+        assertThat(TokenNames.withoutSecret("ana")).isEqualTo("ana");
+    }
+
+    @Test
+    void aNodeClosesASecretThatEveryoneCanRead() throws Exception {
+        Path file = directory.resolve("cluster.key");
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+        assumeTrue(SecretPermissions.isExposed(file), "the temporary directory is private");
+        node.close();
+        node = new TestNode(directory);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                .isEqualTo("rw-r-----");
     }
 
     @Test

@@ -163,7 +163,9 @@ class MonitoringTest {
                 second.addWindows(
                         101, "[{\"prefix\":\"192.0.2.0/24\",\"score\":9},{\"prefix\":\"2001:db8::/48\",\"score\":1}]");
                 TestNode.await("the second row", () -> notified.size() > 1);
-                Thread.sleep(2500);
+                // Alertmanager notifies once for each alert that it holds, so equal rows must have become one alert.
+                assertThat(Program.get(port, "/api/v2/alerts").json().findValuesAsText("prefix"))
+                        .containsExactlyInAnyOrder("192.0.2.0/24", "2001:db8::/48");
             }
         } finally {
             receiver.stop(0);

@@ -1,6 +1,7 @@
 package dev.braid.node;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Query;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
 import dev.braid.control.Member;
@@ -13,6 +14,7 @@ import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
@@ -40,6 +42,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     volatile ExportOutcome exportOutcome;
     volatile List<byte[]> secrets;
     volatile boolean ready = true;
+    volatile boolean current = true;
     volatile boolean turnedAway;
     volatile int windowsRead;
     volatile long oldestReadable;
@@ -60,6 +63,14 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     void addWindow(byte[] rows) {
         windows.add(new ResultWindow(nextWindow(), 2, List.of(), rows));
         feedListeners.forEach(Runnable::run);
+    }
+
+    /** Puts the query "slow" in the catalog, as running or as stopped. */
+    void declare(String stoppedBecause) {
+        Query query =
+                Query.of(1, "slow", "", new QueryPlan(1, PINGS.schema(), List.of()), firstWindow, catalog.topology());
+        if (stoppedBecause != null) query = query.endingAt(nextWindow(), stoppedBecause);
+        catalog = Catalog.first(catalog.topology(), catalog.streams(), List.of(query), List.of(), firstWindow);
     }
 
     void revoke(String idOrName) {
@@ -156,6 +167,11 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     @Override
     public void watch(Runnable listener) {
         feedListeners.add(listener);
+    }
+
+    @Override
+    public boolean isCurrent() {
+        return current;
     }
 
     @Override

@@ -26,10 +26,10 @@ class TlsTest {
 
     @Test
     void aRenewedCertificateIsUsedOnceItsKeyMatchesAndStreamsStayOpen() throws Exception {
-        KeyStore first = newIdentity("first");
-        KeyStore second = newIdentity("second");
-        writeCertificate(first);
-        writeKey(first);
+        KeyStore first = newIdentity(directory, "first", 90);
+        KeyStore second = newIdentity(directory, "second", 90);
+        writeCertificate(directory, first);
+        writeKey(directory, first);
         try (var node = new TestNode(
                         directory,
                         "tls: {certificate: tls.crt, key: tls.key}",
@@ -41,11 +41,11 @@ class TlsTest {
                     .endsWith("; Secure");
             assertThatThrownBy(() -> node.call("GET", "/ready", null, "")).isInstanceOf(IOException.class);
 
-            writeCertificate(second);
+            writeCertificate(directory, second);
             TestNode.await(
                     "a warning",
                     () -> get(node, first, "GET", "/metrics").body().contains("reload-failed"));
-            writeKey(second);
+            writeKey(directory, second);
             TestNode.await("the new certificate", () -> trusts(node, second));
             assertThat(trusts(node, first)).isFalse();
 
@@ -86,11 +86,13 @@ class TlsTest {
         return new Wire(context.getSocketFactory().createSocket(), node.port);
     }
 
-    private KeyStore newIdentity(String name) throws Exception {
+    static KeyStore newIdentity(Path directory, String name, int days) throws Exception {
         Path store = directory.resolve(name + ".p12");
         Process keytool = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/keytool",
                         "-genkeypair",
+                        "-validity",
+                        String.valueOf(days),
                         "-keyalg",
                         "EC",
                         "-dname",
@@ -104,18 +106,23 @@ class TlsTest {
         return KeyStore.getInstance(store.toFile(), PASSWORD.toCharArray());
     }
 
-    private void writeCertificate(KeyStore identity) throws Exception {
-        writePem("tls.crt", "CERTIFICATE", identity.getCertificate("mykey").getEncoded());
+    static void writeCertificate(Path directory, KeyStore identity) throws Exception {
+        writePem(
+                directory,
+                "tls.crt",
+                "CERTIFICATE",
+                identity.getCertificate("mykey").getEncoded());
     }
 
-    private void writeKey(KeyStore identity) throws Exception {
+    static void writeKey(Path directory, KeyStore identity) throws Exception {
         writePem(
+                directory,
                 "tls.key",
                 "PRIVATE KEY",
                 identity.getKey("mykey", PASSWORD.toCharArray()).getEncoded());
     }
 
-    private void writePem(String file, String kind, byte[] bytes) throws IOException {
+    private static void writePem(Path directory, String file, String kind, byte[] bytes) throws IOException {
         Files.writeString(
                 directory.resolve(file),
                 "-----BEGIN " + kind + "-----\n" + Base64.getMimeEncoder().encodeToString(bytes) + "\n-----END " + kind

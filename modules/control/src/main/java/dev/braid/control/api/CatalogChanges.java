@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.TokenNames;
 import dev.braid.control.Control;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.state.ClusterState;
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
 /** Revokes tokens, sets the retention, restores a backup, and recovers from the loss of most members. */
 final class CatalogChanges {
     private static final int MOST_REVOKED = 10_000;
-    private static final int LONGEST_TOKEN_NAME = 200;
+
     private static final long LONGEST_KEEP_WINDOWS = 3650L * 24 * 3600;
 
     /** More than the lost members can have agreed on unheard, so that no version number is used twice. */
@@ -39,7 +40,10 @@ final class CatalogChanges {
     }
 
     void revoke(Call call) {
-        String token = Json.text(call.json(), "token");
+        String token = TokenNames.withoutSecret(Json.text(call.json(), "token"));
+        if (token.equals(TokenNames.COMMAND_LINE))
+            throw new Refusal(409, "that would lock the operator's commands out; change the cluster's secret instead");
+        if (!TokenNames.isName(token)) throw new Refusal(400, "give a token, its id or its name");
         office.change(
                 call,
                 draft -> revoke(draft, List.of(token)),
@@ -47,13 +51,13 @@ final class CatalogChanges {
     }
 
     void reinstate(Call call) {
+        String token = TokenNames.withoutSecret(call.name());
         office.change(
                 call,
                 draft -> {
-                    if (!draft.revokedTokens.remove(call.name()))
-                        throw new Refusal(404, call.name() + " is not revoked");
+                    if (!draft.revokedTokens.remove(token)) throw new Refusal(404, token + " is not revoked");
                 },
-                () -> call.confirm(call.name() + " is no longer revoked"));
+                () -> call.confirm(token + " is no longer revoked"));
     }
 
     void setRetention(Call call) {
@@ -84,7 +88,7 @@ final class CatalogChanges {
                 CatalogPages.existing(state).stream().map(Query::name).toList();
         for (JsonNode query : Json.items(backup, "queries"))
             if (!existing.contains(Json.text(query, "name"))) statements.add(Json.text(query, "sql"));
-        List<String> revoked = Json.texts(backup, "revoked");
+        List<String> revoked = TokenNames.idsAndNames(Json.texts(backup, "revoked"));
         long keepWindows = retention(backup);
         scripts.run(
                 call,
@@ -151,8 +155,7 @@ final class CatalogChanges {
     }
 
     private static void revoke(Draft draft, List<String> tokens) {
-        if (tokens.stream().anyMatch(token -> token.length() > LONGEST_TOKEN_NAME))
-            throw new Refusal(400, "give the token's id or name, not the token");
+
         draft.revokedTokens.addAll(tokens);
         if (draft.revokedTokens.size() > MOST_REVOKED)
             throw new Refusal(

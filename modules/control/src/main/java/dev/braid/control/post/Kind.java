@@ -21,5 +21,7 @@ public enum Kind {
     CALL,
     ANSWER,
     PLEDGE,
-    PLEDGE_NOTED
+    PLEDGE_NOTED,
+    VERSION_REQUEST,
+    VERSION_REPLY
 }

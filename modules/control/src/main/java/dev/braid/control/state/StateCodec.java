@@ -5,6 +5,7 @@ import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.TokenNames;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.wire.MalformedException;
@@ -130,7 +131,7 @@ final class StateCodec {
                 List.copyOf(replicas),
                 head.keepWindows(),
                 head.safeBeforeWindow(),
-                sections.read(REVOKED, Fields::readTexts));
+                sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))));
         return new ClusterState(
                 catalog,
                 head.placer(),

@@ -1,5 +1,6 @@
 package dev.braid.gateway.access;
 
+import dev.braid.cluster.TokenNames;
 import dev.braid.wire.Hmac;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -12,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs and verifies bearer tokens, offline, under keys derived from the cluster's secrets. Immutable. */
 public final class Tokens {
-    /** Carries the format's version, and lets secret scanners recognise a token. */
-    private static final String PREFIX = "braid1_";
 
     private static final int SIGNATURE_BYTES = 32;
 
@@ -34,7 +33,7 @@ public final class Tokens {
                 .i64(token.expiresMillis())
                 .bool(token.session());
         out.raw(Hmac.sha256(keys.getFirst(), out.toBytes()));
-        return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+        return TokenNames.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     }
 
     /** Null unless one of the secrets signed it. Expiry and revocation are the caller's to check. */
@@ -54,8 +53,8 @@ public final class Tokens {
 
     private static byte[] decode(String text) {
         try {
-            return text.startsWith(PREFIX)
-                    ? Base64.getUrlDecoder().decode(text.substring(PREFIX.length()))
+            return text.startsWith(TokenNames.PREFIX)
+                    ? Base64.getUrlDecoder().decode(text.substring(TokenNames.PREFIX.length()))
                     : new byte[0];
         } catch (IllegalArgumentException _) {
             return new byte[0];

@@ -57,7 +57,8 @@ public final class Certificate {
         return loaded.context.newHandler(allocator, handshakes);
     }
 
-    private static Loaded load(ClusterFile.Tls files) throws IOException {
+    /** Throws unless the files hold a certificate and its own key. */
+    public static Loaded load(ClusterFile.Tls files) throws IOException {
         try {
             SslContext context = SslContextBuilder.forServer(
                             files.certificate().toFile(), files.key().toFile())
