@@ -1,102 +1,76 @@
 package dev.braid.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.HttpURLConnection;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
-import java.util.BitSet;
-import java.util.Objects;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Delivers batches of one stream, in the binary format. Any number of threads may use it. */
+/** Delivers batches of one stream, in the binary format. Any number of threads and sources may use it. */
 public final class BatchSender {
-    private static final long HEDGE_MILLIS = 50;
-    private static final long LONGEST_WAIT_MILLIS = 500;
+    public static final int DEFAULT_FAILOVER_MILLIS = 500;
 
-    private record Attempt(
-            int node, @Nullable Receipt receipt, @Nullable IOException failure) {}
+    static final int MOST_RELAYED_IN_FLIGHT = 32;
+    private static final int MOST_REMEMBERED_SOURCES = 100_000;
 
-    private final Nodes nodes;
-    private final String path;
-    private final String columns;
-    private volatile int preferred;
+    private final Schema schema;
+    private final IngestEndpoint endpoint;
+    private final Map<String, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
+    private final SourceQueue relayed;
 
     /** The site is needed only when some of the nodes are at another. */
     public BatchSender(Nodes nodes, @Nullable String site, String stream, Schema schema) {
-        this.nodes = nodes;
-        path = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/batches"
-                + (site == null ? "" : "?site=" + URLEncoder.encode(site, StandardCharsets.UTF_8));
-        columns = schema.describe();
-        preferred = RandomGenerator.getDefault().nextInt(nodes.count());
+        this(nodes, site, stream, schema, DEFAULT_FAILOVER_MILLIS);
     }
 
     /**
-     * Sends a batch until it is saved or refused. A second node gets it too if the first takes over 50 ms. One
-     * node's word is enough about the batch itself. Any other refusal is final only when every node has given it, since a
-     * node may have left the trio, or not yet know a new secret or stream.
+     * @param failoverMillis within this time a second node gets any batch that has no receipt. Raise it if receipts
+     *     usually take longer, or every batch goes twice.
+     */
+    public BatchSender(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis) {
+        if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
+            throw new IllegalArgumentException("the failover time must be from 1 to 5,000 ms");
+        this.schema = schema;
+        endpoint = new IngestEndpoint(nodes, site, stream, schema, failoverMillis);
+        relayed = new SourceQueue(endpoint, MOST_RELAYED_IN_FLIGHT, false);
+    }
+
+    /**
+     * Sends a batch until it is saved or refused, when and where {@link SendSchedule} says. One node's word is enough
+     * about the batch itself. Any other refusal is final only when every node has given it, since a node may have left the
+     * trio, or not yet know a new secret or stream.
      *
      * @param trouble hears of each failed attempt
      */
     public Receipt send(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
-        BlockingQueue<Attempt> finished = new LinkedBlockingQueue<>();
-        var busy = new BitSet();
-        var refusing = new BitSet();
-        int next = preferred;
-        for (long wait = HEDGE_MILLIS; ; wait = Math.min(2 * wait, LONGEST_WAIT_MILLIS)) {
-            if (busy.cardinality() < Math.min(2, nodes.count())) {
-                int node = busy.nextClearBit(next) < nodes.count() ? busy.nextClearBit(next) : busy.nextClearBit(0);
-                busy.set(node);
-                next = (node + 1) % nodes.count();
-                Thread.startVirtualThread(() -> finished.add(attempt(node, batch)));
-            }
-            long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(wait);
-            while (finished.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS) instanceof Attempt attempt) {
-                if (attempt.receipt() instanceof Receipt receipt) {
-                    preferred = attempt.node();
-                    return receipt;
-                }
-                if (attempt.failure() instanceof RefusedException refusal) {
-                    refusing.set(attempt.node());
-                    if (refusal.blamesContent() || refusing.cardinality() == nodes.count()) throw refusal;
-                }
-                trouble.accept(Objects.requireNonNull(attempt.failure()));
-                busy.clear(attempt.node());
-            }
-        }
+        return queueOf(batch.source()).send(batch, trouble);
     }
 
-    private Attempt attempt(int node, Batch batch) {
+    /** Asks whether the stream has this sender's columns, with an empty batch that is too old to be saved. */
+    public boolean columnsMatch(String source, Consumer<IOException> trouble)
+            throws RefusedException, InterruptedException {
         try {
-            HttpURLConnection connection = nodes.open(node, path);
-            connection.setRequestProperty("Content-Type", "application/vnd.braid.batch");
-            connection.setRequestProperty("Braid-Columns", columns);
-            connection.setDoOutput(true);
-            connection.getOutputStream().write(batch.bytes());
-            try (InputStream body = Replies.bodyOf(connection)) {
-                return new Attempt(node, receiptOf(Replies.JSON.readTree(body)), null);
-            }
-        } catch (IOException failure) {
-            return new Attempt(node, null, failure);
+            relay(Batch.of(source, 0, 1, true, new Rows(schema)), trouble);
+            return true;
+        } catch (RefusedException refusal) {
+            if (!refusal.blamesContent()) throw refusal;
+            return refusal.status() != 400;
         }
     }
 
-    private static Receipt receiptOf(JsonNode reply) throws IOException {
-        if (!reply.path("saved").isNumber()) throw new IOException("the reply is not a receipt");
-        return new Receipt(
-                reply.path("saved").asInt(),
-                reply.path("late_windows").valueStream().map(JsonNode::asLong).toList(),
-                reply.path("rejected")
-                        .valueStream()
-                        .map(row -> row.path("error").asText())
-                        .toList());
+    /** For sources that send too seldom to learn by themselves which node is well. */
+    Receipt relay(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
+        return relayed.send(batch, trouble);
+    }
+
+    private synchronized SourceQueue queueOf(String source) {
+        SourceQueue queue =
+                bySource.computeIfAbsent(source, _ -> new SourceQueue(endpoint, SendSchedule.MOST_IN_FLIGHT, true));
+        if (bySource.size() > MOST_REMEMBERED_SOURCES)
+            bySource.remove(bySource.keySet().iterator().next());
+        return queue;
     }
 }

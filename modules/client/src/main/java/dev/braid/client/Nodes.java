@@ -47,8 +47,8 @@ public record Nodes(
         return addresses.size();
     }
 
-    HttpURLConnection open(int turn, String path) throws IOException {
-        String base = addresses.get(Math.floorMod(turn, count())).toString().replaceFirst("/+$", "");
+    HttpURLConnection open(URI node, String path) throws IOException {
+        String base = node.toString().replaceFirst("/+$", "");
         var connection = (HttpURLConnection) URI.create(base + path).toURL().openConnection();
         if (tls != null && connection instanceof HttpsURLConnection secure) secure.setSSLSocketFactory(tls);
         connection.setConnectTimeout(TIMEOUT_MILLIS);

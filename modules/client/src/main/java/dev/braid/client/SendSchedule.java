@@ -56,6 +56,7 @@ public final class SendSchedule<N, B> {
 
     private final List<Pending> pending = new ArrayList<>();
     private final RandomGenerator random;
+    private final int mostInFlight;
     private final long leastHedgeMillis;
     private final long latestHedgeMillis;
     private List<Target> targets;
@@ -63,14 +64,17 @@ public final class SendSchedule<N, B> {
     private Target preferred;
     private long homeRetryMillis;
     private long wakeMillis = NEVER;
-    private int inFlightLimit = MOST_IN_FLIGHT;
-    private double hedgeBudget = MOST_IN_FLIGHT;
+    private int inFlightLimit;
+    private double hedgeBudget;
     private double meanReceiptMillis = -1;
     private double receiptDeviationMillis;
 
     /** Each source has a home among the nodes, drawn at random, which spreads a site's sources evenly. */
-    public SendSchedule(List<N> nodes, int leastHedgeMillis, int failoverMillis, RandomGenerator random) {
+    public SendSchedule(
+            List<N> nodes, int mostInFlight, int leastHedgeMillis, int failoverMillis, RandomGenerator random) {
         this.random = random;
+        this.mostInFlight = mostInFlight;
+        hedgeBudget = inFlightLimit = mostInFlight;
         // The last fifth is for a late timer and a new connection.
         latestHedgeMillis = failoverMillis * 4L / 5;
         this.leastHedgeMillis = Math.min(leastHedgeMillis, latestHedgeMillis);
@@ -142,8 +146,8 @@ public final class SendSchedule<N, B> {
         }
         if (!first) return;
         remove(offer.batch());
-        inFlightLimit = Math.min(MOST_IN_FLIGHT, inFlightLimit + 1);
-        hedgeBudget = Math.min(MOST_IN_FLIGHT, hedgeBudget + HEDGES_PER_RECEIPT);
+        inFlightLimit = Math.min(mostInFlight, inFlightLimit + 1);
+        hedgeBudget = Math.min(mostInFlight, hedgeBudget + HEDGES_PER_RECEIPT);
         learn(tookMillis);
     }
 

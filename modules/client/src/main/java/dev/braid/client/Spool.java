@@ -2,8 +2,10 @@ package dev.braid.client;
 
 import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -11,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,9 +21,12 @@ import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** The batches that have no receipt yet, one file each, oldest first. One writer at a time may use a directory. */
+/** The batches that have no receipt yet, oldest first. One writer at a time may use a directory. */
 final class Spool implements AutoCloseable {
-    private static final String PENDING = ".batch";
+    private static final String SINGLE = ".batch";
+
+    /** Relayed batches and then the writer's own, each after its length. */
+    private static final String SEVERAL = ".batches";
 
     /** What even the smallest file takes up. */
     private static final long BLOCK_BYTES = 4096;
@@ -29,7 +35,7 @@ final class Spool implements AutoCloseable {
     private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
 
     private final Path directory;
-    /** Also holds the end of the newest batch, which outlives the batch's own file. */
+    /** Also holds the end of the newest batch and whether it was a last one, which outlive the batch's own file. */
     private final RandomAccessFile lock;
 
     private final LinkedBlockingDeque<Path> unsent = new LinkedBlockingDeque<>();
@@ -61,7 +67,8 @@ final class Spool implements AutoCloseable {
 
     private void enqueueLeftovers() throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.filter(file -> file.toString().endsWith(PENDING))
+            for (Path file : files.filter(file ->
+                            file.toString().endsWith(SINGLE) || file.toString().endsWith(SEVERAL))
                     .sorted()
                     .toList()) enqueue(file);
         }
@@ -82,16 +89,52 @@ final class Spool implements AutoCloseable {
         }
     }
 
-    void add(Batch batch) throws IOException {
-        Path draft = Files.write(directory.resolve("draft"), batch.bytes());
+    /** Keeps the batches of one cut in one file. The writer's own is the last. */
+    void add(List<Batch> batches) throws IOException {
+        Batch own = batches.getLast();
+        boolean single = batches.size() == 1;
+        Path draft = Files.write(directory.resolve("draft"), single ? own.bytes() : join(batches));
+        // Before the file can be sent, so that no later run covers the same time.
+        lock.seek(0);
+        lock.write(ByteBuffer.allocate(Long.BYTES + 1)
+                .putLong(own.until())
+                .put((byte) (own.last() ? 1 : 0))
+                .array());
         Path file = Files.move(
                 draft,
-                directory.resolve("%016d-%016d%s".formatted(batch.from(), batch.until(), PENDING)),
+                directory.resolve("%016d-%016d%s".formatted(own.from(), own.until(), single ? SINGLE : SEVERAL)),
                 StandardCopyOption.ATOMIC_MOVE);
         unsynced.add(file);
         enqueue(file);
-        lock.seek(0);
-        lock.writeLong(batch.until());
+    }
+
+    private static byte[] join(List<Batch> batches) {
+        var joined = ByteBuffer.allocate(batches.stream()
+                .mapToInt(batch -> Integer.BYTES + batch.bytes().length)
+                .sum());
+        for (Batch batch : batches) joined.putInt(batch.bytes().length).put(batch.bytes());
+        return joined.array();
+    }
+
+    /** What {@link #add} was given. It throws {@link MalformedException} for a damaged file. */
+    static List<Batch> read(Path file) throws IOException {
+        var bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+        if (file.toString().endsWith(SINGLE)) return List.of(Batch.decode(bytes.array()));
+        var batches = new ArrayList<Batch>();
+        do {
+            int length = bytes.remaining() < Integer.BYTES ? -1 : bytes.getInt();
+            if (length < 0 || length > bytes.remaining()) throw new MalformedException("the file is cut short");
+            byte[] batch = new byte[length];
+            bytes.get(batch);
+            batches.add(Batch.decode(batch));
+        } while (bytes.hasRemaining());
+        return batches;
+    }
+
+    /** Whether a run stopped without telling the site, which may then still be waiting for it. */
+    boolean wasInterrupted() throws IOException {
+        lock.seek(Long.BYTES);
+        return lock.length() >= Long.BYTES && lock.read() != 1;
     }
 
     /** Where the newest batch of any run ended, or zero. */

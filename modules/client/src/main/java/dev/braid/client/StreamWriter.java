@@ -1,7 +1,6 @@
 package dev.braid.client;
 
 import dev.braid.frame.Batch;
-import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -9,10 +8,11 @@ import java.io.InterruptedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +23,12 @@ public final class StreamWriter implements AutoCloseable {
     private static final long BATCH_MILLIS = 250;
     private static final long MAX_SPOOL_BYTES = 1L << 30;
 
-    /** Adding waits for the next batch beyond this, which keeps a batch far below 16 MiB. */
-    private static final long MAX_BATCH_BYTES = 8 << 20;
-
     /** A site accepts no batch that ends further ahead of its clock, so none of those can be overlapped. */
     private static final long MOST_AHEAD_MILLIS = 10_000;
     /** Far beyond the default outage grace. A clock that is set after booting in 1970 must not fill the disk. */
     private static final long LONGEST_COVERED_GAP_MILLIS = 3_600_000;
 
+    private static final Duration JOINING_PATIENCE = Duration.ofSeconds(5);
     private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(30);
 
     /** Hears what becomes of the batches, on the writer's threads. */
@@ -41,20 +39,20 @@ public final class StreamWriter implements AutoCloseable {
         default void delayed(IOException cause) {}
     }
 
-    private final String source;
     private final Spool spool;
-    private final Courier courier;
+    private final SpoolSender spoolSender;
     private final InstantSource clock;
-    private final Rows open;
+    private final OpenBatches open;
     private final ExecutorService cutter = Executors.newVirtualThreadPerTaskExecutor();
-    private long openFrom;
-    private long newest;
-    private long openBytes;
+    private boolean paused = true;
     private boolean closed;
     private volatile @Nullable IOException spoolFailure;
     private volatile @Nullable IOException thrownByAdd;
 
-    /** The spool directory belongs to this source and stream alone. */
+    /**
+     * Returns once the site waits for this source, so that its first rows aren't late, or after 5 s. The spool directory
+     * belongs to this source and stream alone.
+     */
     public StreamWriter(BatchSender sender, String source, Schema schema, Path spoolDirectory, Listener listener)
             throws IOException {
         this(sender, source, schema, spoolDirectory, listener, InstantSource.system());
@@ -69,45 +67,66 @@ public final class StreamWriter implements AutoCloseable {
             InstantSource clock)
             throws IOException {
         this.clock = clock;
-        this.source = source;
         spool = new Spool(spoolDirectory, schema);
-        open = new Rows(schema);
-        long now = clock.millis();
+        open = new OpenBatches(source, schema);
+        spoolSender = new SpoolSender(spool, schema, sender, listener, this::wake);
         try {
             long covered = spool.coveredUntil();
-            newest = openFrom = covered - now > MOST_AHEAD_MILLIS ? now : Math.max(now, covered + 1);
-            spool.add(Batch.of(source, openFrom - 1, openFrom, false, open));
+            if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
+            // Ending the run that was killed frees the windows since, without claiming that they had no rows.
+            if (open.from() > 0 && spool.wasInterrupted()) cut(covered + 1, true);
+            spoolSender.start();
+            cutter.execute(this::keepCutting);
+            resume();
         } catch (IOException e) {
+            cutter.shutdownNow();
+            spoolSender.close();
             spool.close();
             throw e;
         }
-        courier = new Courier(spool, sender, listener);
-        cutter.execute(this::keepCutting);
     }
 
     /**
      * Adds a row whose outcome has just become known: every column's value but {@code ts}. It throws {@link
      * MalformedException} for a bad value, and {@link IOException} once a batch was refused or the spool is full.
      */
-    public synchronized void add(@Nullable Object... values) throws IOException {
-        try {
-            while (openBytes > MAX_BATCH_BYTES && failure() == null && !closed) wait(BATCH_MILLIS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException();
-        }
+    public void add(@Nullable Object... values) throws IOException {
+        addRow(Arrays.asList(values), null, null);
+    }
+
+    /**
+     * The same, with two further choices.
+     *
+     * @param source the row's own source, if this writer only relays it
+     * @param key rows with equal keys get ever later stamps, so that {@code LATEST} keeps the one that was added last
+     */
+    public synchronized void addRow(
+            List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key) throws IOException {
+        await(() -> !open.isFull() || failure() != null || closed, Duration.ofDays(1));
         if (failure() instanceof IOException known) {
             thrownByAdd = known;
             throw known;
         }
         if (closed) throw new IOException("the writer is closed");
+        if (paused) throw new IllegalStateException("the writer is paused");
         if (spool.bytes() > MAX_SPOOL_BYTES) throw new IOException("1 GiB of batches is waiting to be sent");
-        newest = Math.clamp(clock.millis(), newest, Math.max(newest, openFrom + 60_000));
-        var row = new ArrayList<@Nullable Object>(values.length + 1);
-        row.add(newest);
-        Collections.addAll(row, values);
-        RowValues.append(open, row);
-        for (Object value : row) openBytes += value instanceof CharSequence text ? 17 + 3L * text.length() : 17;
+        open.add(clock.millis(), values, source, key);
+    }
+
+    /** Stops covering time, as while the rows' origin can't be heard, and tells the site not to wait. */
+    public synchronized void pause() throws IOException {
+        if (!paused) cut(Math.max(open.leastUntil(), open.from() + 1), true);
+        paused = true;
+    }
+
+    /** Covers time again from now on. Like the constructor, it returns once the site waits for this source, or after 5 s. */
+    public synchronized void resume() throws IOException {
+        if (!paused || closed) return;
+        paused = false;
+        long start = Math.max(clock.millis(), open.from() + 1);
+        open.startAt(start - 1);
+        cut(start, false);
+        await(() -> spoolSender.awaitedUntil() >= start || failure() != null || closed, JOINING_PATIENCE);
     }
 
     /** Tells the site that this source has stopped, and waits up to 30 s for the receipts. It throws if some are missing. */
@@ -118,13 +137,9 @@ public final class StreamWriter implements AutoCloseable {
             closed = true;
         }
         try (spool;
-                courier) {
-            synchronized (this) {
-                cut(newest + 1, true);
-            }
-            courier.drain(CLOSING_PATIENCE);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+                spoolSender) {
+            pause();
+            await(() -> spool.bytes() == 0 || spoolSender.isStopped(), CLOSING_PATIENCE);
         } finally {
             cutter.shutdownNow();
             cutter.close();
@@ -136,8 +151,22 @@ public final class StreamWriter implements AutoCloseable {
             throw new IOException("some batches are not saved yet; the next run with this spool sends them");
     }
 
+    private synchronized void await(BooleanSupplier done, Duration patience) throws InterruptedIOException {
+        try {
+            long deadline = System.nanoTime() + patience.toNanos();
+            while (!done.getAsBoolean() && System.nanoTime() - deadline < 0) wait(BATCH_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    private synchronized void wake() {
+        notifyAll();
+    }
+
     private @Nullable IOException failure() {
-        return spoolFailure != null ? spoolFailure : courier.failure();
+        return spoolFailure != null ? spoolFailure : spoolSender.failure();
     }
 
     private void keepCutting() {
@@ -156,17 +185,15 @@ public final class StreamWriter implements AutoCloseable {
         synchronized (this) {
             // A sleep or a step forward is covered in spans that a site accepts. After a step back, rows still leave.
             long now = clock.millis();
-            while (!closed && (openFrom < now || open.size() > 0)) {
-                if (open.size() == 0) openFrom = Math.max(openFrom, now - LONGEST_COVERED_GAP_MILLIS);
-                cut(Math.max(open.size() > 0 ? newest + 1 : 0, Math.min(now, openFrom + 120_000)), false);
+            while (!closed && !paused && (open.from() < now || !open.isEmpty())) {
+                if (open.isEmpty()) open.startAt(Math.max(open.from(), now - LONGEST_COVERED_GAP_MILLIS));
+                cut(Math.max(open.leastUntil(), Math.min(now, open.from() + 120_000)), false);
             }
         }
     }
 
-    private void cut(long until, boolean last) throws IOException {
-        spool.add(Batch.of(source, openFrom, until, last, open));
-        open.truncate(0);
-        newest = openFrom = until;
-        openBytes = 0;
+    private synchronized void cut(long until, boolean last) throws IOException {
+        spool.add(open.cut(until, last));
+        notifyAll();
     }
 }

@@ -86,7 +86,7 @@ public final class WindowReader implements AutoCloseable {
     }
 
     private void listen(int node) throws IOException, InterruptedException {
-        HttpURLConnection connection = nodes.open(node, pathFromNext());
+        HttpURLConnection connection = nodes.open(nodes.addresses().get(node), pathFromNext());
         try {
             var lines = new BufferedReader(new InputStreamReader(Replies.bodyOf(connection), StandardCharsets.UTF_8));
             String kind = "";

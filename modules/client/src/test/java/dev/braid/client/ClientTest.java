@@ -22,11 +22,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,7 @@ class ClientTest {
     private final List<HttpServer> servers = new ArrayList<>();
     private final SortedMap<Long, Batch> saved = new ConcurrentSkipListMap<>();
 
+    private final List<Batch> arrivals = new CopyOnWriteArrayList<>();
     private final AtomicLong clockOffsetMillis = new AtomicLong();
 
     @TempDir
@@ -70,8 +74,28 @@ class ClientTest {
         Batch batch = new BatchParser(SCHEMA)
                 .binary(exchange.getRequestBody().readAllBytes())
                 .batch();
-        saved.put(batch.from(), batch);
+        remember(batch);
         reply(exchange, 200, "{\"saved\": " + batch.rowCount() + ", \"late_windows\": []}");
+    }
+
+    private synchronized void remember(Batch batch) {
+        if (batch.source().equals("probe")) saved.put(batch.from(), batch);
+        arrivals.add(batch);
+        notifyAll();
+    }
+
+    private synchronized void awaitSaved(BooleanSupplier enough) throws InterruptedException {
+        while (!enough.getAsBoolean()) wait();
+    }
+
+    private static List<Long> stamps(Batch batch) {
+        var rows = new Rows(SCHEMA);
+        batch.appendTo(rows);
+        return IntStream.range(0, rows.size()).mapToObj(rows.longs(0)::get).toList();
+    }
+
+    private static Batch empty(long from) {
+        return Batch.of("probe", from, from + 1, false, new Rows(SCHEMA));
     }
 
     private StreamWriter writer(String... nodes) throws IOException {
@@ -93,7 +117,7 @@ class ClientTest {
         try (var writer = writer(node(_ -> {}), node(exchange -> reply(exchange, 503, "{}")), node(this::save))) {
             writer.add("192.0.2.7", 18_250);
             assertThatThrownBy(() -> writer.add("nowhere", 1)).hasMessageContaining("target");
-            Thread.sleep(800);
+            awaitSaved(() -> savedRows() == 1);
             writer.add("2001:db8::1", null);
         }
         assertThat(savedRows()).isEqualTo(2);
@@ -103,18 +127,138 @@ class ClientTest {
     }
 
     @Test
-    void theNextRunSendsWhatABadTokenHeldUp() throws Exception {
-        var first = writer(node(exchange -> reply(exchange, 401, "{\"error\": \"the token has expired\"}")));
-        int added = 0;
-        try {
-            for (; added < 5; added++) first.add("192.0.2.7", 1);
-        } catch (RefusedException alreadyKnown) {
-            assertThat(alreadyKnown.status()).isEqualTo(401);
+    void theNextRunSendsWhatAnExpiredTokenHeldUp() throws Exception {
+        var expired = new AtomicBoolean();
+        var first = writer(node(exchange -> {
+            if (expired.get()) reply(exchange, 401, "{\"error\": \"the token has expired\"}");
+            else save(exchange);
+        }));
+        synchronized (first) {
+            expired.set(true);
+            for (int i = 0; i < 5; i++) first.add("192.0.2.7", 1);
         }
         assertThatThrownBy(first::close).hasMessageContaining("401");
+        assertThat(savedRows()).isZero();
 
         writer(node(this::save)).close();
-        assertThat(savedRows()).isEqualTo(added);
+        assertThat(savedRows()).isEqualTo(5);
+    }
+
+    @Test
+    void aNewWritersRowsComeAfterTheWindowsThatClosedWhileItJoined() throws Exception {
+        long openFrom = System.currentTimeMillis() + 1500;
+        try (var writer = writer(node(exchange -> {
+            remember(Batch.decode(exchange.getRequestBody().readAllBytes()));
+            reply(exchange, 200, "{\"saved\": 0, \"open_from\": " + openFrom + "}");
+        }))) {
+            writer.add("192.0.2.7", 1);
+        }
+        assertThat(saved.values().stream().flatMap(batch -> stamps(batch).stream()))
+                .singleElement()
+                .matches(stamp -> stamp >= openFrom);
+    }
+
+    @Test
+    void aWriterEndsTheRunThatWasKilledAndClaimsNothingOfTheGap() throws Exception {
+        long killedAt = System.currentTimeMillis() - 60_000;
+        try (var killed = new Spool(spool, SCHEMA)) {
+            killed.add(List.of(empty(killedAt - 1)));
+        }
+        writer(node(this::save)).close();
+        assertThat(saved.subMap(killedAt, killedAt + 59_000).values())
+                .singleElement()
+                .matches(batch -> batch.last() && batch.from() == killedAt && batch.until() == killedAt + 1);
+    }
+
+    @Test
+    void aPausedWriterCoversNoTime() throws Exception {
+        long pausedAt;
+        try (var writer = writer(node(this::save))) {
+            writer.pause();
+            pausedAt = System.currentTimeMillis();
+            clockOffsetMillis.set(60_000);
+            writer.resume();
+            writer.add("192.0.2.7", 1);
+        }
+        assertThat(saved.values())
+                .noneMatch(batch -> batch.from() < pausedAt + 59_000 && batch.until() > pausedAt + 10);
+        assertThat(saved.get(saved.headMap(pausedAt + 10).lastKey()).last()).isTrue();
+        assertThat(savedRows()).isEqualTo(1);
+    }
+
+    @Test
+    void rowsOfOneKeyKeepTheirOrder() throws Exception {
+        try (var writer = writer(node(this::save))) {
+            for (int i = 0; i < 500; i++) writer.addRow(List.of("192.0.2.7", i), null, "key");
+        }
+        assertThat(saved.values().stream().flatMap(batch -> stamps(batch).stream()))
+                .hasSize(500)
+                .isSorted()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void relayedRowsKeepTheirSourcesAndAreSavedBeforeTheirTimeIsCovered() throws Exception {
+        var taken = new AtomicLong();
+        try (var writer = writer(node(exchange -> {
+            Batch batch = Batch.decode(exchange.getRequestBody().readAllBytes());
+            if (batch.source().equals("p7")) taken.compareAndSet(0, batch.from());
+            boolean overlaps = batch.source().equals("p7") && batch.from() == taken.get();
+            if (!overlaps) remember(batch);
+            reply(exchange, overlaps ? 409 : 200, "{\"saved\": 0}");
+        }))) {
+            for (int i = 0; i < 100; i++) writer.addRow(List.of("192.0.2.7", i), "p" + i, null);
+        }
+        List<Batch> relayed = arrivals.stream()
+                .filter(batch -> !batch.source().equals("probe"))
+                .toList();
+        assertThat(relayed.stream().map(Batch::source).distinct()).hasSize(100);
+        for (Batch batch : relayed) {
+            long stamped = batch.source().equals("p7") ? batch.from() - 1 : batch.from();
+            Batch cover = saved.get(saved.headMap(stamped + 1).lastKey());
+            assertThat(batch.last()).isTrue();
+            assertThat(arrivals.indexOf(batch)).isLessThan(arrivals.indexOf(cover));
+        }
+    }
+
+    @Test
+    void aSenderDeclaresItsFailoverTimeAndMovesToTheTrioThatAReceiptNames() throws Exception {
+        var declared = new CopyOnWriteArrayList<String>();
+        HttpHandler member = exchange -> {
+            if (exchange.getRequestMethod().equals("GET")) reply(exchange, 200, "{}");
+            else save(exchange);
+        };
+        String receipt = "{\"saved\": 0, \"ingest\": [\"" + node(member) + "\", \"" + node(member) + "\"]}";
+        HttpHandler forwarder = exchange -> {
+            declared.add(exchange.getRequestHeaders().getFirst("Braid-Failover-Ms"));
+            reply(exchange, 200, receipt);
+        };
+        var sender = new BatchSender(Nodes.of("t", node(forwarder), node(forwarder)), null, "m", SCHEMA);
+        for (int from = 0; saved.isEmpty(); from++) sender.send(empty(from), _ -> {});
+        assertThat(declared).containsOnly("500");
+    }
+
+    @Test
+    void aSenderWaitsAsLongAsRetryAfterSays() throws Exception {
+        var times = new CopyOnWriteArrayList<Long>();
+        String node = node(exchange -> {
+            times.add(System.nanoTime());
+            exchange.getResponseHeaders().add("Retry-After", "1");
+            if (times.size() == 1) reply(exchange, 429, "{}");
+            else save(exchange);
+        });
+        new BatchSender(Nodes.of("t", node), null, "m", SCHEMA).send(empty(0), _ -> {});
+        assertThat(Duration.ofNanos(times.get(1) - times.get(0))).isGreaterThanOrEqualTo(Duration.ofMillis(999));
+    }
+
+    @Test
+    void aReaderKeepsEveryDigitOfADecimal() throws Exception {
+        String rows = "[{\"sum\":1234567890123456.78,\"share\":50.00}]";
+        String node = node(
+                exchange -> reply(exchange, 200, "event: window\ndata: {\"window\": 5, \"rows\": " + rows + "}\n\n"));
+        try (var reader = new WindowReader(Nodes.of("t", node), "q", 5)) {
+            assertThat(reader.take().rows()).hasToString(rows);
+        }
     }
 
     @Test
@@ -151,7 +295,7 @@ class ClientTest {
         String node = node(exchange -> reply(exchange, 401, "{}"));
         assertThatThrownBy(() -> {
                     try (var writer = writer(node)) {
-                        for (; ; Thread.sleep(10)) writer.add("192.0.2.7", 1);
+                        writer.add("192.0.2.7", 1);
                     }
                 })
                 .isInstanceOf(RefusedException.class);
@@ -278,8 +422,7 @@ class ClientTest {
 
     private void spoolEmptyBatches(int count) throws IOException {
         try (var earlier = new Spool(spool, SCHEMA)) {
-            for (int from = 0; from < count; from++)
-                earlier.add(Batch.of("probe", from, from + 1, false, new Rows(SCHEMA)));
+            for (int from = 0; from < count; from++) earlier.add(List.of(empty(from)));
         }
     }
 
@@ -288,7 +431,7 @@ class ClientTest {
         try (var writer = writer(node(this::save))) {
             clockOffsetMillis.set(-Duration.ofHours(1).toMillis());
             writer.add("192.0.2.7", 1);
-            while (savedRows() == 0) Thread.sleep(10);
+            awaitSaved(() -> savedRows() > 0);
             assertThat(savedRows()).isEqualTo(1);
         }
     }
@@ -309,7 +452,7 @@ class ClientTest {
         long yearsOn = System.currentTimeMillis() + Duration.ofDays(20_000).toMillis();
         try (var _ = writer(node(this::save))) {
             clockOffsetMillis.set(Duration.ofDays(20_000).toMillis());
-            while (saved.tailMap(yearsOn).isEmpty()) Thread.sleep(10);
+            awaitSaved(() -> !saved.tailMap(yearsOn).isEmpty());
         }
         assertThat(saved.subMap(yearsOn - Duration.ofDays(19_999).toMillis(), yearsOn))
                 .hasSizeLessThan(40);

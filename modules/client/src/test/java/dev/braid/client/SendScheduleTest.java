@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class SendScheduleTest {
     private final SendSchedule<String, Integer> schedule =
-            new SendSchedule<>(List.of("a", "b", "c"), 50, 500, new SplittableRandom(1));
+            new SendSchedule<>(List.of("a", "b", "c"), 4, 50, 500, new SplittableRandom(1));
     private long now;
     private int made;
 

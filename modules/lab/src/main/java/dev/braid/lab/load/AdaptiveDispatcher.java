@@ -17,7 +17,11 @@ final class AdaptiveDispatcher implements Dispatcher {
     AdaptiveDispatcher(Lane lane, Source source, List<NodeClient> nodes) {
         this.lane = lane;
         schedule = new SendSchedule<>(
-                nodes, lane.settings.hedgeMs(), lane.settings.failoverMs(), new SplittableRandom(source.index()));
+                nodes,
+                SendSchedule.MOST_IN_FLIGHT,
+                lane.settings.hedgeMs(),
+                lane.settings.failoverMs(),
+                new SplittableRandom(source.index()));
     }
 
     @Override

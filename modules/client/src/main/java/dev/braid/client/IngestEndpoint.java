@@ -1,0 +1,89 @@
+package dev.braid.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.frame.Batch;
+import dev.braid.frame.Schema;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Single requests to one stream's ingest address. */
+final class IngestEndpoint {
+    sealed interface Outcome {
+        /** @param trio the source's own ingest nodes, if the node that answered is not one of them */
+        record Saved(Receipt receipt, List<String> trio) implements Outcome {}
+
+        record Failed(IOException cause, boolean overloaded, long retryAfterMillis) implements Outcome {}
+    }
+
+    final Nodes nodes;
+    final int failoverMillis;
+    private final String path;
+    private final String columns;
+
+    IngestEndpoint(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis) {
+        this.nodes = nodes;
+        this.failoverMillis = failoverMillis;
+        path = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/batches"
+                + (site == null ? "" : "?site=" + URLEncoder.encode(site, StandardCharsets.UTF_8));
+        columns = schema.describe();
+    }
+
+    Outcome post(URI node, Batch batch) {
+        boolean overloaded = false;
+        long retryAfterMillis = 0;
+        try {
+            HttpURLConnection connection = nodes.open(node, path);
+            connection.setRequestProperty("Content-Type", "application/vnd.braid.batch");
+            connection.setRequestProperty("Braid-Columns", columns);
+            // With one address there is no second node to promise.
+            if (nodes.count() > 1) connection.setRequestProperty("Braid-Failover-Ms", String.valueOf(failoverMillis));
+            connection.setDoOutput(true);
+            connection.getOutputStream().write(batch.bytes());
+            overloaded = connection.getResponseCode() == 429;
+            retryAfterMillis = RetryAfter.millis(connection.getHeaderField("Retry-After"));
+            try (InputStream body = Replies.bodyOf(connection)) {
+                return saved(Replies.JSON.readTree(body));
+            }
+        } catch (IOException failure) {
+            return new Outcome.Failed(failure, overloaded, retryAfterMillis);
+        }
+    }
+
+    /**
+     * Whether a node that a receipt names can be reached from here, which it may not be from behind a proxy. The token
+     * never goes to plain HTTP from a client that was given HTTPS.
+     */
+    boolean canUse(String address) {
+        boolean plain = nodes.addresses().stream().anyMatch(node -> "http".equals(node.getScheme()));
+        if (!address.startsWith("https://") && !(plain && address.startsWith("http://"))) return false;
+        try {
+            HttpURLConnection connection = nodes.open(URI.create(address), "/ready");
+            int status = connection.getResponseCode();
+            connection.disconnect();
+            return status == 200 || status == 503;
+        } catch (IOException | IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    private static Outcome saved(JsonNode reply) throws IOException {
+        if (!reply.path("saved").isNumber()) throw new IOException("the reply is not a receipt");
+        var receipt = new Receipt(
+                reply.path("saved").asInt(),
+                reply.path("late_windows").valueStream().map(JsonNode::asLong).toList(),
+                reply.path("rejected")
+                        .valueStream()
+                        .map(row -> row.path("error").asText())
+                        .toList(),
+                reply.path("open_from").asLong());
+        return new Outcome.Saved(
+                receipt,
+                reply.path("ingest").valueStream().map(JsonNode::asText).toList());
+    }
+}

@@ -1,0 +1,103 @@
+package dev.braid.client;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Stamps and holds a writer's rows until they are cut into batches: its own, and one for each source that it relays. */
+final class OpenBatches {
+    /** Keeps a batch far below 16 MiB. */
+    private static final long MOST_BYTES = 8 << 20;
+
+    /** Less than a batch's length, so that one key's rows can't take the stamps ever further ahead of the clock. */
+    private static final long MOST_KEY_LEAD_MILLIS = 200;
+
+    private static final int MOST_SOURCE_LENGTH = 200;
+
+    private final String source;
+    private final Schema schema;
+    private final Rows own;
+    private final Map<String, Rows> relayed = new LinkedHashMap<>();
+    private final Map<Object, Long> newestOfKey = new HashMap<>();
+    private long from;
+    private long present;
+    private long needed;
+    private long bytes;
+
+    OpenBatches(String source, Schema schema) {
+        this.source = source;
+        this.schema = schema;
+        own = new Rows(schema);
+    }
+
+    long from() {
+        return from;
+    }
+
+    /** The earliest end that takes in every row. */
+    long leastUntil() {
+        return needed;
+    }
+
+    boolean isEmpty() {
+        return own.size() == 0 && relayed.isEmpty();
+    }
+
+    boolean isFull() {
+        return bytes > MOST_BYTES || needed - present > MOST_KEY_LEAD_MILLIS;
+    }
+
+    /** Only while it is empty. */
+    void startAt(long millis) {
+        from = present = needed = millis;
+    }
+
+    /** A relayed source's rows share one millisecond, which leaves the rest of its time to other writers. */
+    void add(
+            long nowMillis, List<? extends @Nullable Object> values, @Nullable String rowSource, @Nullable Object key) {
+        boolean isOwn = rowSource == null || rowSource.equals(source);
+        if (rowSource != null && (rowSource.isEmpty() || rowSource.length() > MOST_SOURCE_LENGTH))
+            throw new MalformedException("source must have from 1 to " + MOST_SOURCE_LENGTH + " characters");
+        if (rowSource != null && rowSource.chars().anyMatch(Character::isISOControl))
+            throw new MalformedException("source has a control character");
+        Rows known = isOwn ? own : relayed.get(rowSource);
+        Rows rows = known != null ? known : new Rows(schema);
+        present = Math.clamp(nowMillis, present, Math.max(present, from + 60_000));
+        long stamp = isOwn || known == null ? present : rows.longs(0).get(0);
+        if (key != null && newestOfKey.get(key) instanceof Long before) stamp = Math.max(stamp, before + 1);
+        var row = new ArrayList<@Nullable Object>(values.size() + 1);
+        row.add(stamp);
+        row.addAll(values);
+        RowValues.append(rows, row);
+        if (known == null && rowSource != null) relayed.put(rowSource, rows);
+        if (key != null) newestOfKey.put(key, stamp);
+        needed = Math.max(needed, stamp + 1);
+        for (Object value : row) bytes += value instanceof CharSequence text ? 17 + 3L * text.length() : 17;
+    }
+
+    /** The writer's own batch comes last. A relayed one is its source's last, so that the site waits only for the writer. */
+    List<Batch> cut(long until, boolean last) {
+        var batches = new ArrayList<Batch>();
+        relayed.forEach((name, rows) -> {
+            long first = rows.longs(0).get(0);
+            long newest = first;
+            for (int row = 1; row < rows.size(); row++)
+                newest = Math.max(newest, rows.longs(0).get(row));
+            batches.add(Batch.of(name, first, newest + 1, true, rows));
+        });
+        batches.add(Batch.of(source, from, until, last, own));
+        own.truncate(0);
+        relayed.clear();
+        newestOfKey.clear();
+        bytes = 0;
+        startAt(until);
+        return batches;
+    }
+}

@@ -1,0 +1,161 @@
+package dev.braid.client;
+
+import dev.braid.client.IngestEndpoint.Outcome;
+import dev.braid.client.SendSchedule.Offer;
+import dev.braid.frame.Batch;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link SendSchedule} for the threads that wait on one source's batches. Each request has a thread of its own. */
+final class SourceQueue {
+    private static final int LEAST_HEDGE_MILLIS = 50;
+    private static final long TRIO_CHECK_MILLIS = 60_000;
+
+    private final class Delivery {
+        final Batch batch;
+        final Condition changed = lock.newCondition();
+        final Set<URI> refusing = new HashSet<>();
+        final Set<URI> failing = new HashSet<>();
+        final Queue<IOException> troubles = new ArrayDeque<>();
+
+        @Nullable
+        Receipt receipt;
+
+        @Nullable
+        RefusedException refusal;
+
+        Delivery(Batch batch) {
+            this.batch = batch;
+        }
+    }
+
+    private final IngestEndpoint endpoint;
+    private final boolean followsReceipts;
+    private final ReentrantLock lock = new ReentrantLock();
+    private final SendSchedule<URI, Delivery> schedule;
+
+    /** The first of these keeps the schedule's timer. */
+    private final Queue<Delivery> waiting = new ArrayDeque<>();
+
+    private long nextTrioCheckMillis = Long.MIN_VALUE;
+
+    SourceQueue(IngestEndpoint endpoint, int mostInFlight, boolean followsReceipts) {
+        this.endpoint = endpoint;
+        this.followsReceipts = followsReceipts;
+        schedule = new SendSchedule<>(
+                endpoint.nodes.addresses(),
+                mostInFlight,
+                LEAST_HEDGE_MILLIS,
+                endpoint.failoverMillis,
+                new SplittableRandom());
+    }
+
+    Receipt send(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
+        var delivery = new Delivery(batch);
+        lock.lock();
+        try {
+            waiting.add(delivery);
+            schedule.add(delivery, batch.from());
+            startWhatIsDue();
+            while (true) {
+                if (delivery.troubles.poll() instanceof IOException cause) tellUnlocked(trouble, cause);
+                else if (delivery.receipt instanceof Receipt receipt) return receipt;
+                else if (delivery.refusal instanceof RefusedException refusal) throw refusal;
+                else await(delivery);
+            }
+        } finally {
+            waiting.remove(delivery);
+            schedule.remove(delivery);
+            startWhatIsDue();
+            lock.unlock();
+        }
+    }
+
+    private void await(Delivery delivery) throws InterruptedException {
+        if (!delivery.equals(waiting.peek()) || schedule.wakeMillis() == SendSchedule.NEVER) delivery.changed.await();
+        else if (!delivery.changed.await(schedule.wakeMillis() - nowMillis(), TimeUnit.MILLISECONDS)) startWhatIsDue();
+    }
+
+    private void tellUnlocked(Consumer<IOException> trouble, IOException cause) {
+        lock.unlock();
+        try {
+            trouble.accept(cause);
+        } finally {
+            lock.lock();
+        }
+    }
+
+    private void startWhatIsDue() {
+        while (schedule.next(nowMillis()) instanceof Offer<URI, Delivery> offer)
+            Thread.startVirtualThread(() -> attempt(offer));
+        if (waiting.peek() instanceof Delivery timekeeper) timekeeper.changed.signal();
+    }
+
+    private void attempt(Offer<URI, Delivery> offer) {
+        Delivery delivery = offer.batch();
+        Outcome outcome = endpoint.post(offer.node(), delivery.batch);
+        locked(() -> {
+            switch (outcome) {
+                case Outcome.Saved(Receipt receipt, List<String> trio) -> {
+                    schedule.saved(offer, nowMillis());
+                    if (delivery.receipt == null) delivery.receipt = receipt;
+                    if (followsReceipts && !trio.isEmpty() && nowMillis() >= nextTrioCheckMillis) {
+                        nextTrioCheckMillis = nowMillis() + TRIO_CHECK_MILLIS;
+                        Thread.startVirtualThread(() -> moveTo(trio));
+                    }
+                }
+                case Outcome.Failed failed -> failed(offer, failed);
+            }
+            delivery.changed.signal();
+        });
+    }
+
+    private void failed(Offer<URI, Delivery> offer, Outcome.Failed failed) {
+        Delivery delivery = offer.batch();
+        List<URI> given = endpoint.nodes.addresses();
+        schedule.failed(offer, nowMillis(), failed.overloaded(), failed.retryAfterMillis());
+        if (failed.cause() instanceof RefusedException refusal) {
+            delivery.refusing.add(offer.node());
+            if (refusal.blamesContent() || delivery.refusing.containsAll(given)) {
+                delivery.refusal = refusal;
+                schedule.remove(delivery);
+                return;
+            }
+        }
+        delivery.troubles.add(failed.cause());
+        // A trio that a receipt named may have been replaced since, which the given nodes would know.
+        if (failed.retryAfterMillis() == 0) delivery.failing.add(offer.node());
+        if (delivery.failing.containsAll(schedule.nodes())) schedule.use(given);
+    }
+
+    private void moveTo(List<String> trio) {
+        List<URI> usable =
+                trio.stream().filter(endpoint::canUse).map(URI::create).toList();
+        if (usable.size() > 1) locked(() -> schedule.use(usable));
+    }
+
+    private void locked(Runnable change) {
+        lock.lock();
+        try {
+            change.run();
+            startWhatIsDue();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static long nowMillis() {
+        return System.nanoTime() / 1_000_000;
+    }
+}

@@ -1,0 +1,171 @@
+package dev.braid.client;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a spool's files, the oldest first and a few at a time, and takes each out once it is saved or can never be. */
+final class SpoolSender implements AutoCloseable {
+    private static final int MOST_SHIFTS = 20;
+
+    private final Spool spool;
+    private final Schema schema;
+    private final BatchSender sender;
+    private final StreamWriter.Listener listener;
+    private final Runnable onChange;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    private volatile boolean stopped;
+    private volatile long awaitedUntil = Long.MIN_VALUE;
+    private volatile @Nullable IOException failure;
+
+    /** @param onChange runs whenever a file is settled or sending stops */
+    SpoolSender(Spool spool, Schema schema, BatchSender sender, StreamWriter.Listener listener, Runnable onChange) {
+        this.spool = spool;
+        this.schema = schema;
+        this.sender = sender;
+        this.listener = listener;
+        this.onChange = onChange;
+    }
+
+    void start() {
+        for (int i = 0; i < SendSchedule.MOST_IN_FLIGHT; i++) threads.execute(this::deliverAll);
+    }
+
+    /** Why a batch was set aside, the listener failed, or sending has stopped. */
+    @Nullable
+    IOException failure() {
+        return failure;
+    }
+
+    boolean isStopped() {
+        return stopped;
+    }
+
+    /** The end of the newest batch that reached a window which was still open, so that the site waits for the next. */
+    long awaitedUntil() {
+        return awaitedUntil;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+        threads.close();
+    }
+
+    private void deliverAll() {
+        try {
+            while (true) {
+                deliver(spool.take());
+                onChange.run();
+            }
+        } catch (IOException e) {
+            if (!threads.isShutdown()) failure = e;
+            stopped = true;
+            onChange.run();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /**
+     * The writer's own batch goes after those that it relays, which keeps their windows open until they are saved. A batch
+     * that can never be saved is reported, and doesn't hold up the others.
+     */
+    private void deliver(Path file) throws IOException, InterruptedException {
+        try {
+            List<Batch> batches = Spool.read(file);
+            RefusedException refusal = relayAll(batches.subList(0, batches.size() - 1));
+            if (refusal != null && !refusal.blamesContent()) throw refusal;
+            sendOwn(batches.getLast());
+            if (refusal != null) throw refusal;
+            spool.remove(file);
+        } catch (MalformedException damaged) {
+            failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file));
+        } catch (RefusedException refusal) {
+            if (!refusal.blamesContent()) throw refusal;
+            failure = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
+        }
+    }
+
+    private void sendOwn(Batch batch) throws RefusedException, InterruptedException {
+        try {
+            Receipt receipt = sender.send(batch, this::delayed);
+            synchronized (this) {
+                if (receipt.openFrom() <= batch.until()) awaitedUntil = Math.max(awaitedUntil, batch.until());
+            }
+            tell(() -> listener.saved(batch, receipt));
+        } catch (RefusedException refusal) {
+            // An empty last batch only ends a wait, and there is none if its time is already covered or has expired.
+            boolean needless =
+                    batch.last() && batch.rowCount() == 0 && (refusal.status() == 409 || refusal.status() == 422);
+            if (!needless) throw refusal;
+        }
+    }
+
+    /** Returns the worst refusal, if any. */
+    private @Nullable RefusedException relayAll(List<Batch> batches) throws InterruptedException {
+        var slots = new Semaphore(BatchSender.MOST_RELAYED_IN_FLIGHT);
+        List<Callable<@Nullable RefusedException>> tasks = batches.stream()
+                .<Callable<@Nullable RefusedException>>map(batch -> () -> {
+                    slots.acquire();
+                    try {
+                        return relay(batch);
+                    } finally {
+                        slots.release();
+                    }
+                })
+                .toList();
+        RefusedException worst = null;
+        try (var helpers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (var result : helpers.invokeAll(tasks))
+                if (result.resultNow() instanceof RefusedException refusal && (worst == null || worst.blamesContent()))
+                    worst = refusal;
+        }
+        return worst;
+    }
+
+    /**
+     * Another writer may relay the same source in the same millisecond, and then this batch moves on by one. A later run
+     * takes the same steps, so it can't save the rows twice.
+     */
+    private @Nullable RefusedException relay(Batch first) throws InterruptedException {
+        for (int shift = 0; ; shift++) {
+            Batch batch = shift == 0 ? first : shifted(first, shift);
+            try {
+                Receipt receipt = sender.relay(batch, this::delayed);
+                tell(() -> listener.saved(batch, receipt));
+                return null;
+            } catch (RefusedException refusal) {
+                if (refusal.status() != 409 || shift == MOST_SHIFTS) return refusal;
+            }
+        }
+    }
+
+    private Batch shifted(Batch batch, int millis) {
+        var rows = new Rows(schema);
+        batch.appendTo(rows);
+        for (int row = 0; row < rows.size(); row++) rows.longs(0).values()[row] += millis;
+        return Batch.of(batch.source(), batch.from() + millis, batch.until() + millis, true, rows);
+    }
+
+    private void delayed(IOException cause) {
+        tell(() -> listener.delayed(cause));
+    }
+
+    private void tell(Runnable news) {
+        try {
+            news.run();
+        } catch (RuntimeException bug) {
+            failure = new IOException("the listener failed: " + bug, bug);
+        }
+    }
+}
