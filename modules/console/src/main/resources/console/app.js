@@ -1,5 +1,6 @@
 import { addressOf, readPlace } from './data/address.js';
 import { messageOf } from './data/cluster.js';
+import { Connections } from './data/connections.js';
 import { Feed } from './data/feed.js';
 import { recallLab } from './data/lab.js';
 import { Poll } from './data/poll.js';
@@ -25,6 +26,7 @@ export class App {
   /** @type {Map<string, Feed | Poll<any>>} */
   #sources = new Map();
   #asked = new Set();
+  #connections;
   #draw;
   #ticker = setInterval(() => this.refresh(), TICK_MS);
   /** @type {ReturnType<typeof setTimeout> | undefined} */
@@ -39,6 +41,7 @@ export class App {
   constructor(cluster, draw, leave) {
     this.cluster = cluster;
     this.leave = leave;
+    this.#connections = new Connections(cluster);
     this.#draw = draw;
     cluster.onSignedOut = (reason) => this.#closed || leave(reason);
     this.refresh();
@@ -110,7 +113,13 @@ export class App {
     this.#closed = true;
     clearInterval(this.#ticker);
     clearTimeout(this.#pending);
+    this.suspend();
+  }
+
+  /** Stops all requests until the next drawing. */
+  suspend() {
     for (const source of this.#sources.values()) source.stop();
+    this.#connections.follow([]);
   }
 
   /** At once, as typing needs. Otherwise `refresh` gathers several changes into one drawing. */
@@ -118,10 +127,8 @@ export class App {
     clearTimeout(this.#pending);
     this.#pending = undefined;
     this.place = readPlace();
-    if (document.hidden) {
-      for (const source of this.#sources.values()) source.stop();
-      return;
-    }
+    if (this.#closed) return;
+    if (document.hidden) return this.suspend();
     this.#asked.clear();
     this.poll('session', 30, () => this.cluster.checkSession());
     this.#draw(this);
@@ -130,6 +137,7 @@ export class App {
       source.stop();
       this.#sources.delete(key);
     }
+    if (!this.#closed) this.#connections.follow([...this.#sources.values()].filter((source) => source instanceof Feed));
   }
 
   /** @template {Feed | Poll<any>} S @param {string} key @param {() => S} create @returns {S} */

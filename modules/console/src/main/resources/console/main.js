@@ -45,4 +45,5 @@ addEventListener('hashchange', () => {
   else app?.refresh();
 });
 document.addEventListener('visibilitychange', () => app?.refresh());
+addEventListener('pagehide', () => app?.suspend());
 enter(tokenFromLink());

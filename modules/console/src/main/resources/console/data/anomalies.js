@@ -7,6 +7,7 @@
  * @property {string} prefix
  * @property {number} score summed over the span
  * @property {Row} worst its row in the span's worst second
+ * @property {number} worstAt that second
  * @property {Map<number, number>} scores by window, over all the history given
  */
 
@@ -19,18 +20,20 @@ export function rank(history, from) {
   /** @type {Map<string, Anomaly>} */
   const paths = new Map();
   const keyOf = (/** @type {Row} */ row) => `${row.prefix} ${row.region}`;
-  for (const row of history.flatMap(({ window, rows }) => (window >= from ? rows : []))) {
-    const path = paths.get(keyOf(row)) ?? {
-      region: String(row.region),
-      prefix: String(row.prefix),
-      score: 0,
-      worst: row,
-      scores: new Map(),
-    };
-    path.score += Number(row.score);
-    if (Number(row.score) > Number(path.worst.score)) path.worst = row;
-    paths.set(keyOf(row), path);
-  }
+  for (const { window, rows } of history.filter((result) => result.window >= from))
+    for (const row of rows) {
+      const path = paths.get(keyOf(row)) ?? {
+        region: String(row.region),
+        prefix: String(row.prefix),
+        score: 0,
+        worst: row,
+        worstAt: window,
+        scores: new Map(),
+      };
+      path.score += Number(row.score);
+      if (Number(row.score) > Number(path.worst.score)) Object.assign(path, { worst: row, worstAt: window });
+      paths.set(keyOf(row), path);
+    }
   for (const { window, rows } of history)
     for (const row of rows) paths.get(keyOf(row))?.scores.set(window, Number(row.score));
   return [...paths.values()].sort((a, b) => b.score - a.score);

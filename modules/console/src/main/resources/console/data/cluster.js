@@ -1,9 +1,13 @@
+import { RETRY_MS, sleep } from './events.js';
+
 /** @import { Session } from './replies.js' */
 
 const READ_TIMEOUT_MS = 6000;
 const CHANGE_TIMEOUT_MS = 45_000;
 /** Counted no further, so that a gateway that was down for long gets its turn again. */
 const MOST_FAILURES = 3;
+/** Set while the browser holds the cookie of a login that its user has ended. */
+const SIGNED_OUT = `braid.signed-out.${new URL('.', location.href).pathname}`;
 
 /** A node's answer that says no. */
 export class Refusal extends Error {
@@ -72,7 +76,12 @@ export class Cluster {
   static async open(token) {
     const cluster = new Cluster();
     if (token && !/^[!-~]+$/.test(token)) throw new Error('that is not a token');
+    if (!token && localStorage.getItem(SIGNED_OUT)) {
+      cluster.signOut();
+      throw new Refusal(401, {});
+    }
     await cluster.#askForSession(token ? { method: 'POST', headers: { Authorization: `Bearer ${token}` } } : {});
+    localStorage.removeItem(SIGNED_OUT);
     return cluster;
   }
 
@@ -90,17 +99,28 @@ export class Cluster {
     return Date.now() + this.#clockOffsetMs;
   }
 
-  checkSession() {
+  /** Only the page's own gateway can remove the cookie. Until it does, no page of this browser uses it. */
+  async signOut() {
+    localStorage.setItem(SIGNED_OUT, 'yes');
+    while (localStorage.getItem(SIGNED_OUT))
+      await this.change('DELETE', 'session').then(
+        () => localStorage.removeItem(SIGNED_OUT),
+        () => sleep(4 * RETRY_MS),
+      );
+  }
+
+  async checkSession() {
+    if (localStorage.getItem(SIGNED_OUT)) return this.onSignedOut('');
     return this.#minding(this.#askForSession({}));
   }
 
   /**
-   * Browsers allow six connections to a host, counted apart for requests with and without cookies. Streams go without,
-   * so that however many are open, pages and changes still get through.
+   * Browsers allow six connections to a host, counted apart for requests with and without cookies. Live streams go
+   * without, so that however many are open, pages, history and changes still get through.
    * @param {Gateway} gateway @param {string} path @param {AbortSignal} signal
    */
-  stream(gateway, path, signal) {
-    return this.#get(gateway, path, { signal, credentials: 'omit' });
+  live(gateway, path, signal) {
+    return this.get(gateway, path, { signal, credentials: 'omit' });
   }
 
   /** From whichever gateway answers. @param {string} path */
@@ -108,7 +128,7 @@ export class Cluster {
     let failure;
     for (const gateway of this.gateways) {
       try {
-        const response = await this.#get(gateway, path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+        const response = await this.get(gateway, path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
         return await response.json();
       } catch (error) {
         if (error instanceof Refusal && error.isFinal) throw error;
@@ -132,7 +152,7 @@ export class Cluster {
   }
 
   /** @param {Gateway} gateway @param {string} path @param {RequestInit} options */
-  #get(gateway, path, options) {
+  get(gateway, path, options) {
     const headers = { Authorization: `Bearer ${this.session.read_token}` };
     const response = request(new URL(`v1/${path}`, gateway.base), { headers, ...options });
     // Another address may lead to some other cluster, whose refusal says nothing about this login.

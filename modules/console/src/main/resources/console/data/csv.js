@@ -3,7 +3,7 @@
 const NUMBER = /^-?\d+(\.\d+)?(e[+-]?\d+)?$/i;
 const FORMULA = /^(\s*[=+\-@＝＋－＠]|[\t\r\n])/;
 
-/** @param {string[]} columns @param {Result[]} results */
+/** @param {string[]} columns @param {Pick<Result, 'window' | 'rows'>[]} results */
 export function toCsv(columns, results) {
   const lines = results.flatMap(({ window, rows }) =>
     rows.map((row) => [new Date(window * 1000).toISOString(), ...columns.map((column) => row[column] ?? null)]),

@@ -2,6 +2,10 @@ import { parseExactly } from './json.js';
 
 /** Gateways send something at least once a second. */
 export const SILENCE_MS = 3000;
+export const RETRY_MS = 500;
+
+/** @param {number} millis @returns {Promise<void>} */
+export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
 
 /**
  * Reads a gateway's server-sent events until the stream ends or falls silent. EventSource can't do this: it sends no

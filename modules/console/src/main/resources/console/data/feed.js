@@ -1,27 +1,27 @@
 import { Refusal } from './cluster.js';
-import { readEvents, SILENCE_MS } from './events.js';
+import { RETRY_MS, readEvents, SILENCE_MS, sleep } from './events.js';
 import { Windows } from './windows.js';
 
 /** @import { Cluster, Gateway } from './cluster.js' */
 
-const RETRY_MS = 500;
 /** After a longer break, the present matters more than what was missed, which history still has. */
 const LONGEST_REPLAY_SECONDS = 300;
 
-/** @typedef {{gateway?: Gateway, heardAt: number, waitingFor: string[]}} Line */
+/**
+ * What one gateway says of this query. A subscription that doesn't resume begins with a window that was ready before
+ * the page asked, so that window is not timed.
+ * @typedef {{gateway: Gateway, heardAt: number, waitingFor: string[], timed: boolean, after: number}} Subscription
+ */
 
-/** @param {number} millis */
-const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));
-
-/** A query's results, from two gateways at once. */
+/** A query's results: the live ones that `Connections` hands it from two gateways, and the history that is wanted. */
 export class Feed {
   windows = new Windows();
   /** Why the gateways refuse or ended the stream, if they do. */
   refusal = '';
   startedAt = 0;
 
-  /** @type {Line[]} */
-  #lines = [];
+  /** @type {Map<Gateway, Subscription>} */
+  #subscriptions = new Map();
   /** @type {AbortController | undefined} */
   #running;
   #followsOn = false;
@@ -34,11 +34,17 @@ export class Feed {
     this.#cluster = cluster;
     this.query = query;
     this.#onChange = onChange;
+    // Only this browser knows when a window reached it, so it keeps that through a reload.
+    this.windows.arrivals = new Map(JSON.parse(sessionStorage.getItem(this.#arrivalsKey) ?? '[]'));
   }
 
-  /** The connections that are alive. */
+  get #arrivalsKey() {
+    return `braid.arrivals.${this.query}`;
+  }
+
+  /** The subscriptions that are alive. */
   get heard() {
-    return this.#lines.filter((line) => line.gateway && this.#cluster.now() - line.heardAt < SILENCE_MS);
+    return [...this.#subscriptions.values()].filter(({ heardAt }) => this.#cluster.now() - heardAt < SILENCE_MS);
   }
 
   start() {
@@ -46,13 +52,15 @@ export class Feed {
     this.#running = new AbortController();
     this.startedAt = this.#cluster.now();
     this.#followsOn = false;
-    this.#lines = [0, 1].map(() => ({ heardAt: 0, waitingFor: [] }));
-    for (const line of this.#lines) this.#keepListening(line, this.#running.signal);
   }
 
   stop() {
     this.#running?.abort();
     this.#running = undefined;
+    this.#subscriptions.clear();
+    // The storage is small, so it gets only the marks that matter.
+    const late = [...this.windows.arrivals].filter(([, arrival]) => arrival.late);
+    if (late.length) sessionStorage.setItem(this.#arrivalsKey, JSON.stringify(late));
   }
 
   /** Keeps these windows, and fetches those that aren't here. @param {number} from @param {number} to */
@@ -62,58 +70,51 @@ export class Feed {
     if (missing && !this.#loading && this.#running) this.#load(missing.from, missing.to, this.#running.signal);
   }
 
-  /** @param {Line} line @param {AbortSignal} stop */
-  async #keepListening(line, stop) {
-    while (!stop.aborted) {
-      const gateway = this.#cluster.gateways.find((free) => this.#lines.every((other) => other.gateway !== free));
-      if (gateway) {
-        line.gateway = gateway;
-        await this.#listen(line, gateway, stop).catch((error) => this.#onFailure(error, gateway, stop));
-        line.gateway = undefined;
-        line.heardAt = 0;
-        this.#onChange();
-      }
-      await sleep(RETRY_MS * Math.max(1, gateway?.failures ?? 0, this.refusal ? 4 : 0));
-    }
+  /** @param {Gateway} gateway @returns {string} this query's part of the request */
+  subscribe(gateway) {
+    const after = this.windows.newest ?? 0;
+    const resumes = this.#followsOn && this.#cluster.now() / 1000 - after < LONGEST_REPLAY_SECONDS;
+    const earlier = this.#subscriptions.get(gateway);
+    this.#subscriptions.set(gateway, { gateway, heardAt: 0, waitingFor: [], ...earlier, timed: resumes, after });
+    return resumes ? `${this.query}:${after + 1}` : this.query;
   }
 
-  /** @param {Line} line @param {Gateway} gateway @param {AbortSignal} stop */
-  async #listen(line, gateway, stop) {
-    const newest = this.windows.newest ?? 0;
-    const resumes = this.#followsOn && this.#cluster.now() / 1000 - newest < LONGEST_REPLAY_SECONDS;
-    // A stream that doesn't resume begins with a window that was ready before the page asked.
-    let timed = resumes;
-    for await (const { type, data } of this.#events(gateway, resumes ? newest + 1 : undefined, stop)) {
-      gateway.answered();
-      line.heardAt = this.#cluster.now();
-      if (type === 'end') throw new Refusal(410, data);
-      if (type === 'status') line.waitingFor = data.waiting_for;
-      if (type !== 'window') continue;
-      if (data.window > newest) this.refusal = '';
-      this.windows.add(data, timed ? line.heardAt : undefined);
-      timed = this.#followsOn = true;
-      this.#onChange();
-    }
+  /** @param {Gateway} gateway */
+  disconnected(gateway) {
+    this.#subscriptions.delete(gateway);
+    this.#onChange();
   }
 
-  /** @param {unknown} error @param {Gateway} gateway @param {AbortSignal} stop */
-  #onFailure(error, gateway, stop) {
-    if (stop.aborted) return;
-    if (!(error instanceof Refusal && error.isFinal) || error.status === 401) {
-      gateway.failed();
-    } else if (!this.heard.some((line) => line.gateway !== gateway)) {
-      this.refusal = error.message;
-      this.#followsOn = false;
-    }
+  /** @param {Gateway} gateway @param {{type: string, data: any}} event */
+  receive(gateway, { type, data }) {
+    const subscription = this.#subscriptions.get(gateway);
+    if (!subscription) return;
+    subscription.heardAt = this.#cluster.now();
+    if (type === 'status') subscription.waitingFor = data.waiting_for;
+    if (type === 'end') this.#end(gateway, data.error);
+    if (type !== 'window') return;
+    if (data.window > subscription.after) this.refusal = '';
+    this.windows.add(data, subscription.timed ? subscription.heardAt : undefined);
+    subscription.timed = this.#followsOn = true;
+    this.#onChange();
+  }
+
+  /** @param {Gateway} gateway @param {string} reason */
+  #end(gateway, reason) {
+    this.disconnected(gateway);
+    if (this.heard.length) return;
+    this.refusal = reason;
+    this.#followsOn = false;
   }
 
   /** @param {number} from @param {number} to @param {AbortSignal} stop */
   async #load(from, to, stop) {
-    const gateway = this.heard[0]?.gateway ?? this.#cluster.gateways[0];
+    const gateway = this.#cluster.gateways[0];
     if (!gateway) return;
     this.#loading = true;
+    const path = `queries/${encodeURIComponent(this.query)}/windows?from=${from}`;
     try {
-      for await (const { type, data } of this.#events(gateway, from, stop)) {
+      for await (const { type, data } of readEvents((signal) => this.#cluster.get(gateway, path, { signal }), stop)) {
         if (type === 'end') throw new Refusal(410, data);
         if (type !== 'window') continue;
         this.windows.add(data);
@@ -126,11 +127,5 @@ export class Feed {
     }
     this.#loading = false;
     this.#onChange();
-  }
-
-  /** @param {Gateway} gateway @param {number | undefined} from @param {AbortSignal} stop */
-  #events(gateway, from, stop) {
-    const path = `queries/${encodeURIComponent(this.query)}/windows${from === undefined ? '' : `?from=${from}`}`;
-    return readEvents((signal) => this.#cluster.stream(gateway, path, signal), stop);
   }
 }

@@ -6,7 +6,8 @@
  * @typedef {{name: string, type: string}} Column
  * @typedef {{name: string, columns: Column[]}} Stream
  * @typedef {{name: string, state: string, stopped_because: string | null, columns: Column[], sql: string}} Query
- * @typedef {{window: number, late: boolean, missing_sources: number, left_out_sites?: string[], rows: Row[]}} Result
+ * @typedef {{window: number, late: boolean, missing_sources: number, left_out_sites?: string[], more_rows?: number,
+ *   rows: Row[]}} Result
  * @typedef {{name: string, role: string, read_token: string, node: string, other_gateways: string[],
  *   server_time: number}} Session
  * @typedef {{code: string, problem: string, affects: string, advice: string}} Problem

@@ -1,6 +1,8 @@
 import { rank } from '../data/anomalies.js';
 import { rowFilter } from '../data/filters.js';
+import { freshness } from '../data/freshness.js';
 import { html, nothing } from '../libraries.js';
+import { exportRanking, exportRows } from './export.js';
 import { choice, filterBar } from './filter-bar.js';
 import { prefixPanel } from './prefix.js';
 import { ranking } from './ranking.js';
@@ -50,10 +52,17 @@ function dashboard(app, query) {
   const sites = app.page('network', 60).value?.sites ?? [];
   const health = regionHealth(app, last);
   const names = [...new Set([...sites.map((site) => site.region), ...all.map((anomaly) => anomaly.region)])].sort();
-  const regions = { names, sites, health, history, anomalies: all, window: last };
+  const outdated = app.place.at === undefined && freshness(feed, app.cluster.now()).state === 'stale';
+  const known = Boolean(feed.windows.get(window)) && !outdated;
+  const regions = { names, sites, health, history, anomalies: all, window: last, known };
   const measured = health?.rows.length !== 0;
 
   const incomplete = (feed.windows.missing()?.to ?? -1) > last - span;
+  const results = incomplete ? [] : feed.windows.between(last - span + 1, last);
+  const exports =
+    span === 1
+      ? exportRows(app, 'Export CSV', query, results)
+      : [exportRanking(query, results, listed), exportRows(app, 'Export each second', query, results)];
 
   let emptiness = 'No anomalies.';
   if (!feed.windows.get(window)) emptiness = absence(feed, window);
@@ -68,7 +77,7 @@ function dashboard(app, query) {
           <h2>Anomalies ${incomplete ? html`<small>Some seconds are still loading</small>` : nothing}</h2>
           ${choice(app, 'span', 'Span', SPANS)}
         </header>
-        ${filterBar(app, query, incomplete ? [] : feed.windows.between(last - span + 1, last), names)}
+        ${filterBar(app, query.columns, names, exports)}
         ${listed.length ? ranking(app, listed, last, span) : html`<p class="placeholder">${emptiness}</p>`}
       </section>
       <div class="stack">

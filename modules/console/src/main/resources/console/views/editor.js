@@ -1,5 +1,5 @@
-import { addressOf } from '../data/address.js';
 import { messageOf, Refusal } from '../data/cluster.js';
+import { draft, draftsSetAside, markSaved, openDraft, setDraft } from '../data/drafts.js';
 import { html, live } from '../libraries.js';
 import { entered, sentence } from './format.js';
 import { highlight, wordAt } from './sql-text.js';
@@ -7,15 +7,7 @@ import { highlight, wordAt } from './sql-text.js';
 /** @import { App } from '../app.js' */
 /** @import { Explanation, Query, Stream } from '../data/replies.js' */
 
-const DRAFT = 'braid.draft';
 const TYPING_PAUSE_MS = 600;
-const EXAMPLE = `-- A query runs once a second, on the rows of that second.
-CREATE QUERY loss_by_site AS
-SELECT site, COUNT(*) AS sent, COUNT(*) - COUNT(rtt_us) AS lost
-FROM measurements
-GROUP BY site
-ORDER BY lost DESC, site;
-`;
 
 /**
  * What the cluster said of one version of the text.
@@ -28,12 +20,11 @@ let scheduled;
 let timer;
 let submitting = false;
 
-const draft = () => sessionStorage.getItem(DRAFT) ?? EXAMPLE;
-
 /** Opens a running query in the editor. @param {App} app @param {Query} query */
 export function edit(app, query) {
-  sessionStorage.setItem(DRAFT, query.sql.replace(/^CREATE\s+QUERY/im, 'CREATE OR REPLACE QUERY'));
-  location.hash = addressOf({ view: 'sql' });
+  openDraft(query.sql.replace(/^CREATE\s+QUERY/im, 'CREATE OR REPLACE QUERY'));
+  markSaved(draft());
+  app.go({ view: 'sql' });
   app.refresh();
 }
 
@@ -44,7 +35,7 @@ export function editorView(app) {
   if (allowed && sql !== scheduled) checkSoon(app, sql);
   const current = verdict?.sql === sql ? verdict : undefined;
   const type = (/** @type {Event} */ event) => {
-    sessionStorage.setItem(DRAFT, entered(event));
+    setDraft(entered(event));
     app.redraw();
   };
   const press = (/** @type {KeyboardEvent} */ event) => {
@@ -60,6 +51,7 @@ export function editorView(app) {
             <span class="hint">${allowed ? 'Checked as you type. Ctrl+Enter runs it.' : 'Checking and running SQL need the role analyst.'}</span>
             <button class="primary" ?disabled=${!allowed || submitting} @click=${() => submit(app)}>${submitting ? 'Starting…' : 'Run'}</button>
           </header>
+          ${draftsSetAside().map((text) => setAside(app, text))}
           <div class="editor">
             <pre class="gutter" aria-hidden="true">${sql
               .split('\n')
@@ -77,6 +69,22 @@ export function editorView(app) {
         ${current?.queries?.map(plan)}
       </div>
     </div>`;
+}
+
+/** @param {App} app @param {string} sql */
+function setAside(app, sql) {
+  const restore = () => {
+    openDraft(sql);
+    app.redraw();
+  };
+  return html`
+    <p class="foot draft"><button @click=${restore}>Restore</button>
+      <span class="hint">Your unsaved draft:</span> <code>${sql}</code></p>`;
+}
+
+/** Where this user's scripts go. Only an admin's may declare streams. @param {App} app */
+function scriptPath(app) {
+  return app.cluster.session.role === 'admin' ? 'sql' : 'queries';
 }
 
 /** @param {typeof verdict} current */
@@ -106,7 +114,7 @@ function checkSoon(app, sql) {
   clearTimeout(timer);
   if (!sql.trim()) return;
   timer = setTimeout(async () => {
-    const outcome = await app.cluster.change('POST', 'explain', sql).catch(refusalOf);
+    const outcome = await app.cluster.change('POST', `${scriptPath(app)}?dry_run=true`, sql).catch(refusalOf);
     if (sql === draft()) verdict = { sql, ...outcome };
     app.refresh();
   }, TYPING_PAUSE_MS);
@@ -119,9 +127,9 @@ async function submit(app) {
   submitting = true;
   app.refresh();
   try {
-    const path = app.cluster.session.role === 'admin' ? 'sql' : 'queries';
-    const { queries, definitions } = await app.changeQueries('POST', path, sql);
-    if (queries.length) location.hash = addressOf({ view: 'queries', query: queries.at(-1).name });
+    const { queries, definitions } = await app.changeQueries('POST', scriptPath(app), sql);
+    markSaved(sql);
+    if (queries.length) app.go({ view: 'queries', query: queries.at(-1).name, at: undefined });
     else app.attempt(async () => `Declared ${definitions.join(', ')}`);
   } catch (error) {
     clearTimeout(timer);

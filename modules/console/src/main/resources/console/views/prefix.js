@@ -8,7 +8,6 @@ import { clock, plural } from './format.js';
 /** @import { Result, Row } from '../data/replies.js' */
 
 const CHART_SECONDS = 180;
-const MOST_CHANGES = 4;
 const COLOURS = ['#3d9bff', '#f2913b', '#2fbf8f', '#d873c4', '#bfae2a', '#3fc1d8', '#9b8cff', '#ee6a6a'];
 
 /**
@@ -64,9 +63,9 @@ export function prefixPanel(app, history, regions, last) {
       ${timeChart('Loss', { unit: '%', height: 80, leastTop: 10, windows, series: loss })}
       <p class="hint foot">
         ${recorded ? `Recorded by the query ${recordingName(prefix)}.` : 'Only seconds in which it was listed.'}
-        ${changes.length ? '' : routing(listed)}
+        ${changes.length ? `${plural(changes.length, 'routing change')} in these charts, newest first:` : routing(listed)}
       </p>
-      ${changes.length ? html`<ul class="changes">${changes.slice(-MOST_CHANGES).map(routeChange)}</ul>` : nothing}
+      ${changes.length ? html`<ul class="changes" tabindex="0" aria-label="Routing changes">${changes.toReversed().map(routeChange)}</ul>` : nothing}
     </section>`;
 }
 

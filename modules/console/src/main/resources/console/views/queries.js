@@ -1,7 +1,8 @@
-import { addressOf } from '../data/address.js';
+import { columnsOf } from '../data/columns.js';
 import { holdsAddresses, rowFilter } from '../data/filters.js';
 import { html, nothing } from '../libraries.js';
 import { edit } from './editor.js';
+import { exportRows } from './export.js';
 import { filterBar } from './filter-bar.js';
 import { count, plural, timestamp } from './format.js';
 import { highlight } from './sql-text.js';
@@ -25,7 +26,7 @@ export function queriesView(app) {
       <nav class="card list" aria-label="Queries">
         ${queries.map(
           (other) => html`
-            <a href=${addressOf({ view: 'queries', query: other.name, at: app.place.at })}
+            <a href=${app.link({ query: other.name })}
               aria-current=${other === query ? 'page' : nothing}>${other.name}
               ${other.state === 'running' ? nothing : html`<small>${other.state}</small>`}</a>`,
         )}
@@ -40,7 +41,8 @@ function results(app, query) {
   const window = app.place.at ?? feed.windows.newest;
   feed.want(window ?? 0, window ?? 0);
   const result = feed.windows.get(window);
-  const rows = result?.rows.filter(rowFilter(app.place, query.columns)) ?? [];
+  const columns = columnsOf(query, result ? [result] : []);
+  const rows = result?.rows.filter(rowFilter(app.place, columns)) ?? [];
   /** @type {Site[]} */
   const sites = app.page('network', 60).value?.sites ?? [];
   const regions = sites.map((site) => site.region);
@@ -52,8 +54,8 @@ function results(app, query) {
         ${app.cluster.mayWriteQueries ? actions(app, query) : nothing}
       </header>
       ${query.stopped_because ? html`<p class="failure foot">Stopped: ${query.stopped_because}</p>` : nothing}
-      ${filterBar(app, query, result ? [result] : [], regions)}
-      ${rows.length ? table(query.columns, rows, window) : html`<p class="placeholder">${result ? emptiness : absence(feed, window)}</p>`}
+      ${filterBar(app, columns, regions, exportRows(app, 'Export CSV', query, result ? [result] : []))}
+      ${rows.length ? table(columns, rows, window) : html`<p class="placeholder">${result ? emptiness : absence(feed, window)}</p>`}
       <details class="foot"><summary>SQL</summary><pre>${highlight(query.sql)}</pre></details>
     </section>`;
 }
@@ -73,7 +75,7 @@ function table(columns, rows, window) {
 /** @param {Column} column @param {Row} row */
 function cell(column, row) {
   const value = row[column.name] ?? null;
-  const text = value !== null && column.type === 'TIMESTAMP' ? timestamp(Number(value)) : String(value);
+  const text = typeof value === 'number' && column.type === 'TIMESTAMP' ? timestamp(value) : String(value);
   return html`<td class="${styleOf(column)} ${value === null ? 'null' : ''}">${text}</td>`;
 }
 

@@ -13,9 +13,14 @@ const TREND_WIDTH = 60;
 /** @param {App} app @param {Anomaly[]} anomalies @param {number} window @param {number} span */
 export function ranking(app, anomalies, window, span) {
   const trendSeconds = Math.max(LEAST_TREND_SECONDS, span);
+  // Rows change every second, so the page holds still for someone who goes through them with the keyboard.
+  const hold = (/** @type {FocusEvent} */ event) => {
+    const byKeyboard = event.target instanceof Element && event.target.matches(':focus-visible');
+    if (byKeyboard && app.place.at === undefined) app.adjust({ at: window });
+  };
   return html`
     <div class="scroll">
-      <table class="ranking" data-window=${window}>
+      <table class="ranking" data-window=${window} @focusin=${hold}>
         <thead>
           <tr>
             <th class="number">Score</th>

@@ -16,6 +16,7 @@ import { middleOf, sitePoints, worldMap } from './world-map.js';
  * @property {Result[]} history of the anomalies
  * @property {Anomaly[]} anomalies
  * @property {number} window
+ * @property {boolean} known whether the anomalies of the time shown have arrived
  */
 
 const MATRIX_SECONDS = 60;
@@ -46,17 +47,28 @@ export function regionMap(app, regions) {
 /** @param {App} app @param {Regions} regions @param {string} name @param {{x: number, y: number}} point */
 function bubble(app, regions, name, { x, y }) {
   const scores = regions.anomalies.flatMap(({ region, worst }) => (region === name ? Number(worst.score) : []));
-  const silent = regions.health && !healthOf(regions, name);
-  const calm = silent ? 'silent' : 'calm';
+  const { style, sign, words } = scores.length ? listed(scores) : unlisted(regions, name);
   const radius = 5.5 + Math.min(6, 1.3 * Math.sqrt(scores.length));
   return svg`
-    <a class="bubble ${scores.length ? gradeOf(Math.max(...scores)) : calm} ${name === app.place.region ? 'chosen' : ''}"
+    <a class="bubble ${style} ${name === app.place.region ? 'chosen' : ''}"
       href=${toggle(app, name)}>
-      <title>${name}: ${silent ? 'no data' : `${scores.length} listed`}</title>
+      <title>${name}: ${words}</title>
       <circle cx=${x} cy=${y} r=${radius}/>
-      <text class="figure" x=${x} y=${y}>${scores.length || (silent ? '∅' : '✓')}</text>
+      <text class="figure" x=${x} y=${y}>${sign}</text>
       <text x=${x} y=${y + radius + 5}>${name}</text>
     </a>`;
+}
+
+/** @param {number[]} scores */
+function listed(scores) {
+  return { style: gradeOf(Math.max(...scores)), sign: scores.length, words: `${scores.length} listed` };
+}
+
+/** A tick takes evidence: the region measured something, and none of it is listed. @param {Regions} regions @param {string} name */
+function unlisted(regions, name) {
+  if (!regions.known || !regions.health) return { style: 'silent', sign: '?', words: 'not known' };
+  if (!healthOf(regions, name)) return { style: 'silent', sign: '∅', words: 'no data' };
+  return { style: 'calm', sign: '✓', words: 'none listed' };
 }
 
 /** Each region's measurements now, and its worst score second by second. @param {App} app @param {Regions} regions */

@@ -1,4 +1,3 @@
-import { addressOf } from '../data/address.js';
 import { html, nothing } from '../libraries.js';
 import { anomaliesView } from './anomalies.js';
 import { editorView } from './editor.js';
@@ -27,7 +26,7 @@ export function shell(app) {
       <nav>
         ${VIEWS.map(
           (view) => html`
-            <a href=${addressOf({ view: view.name })} aria-current=${view === shown ? 'page' : nothing}>${view.title}</a>`,
+            <a href=${app.link({ view: view.name })} aria-current=${view === shown ? 'page' : nothing}>${view.title}</a>`,
         )}
       </nav>
       <span class="hint">${name === role ? role : `${name} · ${role}`}</span>
@@ -45,10 +44,7 @@ function notice({ notice }) {
 
 /** @param {App} app */
 function signOut(app) {
-  app.attempt(async () => {
-    await app.cluster.change('DELETE', 'session');
-    sessionStorage.clear();
-    app.leave('');
-    return 'Signed out';
-  });
+  app.leave('');
+  sessionStorage.clear();
+  app.cluster.signOut();
 }

@@ -2,7 +2,7 @@ import { freshness } from '../data/freshness.js';
 import { endOf } from '../data/windows.js';
 import { html, nothing } from '../libraries.js';
 import { delayStrip } from './delay-strip.js';
-import { clock, duration, entered, plural, timestamp } from './format.js';
+import { clock, count, duration, entered, plural, timestamp } from './format.js';
 
 /** @import { App } from '../app.js' */
 /** @import { Feed } from '../data/feed.js' */
@@ -66,17 +66,17 @@ function timeControls(app, feed) {
   return html`
     <div class="controls">
       <button aria-label="Previous second" @click=${step(-1)}>‹</button>
-      ${
+      <span class="moment">${
         at === undefined
           ? html`<time datetime=${timestamp(shown * 1000)}>${clock(shown)} <small>UTC</small></time>`
           : html`<input type="datetime-local" step="1" aria-label="Time in UTC" .value=${timestamp(at * 1000).slice(0, 19)}
               @change=${(/** @type {Event} */ event) => jump(app, entered(event))}><small>UTC</small>`
-      }
+      }</span>
       <button aria-label="Next second" ?disabled=${shown >= (feed.windows.newest ?? 0)} @click=${step(1)}>›</button>
       ${
         at === undefined
-          ? html`<button @click=${() => app.go({ at: shown })}>Pause</button>`
-          : html`<button class="primary" @click=${() => app.go({ at: undefined })}>Go live</button>`
+          ? html`<button class="pause" @click=${() => app.go({ at: shown })}>Pause</button>`
+          : html`<button class="pause primary" @click=${() => app.go({ at: undefined })}>Go live</button>`
       }
       <button @click=${() => share(app, shown)}>Share</button>
     </div>`;
@@ -114,10 +114,13 @@ function diagnosis(app, feed) {
 function caveats(app, feed) {
   const { at } = app.place;
   const result = feed.windows.get(at ?? feed.windows.newest);
+  const arrival = at === undefined ? undefined : feed.windows.arrivals.get(at);
   const remarks = [
     at !== undefined && `Below is ${clock(at)} UTC, ${duration(Math.max(0, app.cluster.now() / 1000 - at))} ago.`,
+    arrival?.late && `▲ This window came late, after ${count(Math.round(arrival.delayMs))} ms.`,
+    result?.more_rows && `It had ${plural(result.more_rows, 'more row')} than a result can hold.`,
     result?.missing_sources && `This window lacks ${plural(result.missing_sources, 'silent source')}.`,
-    result?.left_out_sites && `It leaves out the suspended sites ${result.left_out_sites.join(', ')}.`,
+    result?.left_out_sites && `It leaves out the sites ${result.left_out_sites.join(', ')}.`,
   ].filter(Boolean);
   return remarks.length ? html`<p class="remark">${remarks.join(' ')}</p>` : nothing;
 }

@@ -66,9 +66,9 @@ final class ConsolePage {
     }
 
     /** Without the header. */
-    List<String> export() throws IOException {
+    List<String> export(String button) throws IOException {
         List<String> lines = Files.readAllLines(
-                page.waitForDownload(() -> press("Export CSV")).path());
+                page.waitForDownload(() -> press(button)).path());
         return lines.subList(1, lines.size());
     }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -116,10 +117,13 @@ class ConsoleTest {
         shared.press("Record every second");
         shared.awaitText("Recorded by the query");
         shared.press("Go live");
-        probe.send("route_changes", """
-                {"source": "feed", "rows": [{"ts": %d, "prefix": "198.18.0.0/15", "kind": "announce", "origin_as": 4200000000}]}
-                """.formatted(System.currentTimeMillis() + 8000));
+        String change = """
+                {"ts": %d, "prefix": "198.18.0.0/15", "kind": "announce", "origin_as": 4200000000}
+                """.formatted(System.currentTimeMillis() + 8000);
+        probe.send("route_changes", "{\"source\": \"feed\", \"rows\": " + Collections.nCopies(12, change) + "}");
         shared.await(".changes:has-text('announce 198.18.0.0/15 from AS4200000000')");
+        shared.awaitText("12 routing changes");
+        assertThat(shared.page.locator(".changes li").count()).isEqualTo(12);
         shared.press("Stop recording");
         shared.awaitText("Only seconds in which it was listed");
     }
@@ -140,13 +144,121 @@ class ConsoleTest {
         tab.press("Run");
         tab.await(".rows td:text-is('9007199254740993')");
         assertThat(tab.page.locator(".rows td").allInnerTexts()).containsExactly(markup, "=1+1", "9007199254740993");
-        assertThat(tab.export()).singleElement().asString().endsWith(",\"'=1+1\",9007199254740993");
+        assertThat(tab.export("Export CSV")).singleElement().asString().endsWith(",\"'=1+1\",9007199254740993");
 
         tab.press("Edit");
         assertThat(tab.field("SQL").inputValue()).startsWith("CREATE OR REPLACE QUERY odd");
         tab.page.goBack();
         tab.press("Drop");
         tab.awaitText("Dropped odd");
+    }
+
+    @Test
+    void theCheckRefusesWhatRunWouldAndEditKeepsTheDraft() {
+        ConsolePage tab = openAsAnalyst();
+        tab.visit("SQL");
+        String draft = "CREATE QUERY anomalies AS SELECT COUNT(*) AS n FROM measurements;";
+        tab.field("SQL").fill("CREATE STREAM other (ts TIMESTAMP NOT NULL);");
+        tab.await("#verdict:has-text('Only an admin may declare a stream')");
+        tab.field("SQL").fill(draft);
+        tab.await("#verdict:has-text('write CREATE OR REPLACE')");
+
+        tab.visit("Queries");
+        tab.press("Edit");
+        assertThat(tab.field("SQL").inputValue()).contains("CREATE OR REPLACE QUERY");
+        tab.press("Restore");
+        assertThat(tab.field("SQL").inputValue()).isEqualTo(draft);
+    }
+
+    @Test
+    void aReplacedQuerysEarlierWindowsKeepTheirColumns() throws Exception {
+        ConsolePage tab = openAsAnalyst();
+        tab.visit("SQL");
+        tab.field("SQL").fill("CREATE QUERY renamed AS SELECT COUNT(*) AS earlier FROM measurements;");
+        tab.press("Run");
+        tab.await(".rows td:text-is('160')");
+        tab.press("Pause");
+        tab.awaitText("Paused");
+        String paused = tab.page.url();
+        tab.visit("SQL");
+        tab.field("SQL").fill("CREATE OR REPLACE QUERY renamed AS SELECT COUNT(*) AS later FROM measurements;");
+        tab.press("Run");
+        tab.await(".rows th:text-is('later')");
+
+        tab.page.navigate(paused);
+        tab.await(".rows th:text-is('earlier')");
+        assertThat(tab.page.locator(".rows td").allInnerTexts()).containsExactly("160");
+        assertThat(tab.export("Export CSV")).singleElement().asString().endsWith(",160");
+        tab.press("Drop");
+        tab.awaitText("Dropped renamed");
+    }
+
+    @Test
+    void aLongSpanExportsItsRankingAndTabsKeepThePlace() throws Exception {
+        ConsolePage tab = openAsAnalyst();
+        tab.awaitSecondsAhead(3);
+        tab.field("Span").selectOption("Last 10 seconds");
+        tab.field("Search").fill("198.18.");
+        tab.press("Pause");
+        tab.awaitText("Paused");
+        long window = tab.shownWindow();
+        tab.visit("Queries");
+        tab.await(".rows[data-window='" + window + "']");
+        tab.visit("Anomalies");
+        tab.await(".ranking[data-window='" + window + "']");
+        assertThat(tab.field("Search").inputValue()).isEqualTo("198.18.");
+
+        List<String> exported = tab.export("Export CSV").stream()
+                .map(line -> line.replace("\"", "").split(","))
+                .map(fields -> fields[2] + " " + fields[4])
+                .toList();
+        List<String> shown = tab.page.locator(".ranking tbody tr").allInnerTexts().stream()
+                .map(row -> row.replace(",", "").strip().split("\\s+"))
+                .map(cells -> cells[0] + " " + cells[1])
+                .toList();
+        assertThat(exported).hasSizeGreaterThan(1).isEqualTo(shown);
+    }
+
+    @Test
+    void smallScreensShowEverythingAndNothingMovesUnderTheUser() {
+        ConsolePage tab = openAsAnalyst();
+        tab.page.setViewportSize(1280, 720);
+        double live = tab.field("Previous second").boundingBox().x;
+        tab.page.locator(".ranking a").first().focus();
+        tab.awaitText("Paused");
+        assertThat(tab.field("Previous second").boundingBox().x).isEqualTo(live);
+        assertThat(tab.page.evaluate("document.activeElement.textContent"))
+                .isEqualTo(Probe.lossyPrefix(tab.shownWindow()));
+        assertThat(tab.page.evaluate(
+                        "[...document.querySelectorAll('.scroll')].every(box => box.scrollWidth <= box.clientWidth)"))
+                .isEqualTo(true);
+
+        tab.page.setViewportSize(800, 500);
+        tab.page.keyboard().press("Enter");
+        assertThat(tab.page.locator(".prefix h2").boundingBox().y).isBetween(0.0, 450.0);
+    }
+
+    @Test
+    void manyPagesInSightLeaveRoomForASharedLink() {
+        long window = openAsAnalyst().shownWindow();
+        for (int page = 0; page < 4; page++) open(site.url(0), "").await(".gateways:text-is('2 gateways')");
+        tabs.getFirst().awaitSecondsAhead(1);
+        ConsolePage shared = open(site.url(0), "at=" + window);
+        shared.await(".ranking:has-text('" + Probe.lossyPrefix(window) + "')");
+        shared.await(".gateways:text-is('2 gateways')");
+    }
+
+    @Test
+    void signingOutWorksWhileThePagesNodeIsDown() throws Exception {
+        ConsolePage tab = openAsAnalyst();
+        site.kill(0);
+        tab.press("Sign out");
+        tab.await("#token");
+        tab.page.close();
+        site.startAll();
+        ConsolePage next = open(site.url(0), "");
+        next.await("#token");
+        next.page.waitForCondition(() -> context.cookies().isEmpty());
     }
 
     @Test
@@ -158,6 +270,14 @@ class ConsoleTest {
         probe.mode = Probe.Mode.IDLE;
         tab.await(".mark.late");
         tab.awaitText("No data: no probe measured anything");
+        assertThat(tab.page.locator(".bubble .figure").textContent()).isNotEqualTo("✓");
+
+        String late = tab.page.locator(".mark.late").first().getAttribute("data-window");
+        tab.page.locator(".mark[data-window='" + late + "']").click();
+        tab.awaitText("This window came late");
+        tab.page.reload();
+        tab.awaitText("This window came late");
+        tab.await(".mark.late[data-window='" + late + "']");
     }
 
     @Test
@@ -183,6 +303,7 @@ class ConsoleTest {
 
         site.close();
         tab.await("[data-state=stale] .cause:text-is('No gateway answers')");
+        assertThat(tab.page.locator(".bubble.calm").count()).isZero();
         site.startAll();
         tab.awaitSecondsAhead(0);
     }
@@ -214,7 +335,7 @@ class ConsoleTest {
         List<String> expected = LongStream.rangeClosed(first, last)
                 .mapToObj(window -> window + " " + Probe.lossyPrefix(window))
                 .toList();
-        List<String> exported = tab.export().stream()
+        List<String> exported = tab.export("Export each second").stream()
                 .map(line -> line.replace("\"", "").split(","))
                 .map(fields -> Instant.parse(fields[0]).getEpochSecond() + " " + fields[2])
                 .toList();
