@@ -26,6 +26,7 @@
     <module>modules/node</module>
     <module>modules/client</module>
     <module>modules/agent</module>
+    <module>modules/sink</module>
     <module>modules/admin</module>
     <module>modules/runner</module>
     <module>modules/simulator</module>

@@ -11,3 +11,4 @@ dev.braid.admin.NodesCommand
 dev.braid.admin.SiteCommand
 dev.braid.admin.CatalogCommand
 dev.braid.admin.RevokeCommand
+dev.braid.admin.ExportCommand

@@ -76,8 +76,17 @@ final class Connection {
     }
 
     JsonNode send(String method, String path, Object body) throws IOException {
+        return client().send(method, path, body);
+    }
+
+    /** The same credentials, for the nodes at these {@code host:port} addresses. */
+    ControlClient clientFor(List<String> addresses) throws IOException {
+        return client().redirectedTo(addresses);
+    }
+
+    private ControlClient client() throws IOException {
         if (client == null) client = url == null ? fromClusterFile() : fromUrl(url);
-        return client.send(method, path, body);
+        return client;
     }
 
     /** Makes a change, and prints the sentence that says what came of it. */

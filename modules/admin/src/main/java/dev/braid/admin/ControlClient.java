@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.client.Trust;
 import dev.braid.wire.MalformedException;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -25,33 +27,82 @@ final class ControlClient {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration CONNECT_TIME = Duration.ofSeconds(2);
     private static final Duration READ_TIME = Duration.ofSeconds(8);
+    private static final Duration DOWNLOAD_TIME = Duration.ofMinutes(5);
     private static final Duration CHANGE_TIME = Duration.ofSeconds(45);
 
     private final Deque<String> addresses;
     private final String token;
     private final HttpClient http;
 
-    /** Without a file of certificates, it trusts the system's. */
-    ControlClient(List<String> addresses, String token, @Nullable Path trusted) throws IOException {
+    /** Reads a reply's body. */
+    interface BodyReader<T> {
+        T read(InputStream body) throws IOException;
+    }
+
+    private ControlClient(List<String> addresses, String token, HttpClient http) {
         this.addresses = new ArrayDeque<>(addresses);
         this.token = token;
+        this.http = http;
+    }
+
+    /** Without a file of certificates, it trusts the system's. */
+    ControlClient(List<String> addresses, String token, @Nullable Path trusted) throws IOException {
+        this(addresses, token, httpClient(trusted));
+    }
+
+    private static HttpClient httpClient(@Nullable Path trusted) throws IOException {
         var builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(CONNECT_TIME);
-        http = (trusted == null ? builder : builder.sslContext(Trust.only(trusted))).build();
+        return (trusted == null ? builder : builder.sslContext(Trust.only(trusted))).build();
+    }
+
+    ControlClient redirectedTo(List<String> hostsAndPorts) {
+        String scheme = URI.create(addresses.element()).getScheme();
+        return new ControlClient(hostsAndPorts.stream().map(address -> scheme + "://" + address).toList(), token, http);
+    }
+
+    JsonNode send(String method, String path, Object body) throws IOException {
+        return exchange(method, path, body, ControlClient::parse);
+    }
+
+    /** If the reply breaks off, the reader is called again with another node's. */
+    <T> T download(String path, BodyReader<T> reader) throws IOException {
+        return exchange("GET", path, "", (_, reply) -> {
+            // A request's timeout ends with the headers, and a node may freeze after them.
+            var watchdog = Thread.startVirtualThread(() -> closeAfter(DOWNLOAD_TIME, reply.body()));
+            try {
+                return reader.read(reply.body());
+            } finally {
+                watchdog.interrupt();
+            }
+        });
+    }
+
+    private static void closeAfter(Duration time, InputStream body) {
+        try (body) {
+            Thread.sleep(time);
+        } catch (InterruptedException | IOException _) {
+            // The download is over.
+        }
+    }
+
+    private interface ReplyReader<T> {
+        T read(String address, HttpResponse<InputStream> reply) throws IOException;
     }
 
     /** Throws the node's reason if it refuses. A change goes to another node only if the first can't have got it. */
-    JsonNode send(String method, String path, Object body) throws IOException {
+    private <T> T exchange(String method, String path, Object body, ReplyReader<T> reader) throws IOException {
         String trouble = "";
         for (int left = addresses.size(); left > 0; left--) {
             String address = addresses.element();
             try {
-                HttpResponse<byte[]> response =
-                        http.send(request(address, method, path, body), HttpResponse.BodyHandlers.ofByteArray());
+                HttpResponse<InputStream> response =
+                        http.send(request(address, method, path, body), HttpResponse.BodyHandlers.ofInputStream());
+                if (response.statusCode() == 200) return reader.read(address, response);
                 JsonNode answer = parse(address, response);
-                if (response.statusCode() == 200) return answer;
                 trouble = Screen.clean(answer.path("error").asText("status " + response.statusCode()));
-                if (response.statusCode() != 503 || !method.equals("GET")) throw new MalformedException(trouble);
+                boolean busy = response.statusCode() == 503 || response.statusCode() == 429;
+                if (!busy || !method.equals("GET")) throw new MalformedException(trouble);
             } catch (ConnectException | HttpConnectTimeoutException _) {
                 if (trouble.isEmpty())
                     trouble = "nothing answers at " + String.join(", ", addresses) + "; is the cluster running?";
@@ -80,10 +131,10 @@ final class ControlClient {
                 .build();
     }
 
-    private static JsonNode parse(String address, HttpResponse<byte[]> response) {
+    private static JsonNode parse(String address, HttpResponse<InputStream> response) throws IOException {
         try {
             return JSON.readTree(response.body());
-        } catch (IOException _) {
+        } catch (JsonProcessingException _) {
             throw new MalformedException(address + " answered " + response.statusCode()
                     + " with something other than JSON; is it a Braid node?");
         }

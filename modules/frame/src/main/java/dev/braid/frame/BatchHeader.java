@@ -18,6 +18,9 @@ final class BatchHeader {
     @Nullable
     Digest oneOffId;
 
+    @Nullable
+    String region;
+
     long from = ABSENT;
     long until = ABSENT;
     boolean last;

@@ -102,7 +102,7 @@ public final class BatchParser {
         Rows good = sieve.keepGood(rows, batch.from(), batch.until());
         if (good.size() < rows.size())
             batch = Batch.of(batch.source(), batch.from(), batch.until(), batch.last(), good);
-        return new ParsedBatch(batch, null, null, sieve.rejections(), List.of());
+        return new ParsedBatch(batch, null, null, null, sieve.rejections(), List.of());
     }
 
     private BatchHeader read(byte[] body, RowSieve sieve) {
@@ -123,7 +123,7 @@ public final class BatchParser {
     }
 
     private static ParsedBatch parsed(BatchHeader header, Batch batch, @Nullable Batch untimed, RowSieve sieve) {
-        return new ParsedBatch(batch, untimed, header.site, sieve.rejections(), header.lateWindows);
+        return new ParsedBatch(batch, untimed, header.site, header.region, sieve.rejections(), header.lateWindows);
     }
 
     private BatchHeader readAnyJson(byte[] body, RowSieve sieve) {
@@ -151,6 +151,7 @@ public final class BatchParser {
                 case "source" -> header.source = JsonValues.text(json, token);
                 case "site" -> header.site = JsonValues.text(json, token);
                 case "one_off" -> header.oneOffId = digest(JsonValues.text(json, token));
+                case "region" -> header.region = json.skipChildren().getText();
                 case "from" -> header.from = JsonValues.timestamp(json, token);
                 case "until" -> header.until = JsonValues.timestamp(json, token);
                 case "last" -> {

@@ -7,11 +7,12 @@ import org.jspecify.annotations.Nullable;
  * A request's good rows as a batch, and what else it said.
  *
  * @param untimed the rows with no time, of a one-off that also has rows with one
+ * @param region what a line of {@code braid export} names; a node takes it from the site
  * @param rejected the first {@link #MAX_LISTED_REJECTIONS} bad rows, in order
  * @param lateWindows what a line of an export lists; a request has none
  */
 public record ParsedBatch(
-        Batch batch, @Nullable Batch untimed, @Nullable String site, List<Rejection> rejected, List<Long> lateWindows) {
+        Batch batch, @Nullable Batch untimed, @Nullable String site, @Nullable String region, List<Rejection> rejected, List<Long> lateWindows) {
     public static final int MAX_LISTED_REJECTIONS = 10_000;
 
     public int rowCount() {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class PlainBatchReader {
     private static final Token SOURCE = Token.name("source");
     private static final Token SITE = Token.name("site");
+    private static final Token REGION = Token.name("region");
     private static final Token FROM = Token.name("from");
     private static final Token UNTIL = Token.name("until");
     private static final Token LAST = Token.name("last");
@@ -58,6 +59,7 @@ final class PlainBatchReader {
         else if (json.take(ROWS)) readRows(json, header);
         else if (json.take(LAST)) header.last = json.bool();
         else if (json.take(SITE)) header.site = json.takeNull() ? header.site : json.text();
+        else if (json.take(REGION)) header.region = json.takeNull() ? header.region : json.text();
         else {
             PlainJson.require(json.take(LATE_WINDOWS));
             header.lateWindows = new ArrayList<>();

@@ -101,6 +101,6 @@ final class InputReader {
             ParsedBatch.Rejection first = parsed.rejected().getFirst();
             throw new MalformedException("row " + first.row() + " of the batch: " + first.error());
         }
-        timeline.addOnce(file.feed(null, parsed.site()), parsed.batch(), parsed.lateWindows());
+        timeline.addOnce(file.feed(parsed.region(), parsed.site()), parsed.batch(), parsed.lateWindows());
     }
 }

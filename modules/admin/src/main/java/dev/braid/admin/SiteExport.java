@@ -1,0 +1,108 @@
+package dev.braid.admin;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.platform.Progress;
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPOutputStream;
+
+/** One site's part of {@code braid export}. It goes in pieces, so that a node's failure costs only the piece under way. */
+final class SiteExport {
+    private static final int PIECE_WINDOWS = 30;
+
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
+
+    /** All sites write to the one output, a whole piece at a time. */
+    record Job(String stream, long first, long last, boolean compressed, OutputStream out, Progress progress) {}
+
+    private final String name;
+    private final String region;
+    private final ControlClient nodes;
+    private final ExportFilter filter;
+
+    SiteExport(JsonNode site, ControlClient nodes, ExportFilter filter) {
+        name = site.path("name").asText();
+        region = site.path("region").asText();
+        this.nodes = nodes;
+        this.filter = filter;
+    }
+
+    /** Returns the number of rows written. */
+    long run(Job job) throws IOException {
+        Path piece = Files.createTempFile("braid-export", null);
+        piece.toFile().deleteOnExit();
+        long rows = 0;
+        for (long first = job.first(); first <= job.last(); first += PIECE_WINDOWS) {
+            long last = Math.min(job.last(), first + PIECE_WINDOWS - 1);
+            rows += fetch(job, first, last, piece);
+            synchronized (job.out()) {
+                Files.copy(piece, job.out());
+            }
+            job.progress().add(last - first + 1);
+        }
+        return rows;
+    }
+
+    private long fetch(Job job, long first, long last, Path piece) throws IOException {
+        String path = "streams/%s/batches?site=%s&from=%d&to=%d"
+                .formatted(Connection.escape(job.stream()), Connection.escape(name), first, last);
+        try {
+            return nodes.download(path, batches -> {
+                OutputStream file = Files.newOutputStream(piece);
+                // Compressed pieces, one after the other, are one gzip file.
+                try (var out = new BufferedOutputStream(job.compressed() ? new GZIPOutputStream(file) : file)) {
+                    return write(batches, Windows.startMillis(first), Windows.endMillis(last), out);
+                }
+            });
+        } catch (IOException | MalformedException e) {
+            throw new IOException(
+                    "nothing was written, since " + name + " did not give windows " + first + " to " + last + ": "
+                            + e.getMessage() + ". To do without it, add --without-site " + name,
+                    e);
+        }
+    }
+
+    private long write(InputStream batches, long from, long until, OutputStream out) throws IOException {
+        long rows = 0;
+        try (MappingIterator<ObjectNode> lines = JSON.readerFor(ObjectNode.class).readValues(batches)) {
+            while (lines.hasNextValue()) {
+                ObjectNode batch = lines.nextValue();
+                if (batch.has("error")) throw new IOException(batch.path("error").asText());
+                if (!filter.admitsSource(batch.path("source"))) continue;
+                int kept = trim(batch, from, until);
+                if (kept == 0) continue;
+                out.write(JSON.writeValueAsBytes(batch.put("site", name).put("region", region)));
+                out.write('\n');
+                rows += kept;
+            }
+        }
+        return rows;
+    }
+
+    /** Cuts a batch down to this piece's time, so that no row is in two pieces. Returns how many rows stay. */
+    private int trim(ObjectNode batch, long from, long until) {
+        ArrayNode kept = JSON.createArrayNode();
+        for (JsonNode row : batch.path("rows")) {
+            long time = row.elements().next().asLong();
+            if (time >= from && time < until && filter.admitsRow(row)) kept.add(row);
+        }
+        batch.put("from", Math.max(from, batch.path("from").asLong()))
+                .put("until", Math.min(until, batch.path("until").asLong()))
+                .set("rows", kept);
+        return kept.size();
+    }
+}

@@ -1,0 +1,57 @@
+package dev.braid.sink;
+
+import dev.braid.client.Nodes;
+import dev.braid.client.RefusedException;
+import dev.braid.client.WindowReader;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies windows to a destination for ever. After any failure it asks the destination where to go on. */
+final class Delivery {
+    private static final Logger LOG = LoggerFactory.getLogger(Delivery.class);
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(2);
+
+    private final Nodes nodes;
+    private final String query;
+    private final Destination.Opener opener;
+    private long earliest;
+
+    /** No window before {@code from} is delivered. It may be {@link WindowReader#NEWEST}. */
+    Delivery(Nodes nodes, String query, long from, Destination.Opener opener) {
+        this.nodes = nodes;
+        this.query = query;
+        this.opener = opener;
+        earliest = from;
+    }
+
+    void run() throws InterruptedException {
+        while (true) {
+            try (Destination destination = opener.open()) {
+                copyTo(destination);
+            } catch (RefusedException e) {
+                throw new MalformedException(
+                        e.getMessage() + (e.status() == 410 ? ". To go on after a gap, give --from" : ""));
+            } catch (IOException e) {
+                LOG.warn("Can't deliver {}, and will try again: {}", query, e.getMessage());
+            }
+            Thread.sleep(RETRY_PAUSE);
+        }
+    }
+
+    private void copyTo(Destination destination) throws IOException, InterruptedException {
+        OptionalLong last = destination.resume();
+        long from = last.isPresent() ? Math.max(earliest, last.getAsLong() + 1) : earliest;
+        LOG.info("Delivering {} from {}", query, from == WindowReader.NEWEST ? "its newest window" : from);
+        try (var reader = new WindowReader(nodes, query, from)) {
+            while (true) {
+                WindowReader.Window window = reader.take();
+                if (earliest == WindowReader.NEWEST) earliest = window.window();
+                destination.write(window);
+            }
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.braid.sink;
+
+import dev.braid.client.WindowReader;
+import java.io.IOException;
+import java.util.OptionalLong;
+
+/**
+ * A connection to where windows go. The destination itself records how far they have come, in the same transaction as
+ * the window, so the sink keeps no state. An {@link IOException} means that trying again may help, on a new connection.
+ * A {@link dev.braid.wire.MalformedException} means that it won't.
+ */
+interface Destination extends AutoCloseable {
+    interface Opener {
+        Destination open() throws IOException;
+    }
+
+    /** Called first. Prepares the destination, and returns the query's last window there, if it has any. */
+    OptionalLong resume() throws IOException;
+
+    void write(WindowReader.Window window) throws IOException;
+
+    @Override
+    void close();
+}

@@ -1,0 +1,169 @@
+package dev.braid.sink;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.client.WindowReader;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Properties;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/**
+ * A topic's first partition, with a record for each window, whose key is {@code QUERY/WINDOW}. Each is a transaction,
+ * so that a new sink first settles what an earlier one left open, and shuts that one out.
+ */
+final class KafkaTopic implements Destination {
+    private static final Duration READ_TIME = Duration.ofSeconds(60);
+    private static final int FIRST_LOOK_BACK = 16;
+
+    private final Properties settings;
+    private final TopicPartition partition;
+    private final String query;
+    private final boolean mayHaveExpired;
+    private final KafkaProducer<String, String> producer;
+
+    /** @param mayHaveExpired whether the user has said where to begin if the topic's records have all expired */
+    KafkaTopic(Properties settings, String topic, String query, boolean mayHaveExpired) throws IOException {
+        this.settings = settings;
+        partition = new TopicPartition(topic, 0);
+        this.query = query;
+        this.mayHaveExpired = mayHaveExpired;
+        Properties own = with(Map.of("transactional.id", "braid-sink." + topic));
+        own.putIfAbsent("compression.type", "zstd");
+        own.putIfAbsent("max.request.size", Integer.toString(32 << 20));
+        try {
+            producer = new KafkaProducer<>(own, new StringSerializer(), new StringSerializer());
+        } catch (KafkaException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public OptionalLong resume() throws IOException {
+        try {
+            createTopicIfAbsent();
+            producer.initTransactions();
+            return lastKey().map(this::windowOf).orElse(OptionalLong.empty());
+        } catch (KafkaException | ExecutionException e) {
+            throw failure(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public void write(WindowReader.Window window) throws IOException {
+        // Lateness describes one delivery, and isn't a part of the result.
+        String value = window.event().<ObjectNode>deepCopy().without("late").toString();
+        try {
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(
+                    partition.topic(), partition.partition(), query + "/" + window.window(), value));
+            producer.commitTransaction();
+        } catch (KafkaException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        producer.close(Duration.ZERO);
+    }
+
+    private void createTopicIfAbsent() throws ExecutionException, InterruptedException {
+        try (Admin admin = Admin.create(settings)) {
+            if (!admin.listTopics().names().get().contains(partition.topic()))
+                admin.createTopics(List.of(new NewTopic(partition.topic(), Optional.of(1), Optional.empty())))
+                        .all()
+                        .get();
+        }
+    }
+
+    /** Aborted records and the transactions' markers take offsets too, so it looks further back until it finds one. */
+    private Optional<String> lastKey() {
+        try (var committed = consumer("read_committed");
+                var all = consumer("read_uncommitted")) {
+            List<TopicPartition> only = List.of(partition);
+            long start = all.beginningOffsets(only).getOrDefault(partition, 0L);
+            // The committed end may still lie before the earlier sink's last transaction, whose marker is on its way.
+            long end = all.endOffsets(only).getOrDefault(partition, 0L);
+            committed.assign(only);
+            for (long back = FIRST_LOOK_BACK; ; back *= 4) {
+                committed.seek(partition, Math.max(start, end - back));
+                Optional<String> key = lastKeyBefore(end, committed);
+                if (key.isPresent()) return key;
+                if (end - back <= start) break;
+            }
+            if (start > 0 && !mayHaveExpired)
+                throw new MalformedException(
+                        "the records of " + partition.topic() + " have expired, so say where to go on with --from");
+            return Optional.empty();
+        }
+    }
+
+    private Optional<String> lastKeyBefore(long end, KafkaConsumer<String, String> consumer) {
+        Optional<String> key = Optional.empty();
+        long deadline = System.nanoTime() + READ_TIME.toNanos();
+        while (consumer.position(partition) < end) {
+            if (System.nanoTime() - deadline > 0) throw new TimeoutException("the topic's end can't be read");
+            for (ConsumerRecord<String, String> found : consumer.poll(Duration.ofMillis(200)))
+                key = Optional.of(String.valueOf(found.key()));
+        }
+        return key;
+    }
+
+    private OptionalLong windowOf(String key) {
+        String number = key.substring(key.lastIndexOf('/') + 1);
+        if (!key.equals(query + "/" + number) || !number.matches("[0-9]{1,12}"))
+            throw new MalformedException(
+                    partition.topic() + " holds something other than the windows of " + query + "; use a topic of its own");
+        return OptionalLong.of(Long.parseLong(number));
+    }
+
+    private KafkaConsumer<String, String> consumer(String isolation) {
+        return new KafkaConsumer<>(
+                with(Map.of("isolation.level", isolation)), new StringDeserializer(), new StringDeserializer());
+    }
+
+    private Properties with(Map<String, String> more) {
+        var properties = new Properties();
+        properties.putAll(settings);
+        properties.putAll(more);
+        return properties;
+    }
+
+    private static IOException failure(Exception failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause())
+            switch (cause) {
+                case ProducerFencedException _ -> throw new MalformedException("another sink has taken the topic over");
+                case RecordTooLargeException _ ->
+                    throw new MalformedException("a window is too large for the topic; raise its max.message.bytes");
+                case ConfigException _, AuthenticationException _, AuthorizationException _, InvalidTopicException _ ->
+                    throw new MalformedException("Kafka: " + cause.getMessage());
+                default -> {}
+            }
+        return new IOException("Kafka: " + failure.getMessage(), failure);
+    }
+}

@@ -1,0 +1,101 @@
+package dev.braid.sink;
+
+import dev.braid.client.WindowReader;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Properties;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** A table with a row for each window. Its primary key keeps a window from being written twice. */
+final class PostgresTable implements Destination {
+    /** SQLSTATE classes: connection, read-only standby, conflict, resources, shutdown and I/O. */
+    private static final Set<String> PASSING_TROUBLES = Set.of("08", "25", "40", "53", "57", "58");
+
+    /** The rows are {@code json}, since {@code jsonb} refuses some text that a row may hold. */
+    private static final String COLUMNS = """
+            query text NOT NULL, window_number bigint NOT NULL, window_start timestamptz NOT NULL,
+            missing_sources integer NOT NULL, left_out_sites json, more_rows bigint NOT NULL, rows json NOT NULL,
+            PRIMARY KEY (query, window_number)""";
+
+    private final Connection connection;
+    private final String table;
+    private final String query;
+
+    PostgresTable(String url, @Nullable String password, String table, String query) throws IOException {
+        if (!url.startsWith("jdbc:postgresql:"))
+            throw new MalformedException("--database takes an address such as jdbc:postgresql://host/database?user=braid");
+        if (!table.matches("([a-z_][a-z0-9_]*\\.)?[a-z_][a-z0-9_]*"))
+            throw new MalformedException("--table takes a name in lower case, such as windows or braid.windows");
+        this.table = "\"" + table.replace(".", "\".\"") + "\"";
+        this.query = query;
+        var properties = new Properties();
+        properties.setProperty("socketTimeout", "60");
+        if (password != null) properties.setProperty("password", password);
+        try {
+            connection = DriverManager.getConnection(url, properties);
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public OptionalLong resume() throws IOException {
+        try (Statement create = connection.createStatement();
+                PreparedStatement newest = connection.prepareStatement(
+                        "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1")) {
+            create.execute("CREATE TABLE IF NOT EXISTS " + table + " (" + COLUMNS + ")");
+            newest.setString(1, query);
+            try (ResultSet found = newest.executeQuery()) {
+                return found.next() ? OptionalLong.of(found.getLong(1)) : OptionalLong.empty();
+            }
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public void write(WindowReader.Window window) throws IOException {
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table
+                + " (query, window_number, window_start, missing_sources, left_out_sites, more_rows, rows)"
+                + " VALUES (?, ?, to_timestamp(?), ?, ?::json, ?, ?::json) ON CONFLICT DO NOTHING")) {
+            insert.setString(1, query);
+            insert.setLong(2, window.window());
+            insert.setLong(3, window.window());
+            insert.setInt(4, window.event().path("missing_sources").asInt());
+            insert.setString(5, Objects.toString(window.event().get("left_out_sites"), null));
+            insert.setLong(6, window.event().path("more_rows").asLong());
+            insert.setString(7, window.rows().toString());
+            insert.executeUpdate();
+        } catch (SQLException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            LoggerFactory.getLogger(PostgresTable.class).debug("Closing failed", e);
+        }
+    }
+
+    private static IOException failure(SQLException cause) {
+        String message = "PostgreSQL: " + cause.getMessage();
+        String state = Objects.requireNonNullElse(cause.getSQLState(), "08");
+        // 08004 is a refused login.
+        if (state.equals("08004") || !PASSING_TROUBLES.contains(state.substring(0, 2)))
+            throw new MalformedException(message);
+        return new IOException(message, cause);
+    }
+}

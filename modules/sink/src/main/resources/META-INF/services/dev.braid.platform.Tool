@@ -1,0 +1,1 @@
+dev.braid.sink.SinkCommand

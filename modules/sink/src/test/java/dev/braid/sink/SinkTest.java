@@ -1,0 +1,193 @@
+package dev.braid.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Real servers and real sink processes, each of which is killed while windows flow. */
+@Timeout(900)
+class SinkTest {
+    private static final int WINDOWS = 120;
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final List<Process> started = new ArrayList<>();
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new SinkCommand()).execute(arguments));
+    }
+
+    @AfterEach
+    void stopAll() {
+        started.forEach(SinkTest::kill);
+    }
+
+    @Test
+    void postgresGetsEachWindowOnce() throws Exception {
+        Path programs = postgresPrograms();
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
+        assertThat(unprivileged(programs + "/initdb", "-D", "data", "-U", "braid", "-A", "trust", "-E", "UTF8", "--no-sync")
+                        .waitFor())
+                .isZero();
+        String port = Integer.toString(freePort());
+        String url = "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=braid";
+        Callable<Process> server = () -> unprivileged(programs + "/postgres", "-D", "data", "-p", port, "-k", "");
+        Callable<List<String>> delivered = () -> {
+            var rows = new ArrayList<String>();
+            try (var connection = DriverManager.getConnection(url);
+                    var found = connection.createStatement().executeQuery("SELECT rows FROM braid_windows ORDER BY xmin::text::bigint")) {
+                while (found.next()) rows.add(found.getString(1));
+            } catch (SQLException _) {
+                // The server or the table isn't there yet.
+            }
+            return rows;
+        };
+        assertThat(deliverThroughCrashes(server, delivered, "--database", url))
+                .isEqualTo(windows().mapToObj(ScriptedNode::rows).toList());
+    }
+
+    @Test
+    void kafkaGetsEachWindowOnce() throws Exception {
+        String broker = "127.0.0.1:" + freePort();
+        Files.writeString(directory.resolve("broker.properties"), """
+                process.roles=broker,controller
+                node.id=1
+                listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
+                controller.quorum.voters=1@127.0.0.1:%<d
+                controller.listener.names=CONTROLLER
+                log.dirs=data
+                auto.create.topics.enable=false
+                log.cleaner.dedupe.buffer.size=4194304
+                transaction.state.log.num.partitions=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                """.formatted(broker, freePort()));
+        assertThat(java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "-c", "broker.properties")
+                        .waitFor())
+                .isZero();
+        var values = new ArrayList<String>();
+        try (var consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", broker, "isolation.level", "read_committed", "auto.offset.reset", "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            consumer.assign(List.of(new TopicPartition("results", 0)));
+            Callable<List<String>> delivered = () -> {
+                consumer.poll(Duration.ofMillis(20)).forEach(found -> values.add(found.value()));
+                return values;
+            };
+            deliverThroughCrashes(
+                    () -> java("kafka.Kafka", "broker.properties"), delivered, "--brokers", broker, "--topic", "results");
+        }
+        assertThat(values)
+                .isEqualTo(windows()
+                        .mapToObj(window -> "{\"query\":\"q\",\"window\":%d,\"missing_sources\":0,\"rows\":%s}"
+                                .formatted(window, ScriptedNode.rows(window)))
+                        .toList());
+    }
+
+    private List<String> deliverThroughCrashes(
+            Callable<Process> startServer, Callable<List<String>> delivered, String... target) throws Exception {
+        try (var node = new ScriptedNode()) {
+            node.end = ScriptedNode.FIRST + WINDOWS;
+            Files.writeString(directory.resolve("token"), "token\n");
+            String[] command = Stream.concat(
+                            Stream.of(SinkTest.class.getName(), "q", "--nodes", node.url(), "--token-file", "token", "--from", "" + ScriptedNode.FIRST),
+                            Stream.of(target))
+                    .toArray(String[]::new);
+            Process server = startServer.call();
+            Process sink = java(command);
+            await(delivered, 10, sink);
+            kill(sink);
+            sink = java(command);
+            await(delivered, 40, sink);
+            kill(server);
+            startServer.call();
+            await(delivered, 80, sink);
+            kill(sink);
+            sink = java(command);
+            await(delivered, WINDOWS, sink);
+            return delivered.call();
+        }
+    }
+
+    private void await(Callable<List<String>> delivered, int windows, Process sink) throws Exception {
+        while (delivered.call().size() < windows) {
+            assertThat(sink.isAlive()).as("see the log in " + directory).isTrue();
+            Thread.sleep(10);
+        }
+    }
+
+    private static LongStream windows() {
+        return LongStream.range(ScriptedNode.FIRST, ScriptedNode.FIRST + WINDOWS);
+    }
+
+    private static Path postgresPrograms() throws IOException {
+        Path versions = Path.of("/usr/lib/postgresql");
+        if (!Files.isDirectory(versions)) abort("PostgreSQL is not installed");
+        try (Stream<Path> installed = Files.list(versions)) {
+            return installed
+                    .map(version -> version.resolve("bin"))
+                    .filter(programs -> Files.exists(programs.resolve("postgres")))
+                    .findAny()
+                    .orElseGet(() -> abort("PostgreSQL's server is not installed"));
+        }
+    }
+
+    /** PostgreSQL refuses to run as root. */
+    private Process unprivileged(String... command) throws IOException {
+        boolean root = System.getProperty("user.name").equals("root");
+        return start(root ? List.of("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups") : List.of(), command);
+    }
+
+    private Process java(String... command) throws IOException {
+        String java = System.getProperty("java.home") + "/bin/java";
+        return start(List.of(java, "-Xmx512m", "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")), command);
+    }
+
+    private Process start(List<String> launcher, String... command) throws IOException {
+        started.add(new ProcessBuilder(Stream.concat(launcher.stream(), Stream.of(command)).toList())
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("log").toFile()))
+                .start());
+        return started.getLast();
+    }
+
+    private static void kill(Process process) {
+        List<ProcessHandle> all = Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
+        all.forEach(ProcessHandle::destroyForcibly);
+        all.forEach(each -> each.onExit().join());
+    }
+
+    private static int freePort() throws IOException {
+        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        }
+    }
+}
