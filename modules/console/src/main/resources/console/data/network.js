@@ -1,10 +1,13 @@
-/** @import { Network } from './replies.js' */
+/** @import { Link, Network } from './replies.js' */
 
 /**
  * Both directions between two sites.
- * @typedef {{ends: [string, string], up: boolean, cut: boolean, roundTripMs: number, loss: number}} Cable
+ * @typedef {{ends: [string, string], state: Link['state'], cut: boolean, roundTripMs: number, loss: number}} Cable
  * @typedef {{sites: string[], reason: string, flows: number}} SiteDetour
  */
+
+/** From the worst. A cable has the worse state of its two directions. */
+export const STATES = ['down', 'unknown', 'up'];
 
 /** @param {Network} network @param {string[][]} cuts made in the demo @returns {Cable[]} */
 export function cablesOf(network, cuts) {
@@ -12,13 +15,13 @@ export function cablesOf(network, cuts) {
   const cutKeys = new Set(cuts.map(keyOf));
   /** @type {Map<string, Cable>} */
   const cables = new Map();
-  for (const { from, to, up, round_trip_ms, loss } of network.links) {
+  for (const { from, to, state, round_trip_ms, loss } of network.links) {
     if (from === to) continue;
     const key = keyOf([from, to]);
     const back = cables.get(key);
     cables.set(key, {
       ends: from < to ? [from, to] : [to, from],
-      up: up && (back?.up ?? true),
+      state: back && STATES.indexOf(back.state) < STATES.indexOf(state) ? back.state : state,
       cut: cutKeys.has(key),
       roundTripMs: Math.max(round_trip_ms, back?.roundTripMs ?? 0),
       loss: Math.max(loss, back?.loss ?? 0),

@@ -6,6 +6,7 @@
  * @typedef {{name: string, type: string}} Column
  * @typedef {{name: string, columns: Column[]}} Stream
  * @typedef {{name: string, state: string, stopped_because: string | null, columns: Column[], sql: string}} Query
+ * @typedef {{region: string, query: string, running: boolean}} RegionalFeed
  * @typedef {{window: number, late: boolean, missing_sources: number, left_out_sites?: string[], more_rows?: number,
  *   rows: Row[]}} Result
  * @typedef {{name: string, role: string, read_token: string, node: string, other_gateways: string[],
@@ -13,11 +14,12 @@
  * @typedef {{code: string, problem: string, affects: string, advice: string}} Problem
  * @typedef {{name: string, health: string}} Node
  * @typedef {{name: string, region: string, location?: [number, number], suspended: boolean, nodes: Node[]}} Site
- * @typedef {{from: string, to: string, up: boolean, round_trip_ms: number, loss: number}} Link
+ * @typedef {{from: string, to: string, state: 'up' | 'down' | 'unknown', round_trip_ms: number, loss: number}} Link
  * @typedef {{from: string, to: string, paths: string[][], reason: string}} Detour
  * @typedef {{query: string, stage: number, scope: string, zone: string, slice: number, slices: number, node: string,
  *   serving: boolean, windows_behind: number | null}} Replica
- * @typedef {{sites: Site[], links: Link[], detours: Detour[], replicas: Replica[], from_placer: boolean}} Network
+ * @typedef {{sites: Site[], links: Link[], detours: Detour[], replicas: Replica[], links_unknown: number,
+ *   blind_because?: string}} Network
  * @typedef {{stage: number, scope: string, operators: string[], replicas: {node: string}[]}} Stage
  * @typedef {{name: string, columns: Column[], network_delay_ms: number, stages: Stage[]}} Explanation
  */

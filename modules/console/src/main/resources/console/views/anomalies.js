@@ -6,6 +6,7 @@ import { exportRanking, exportRows } from './export.js';
 import { choice, filterBar } from './filter-bar.js';
 import { prefixPanel } from './prefix.js';
 import { ranking } from './ranking.js';
+import { regionalRanking } from './regional.js';
 import { regionMap, regionMatrix } from './regions.js';
 import { absence, timeline } from './timeline.js';
 
@@ -52,7 +53,8 @@ function dashboard(app, query) {
   const sites = app.page('network', 60).value?.sites ?? [];
   const health = regionHealth(app, last);
   const names = [...new Set([...sites.map((site) => site.region), ...all.map((anomaly) => anomaly.region)])].sort();
-  const outdated = app.place.at === undefined && freshness(feed, app.cluster.now()).state === 'stale';
+  const stale = freshness(feed, app.cluster.now()).state === 'stale';
+  const outdated = stale && (app.place.at === undefined || app.place.at > (feed.windows.newest ?? 0));
   const known = Boolean(feed.windows.get(window)) && !outdated;
   const regions = { names, sites, health, history, anomalies: all, window: last, known };
   const measured = health?.rows.length !== 0;
@@ -71,6 +73,7 @@ function dashboard(app, query) {
 
   return html`
     ${timeline(app, feed, { emptyIsGood: measured })}
+    ${outdated ? regionalRanking(app, query) : nothing}
     <div class="columns results">
       <section class="card">
         <header>

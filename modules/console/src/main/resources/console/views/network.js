@@ -1,5 +1,5 @@
 import { FAULT_SECONDS } from '../data/lab.js';
-import { cablesOf, detoursOf } from '../data/network.js';
+import { cablesOf, detoursOf, STATES } from '../data/network.js';
 import { html, nothing, repeat } from '../libraries.js';
 import { count, entered, percent, plural, sentence } from './format.js';
 import { networkMap } from './network-map.js';
@@ -30,6 +30,7 @@ export function networkView(app) {
   const nodes = new Map();
   for (const { name, health } of network.sites.flatMap((each) => each.nodes))
     nodes.set(name, { name, health: down.includes(name) ? 'killed' : health });
+  const complete = !page.error && !network.blind_because && !network.links_unknown;
   const cut = app.lab && ((/** @type {Cable} */ cable) => cutCable(app, cable));
   return html`
     ${strip}
@@ -45,14 +46,14 @@ export function networkView(app) {
             </p>
           </header>
           ${page.error ? html`<p class="failure foot">This picture is out of date: ${page.error}.</p>` : nothing}
-          ${network.from_placer ? nothing : html`<p class="failure foot">The placer doesn't answer, so little is known.</p>`}
+          ${network.blind_because ? html`<p class="failure foot blind">${sentence(network.blind_because)}</p>` : nothing}
           ${networkMap(app, { sites: network.sites, nodes, cables, detours, cut })}
           ${cut ? html`<p class="hint foot">Click a cable to cut it, or kill a node, and watch the delays above. Each fault ends after ${FAULT_SECONDS} s.</p>` : nothing}
         </section>
         ${replicaTable(app, network.replicas, nodes, names, query)}
       </div>
       <div class="stack">
-        ${siteTable(app, network, nodes)}${linkTable(cables, cut)}${detourTable(detours)}${problemList(app)}
+        ${siteTable(app, network, nodes)}${linkTable(cables, cut, complete)}${detourTable(detours, complete)}${problemList(app)}
       </div>
     </div>`;
 }
@@ -112,20 +113,23 @@ function siteTable(app, network, nodes) {
     </section>`;
 }
 
-/** @param {Cable[]} cables @param {((cable: Cable) => void) | undefined} cut */
-function linkTable(cables, cut) {
+/** @param {Cable[]} cables @param {((cable: Cable) => void) | undefined} cut @param {boolean} complete whether all links were seen */
+function linkTable(cables, cut, complete) {
   const line = (/** @type {Cable} */ cable) => html`
     <tr>
       <td>${cable.ends.join(' – ')}</td>
-      <td class=${cable.up && !cable.cut ? 'quiet' : 'bad'}>${cable.up ? 'up' : 'down'}${cable.cut ? ' · cut' : ''}</td>
-      <td class="number">${cable.up ? `${count(Math.round(cable.roundTripMs))} ms` : '–'}</td>
-      <td class="number">${cable.up ? percent(cable.loss) : '–'}</td>
+      <td class=${cable.state === 'down' || cable.cut ? 'bad' : 'quiet'}>${cable.state}${cable.cut ? ' · cut' : ''}</td>
+      <td class="number">${cable.state === 'up' ? `${count(Math.round(cable.roundTripMs))} ms` : '–'}</td>
+      <td class="number">${cable.state === 'up' ? percent(cable.loss) : '–'}</td>
       <td class="number">${cut ? html`<button class="small" aria-label="Cut ${cable.ends.join(' to ')}" ?disabled=${cable.cut} @click=${() => cut(cable)}>Cut</button>` : nothing}</td>
     </tr>`;
   if (!cables.length)
-    return html`<p class="card placeholder">No link is in trouble. Choose a site to see all of its links.</p>`;
+    return html`<p class="card placeholder">${complete ? 'No link is in trouble.' : 'The state of some links is not known.'}
+      Choose a site to see all of its links.</p>`;
   const shown =
-    cables.length > MOST_LINES ? cables.toSorted((a, b) => Number(a.up) - Number(b.up) || b.loss - a.loss) : cables;
+    cables.length > MOST_LINES
+      ? cables.toSorted((a, b) => STATES.indexOf(a.state) - STATES.indexOf(b.state) || b.loss - a.loss)
+      : cables;
   return html`
     <section class="card scroll tall">
       <table class="links">
@@ -136,9 +140,10 @@ function linkTable(cables, cut) {
     </section>`;
 }
 
-/** @param {SiteDetour[]} detours */
-function detourTable(detours) {
-  if (!detours.length) return html`<p class="card hint foot">All traffic goes directly.</p>`;
+/** @param {SiteDetour[]} detours @param {boolean} complete */
+function detourTable(detours, complete) {
+  if (!detours.length)
+    return html`<p class="card hint foot">${complete ? 'All traffic goes directly.' : 'No detour is known.'}</p>`;
   return html`
     <section class="card scroll tall">
       <table class="detours">

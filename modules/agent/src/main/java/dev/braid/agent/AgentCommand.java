@@ -144,17 +144,8 @@ public final class AgentCommand implements Tool {
     }
 
     private Nodes nodes() throws IOException {
-        String token = tokenFile != null
-                ? new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8)
-                : System.getenv("BRAID_TOKEN");
         if (nodes.isEmpty()) throw new MalformedException("name the site's ingest nodes with --to, or use --print");
-        if (token == null) throw new MalformedException("give an ingest token in BRAID_TOKEN or --token-file");
-        try {
-            var reached = new Nodes(nodes, token.replace("\uFEFF", "").strip());
-            return authority == null ? reached : reached.trusting(authority);
-        } catch (IllegalArgumentException e) {
-            throw new MalformedException(String.valueOf(e.getMessage()));
-        }
+        return Nodes.fromOptions(nodes, tokenFile, authority);
     }
 
     private void closeOnSignal(StreamWriter writer) {

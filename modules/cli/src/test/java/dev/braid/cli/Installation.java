@@ -31,6 +31,7 @@ final class Installation implements AutoCloseable {
         }
         Path lib = Files.createDirectories(home.resolve("lib"));
         Files.writeString(lib.resolve("id"), "test\n");
+        Files.writeString(lib.resolve("node-jars"), "classes.jar\n");
         writeClassPath(lib.resolve("classes.jar"));
         Path launcher = home.resolve("bin/braid");
         output = directory.resolve("output");

@@ -3,6 +3,9 @@ package dev.braid.client;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import dev.braid.wire.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,6 +39,21 @@ public record Nodes(
 
     public static Nodes of(String token, String... addresses) {
         return new Nodes(Stream.of(addresses).map(URI::create).toList(), token);
+    }
+
+    /** From a command's options. Without a file, the token is that in the variable BRAID_TOKEN. */
+    public static Nodes fromOptions(List<URI> addresses, @Nullable Path tokenFile, @Nullable Path authority)
+            throws IOException {
+        String token = tokenFile != null
+                ? new String(Files.readAllBytes(tokenFile), StandardCharsets.UTF_8)
+                : System.getenv("BRAID_TOKEN");
+        if (token == null) throw new MalformedException("give a token in BRAID_TOKEN or --token-file");
+        try {
+            var nodes = new Nodes(addresses, token.replace("\uFEFF", "").strip());
+            return authority == null ? nodes : nodes.trusting(authority);
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException(String.valueOf(e.getMessage()));
+        }
     }
 
     /** The same nodes, whose certificates are in a PEM file or signed by one in it. */
