@@ -114,7 +114,7 @@ public final class OneSite implements AutoCloseable {
         }
     }
 
-    private String outputOf(String... arguments) throws IOException, InterruptedException {
+    String outputOf(String... arguments) throws IOException, InterruptedException {
         Process process =
                 braid(arguments).redirectError(ProcessBuilder.Redirect.DISCARD).start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);

@@ -1,7 +1,12 @@
 package dev.braid.runner;
 
 import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +22,20 @@ record InputFile(String stream, String region, @Nullable String site, String pat
         if (!parts.matches()) throw new MalformedException("--input takes " + SYNTAX + ", not " + argument);
         String region = Objects.requireNonNullElse(parts.group(2), UNNAMED);
         return new InputFile(parts.group(1), region, parts.group(3), parts.group(4));
+    }
+
+    boolean isStandardInput() {
+        return path.equals("-");
+    }
+
+    /** The file, or a directory's files in order. */
+    List<Path> parts() throws IOException {
+        Path named = Path.of(path);
+        if (isStandardInput()) return List.of();
+        if (!Files.isDirectory(named)) return List.of(named);
+        try (Stream<Path> entries = Files.list(named)) {
+            return entries.filter(entry -> Files.isRegularFile(entry) && !entry.toFile().isHidden()).sorted().toList();
+        }
     }
 
     /** Where a row or batch is from, given what it says of that itself. */

@@ -12,6 +12,8 @@ import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
+import dev.braid.platform.Progress;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -42,16 +44,21 @@ final class InputReader {
         rows = new RowBatcher(file, schema, timeline);
     }
 
-    void read() throws IOException {
-        Path path = Path.of(file.path());
-        if (file.path().equals("-")) read("standard input", System.in);
-        else if (Files.isDirectory(path))
-            try (Stream<Path> entries = Files.list(path)) {
-                for (Path entry : entries.filter(Files::isRegularFile).sorted().toList())
-                    if (!Files.isHidden(entry)) read(entry.toString(), Files.newInputStream(entry));
-            }
-        else read(file.path(), Files.newInputStream(path));
+    void read(Progress progress) throws IOException {
+        if (file.isStandardInput()) read("standard input", System.in);
+        for (Path part : file.parts()) read(part.toString(), reporting(Files.newInputStream(part), progress));
         rows.flush();
+    }
+
+    private static InputStream reporting(InputStream stream, Progress progress) {
+        return new FilterInputStream(stream) {
+            @Override
+            public int read(byte[] into, int offset, int length) throws IOException {
+                int count = super.read(into, offset, length);
+                progress.add(Math.max(0, count));
+                return count;
+            }
+        };
     }
 
     private void read(String name, InputStream stream) throws IOException {

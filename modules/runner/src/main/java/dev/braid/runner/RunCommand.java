@@ -12,7 +12,9 @@ import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import dev.braid.platform.Progress;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -61,6 +63,9 @@ public final class RunCommand implements Tool {
     @Option(names = "--cluster-limits", description = "Cut a large result short, as a cluster does.")
     boolean clusterLimits;
 
+    @Option(names = "--count-late", description = "Count the rows that reached the cluster too late for their windows.")
+    boolean countLate;
+
     @Option(names = "--explain", description = "Print the stages of each query instead of running it.")
     boolean explain;
 
@@ -89,12 +94,14 @@ public final class RunCommand implements Tool {
     private Timeline read(Scripts scripts) throws IOException {
         if (inputs.isEmpty()) throw new MalformedException("give the rows with --input " + InputFile.SYNTAX);
         if (from != null && to != null && from > to) throw new MalformedException("--from is after --to");
-        var timeline = new Timeline(from == null ? 0 : from, to == null ? Long.MAX_VALUE : to);
-        for (String argument : inputs) {
-            InputFile file = InputFile.parse(argument);
+        var timeline = new Timeline(from == null ? 0 : from, to == null ? Long.MAX_VALUE : to, countLate);
+        List<InputFile> files = inputs.stream().map(InputFile::parse).toList();
+        long bytes = 0;
+        for (InputFile file : files) for (Path part : file.parts()) bytes += Files.size(part);
+        var progress = new Progress("Read", bytes);
+        for (InputFile file : files)
             new InputReader(file, scripts.stream(file.stream()), new TextValues(timePattern, zone, true), timeline)
-                    .read();
-        }
+                    .read(progress);
         return timeline;
     }
 
@@ -113,9 +120,11 @@ public final class RunCommand implements Tool {
                 clusterLimits
                         ? ReferenceRun.asInCluster(plan, timeline.regions(), first)
                         : new ReferenceRun(plan, timeline.regions(), first)));
+        var progress = new Progress("Computed", last - first + 1);
         for (long window = first; window <= last && !out.checkError(); window++) {
             List<ReferenceRun.Input> inputs = timeline.inputs(window);
             runs.forEach((name, run) -> printNext(name, run, inputs, out));
+            progress.add(1);
         }
     }
 

@@ -32,10 +32,12 @@ final class Timeline {
     private final Map<String, String> regionBySite = new HashMap<>();
     private final long from;
     private final long to;
+    private final boolean countsLate;
     private long bytesLeft = Runtime.getRuntime().maxMemory() / 2;
 
     /** Keeps only what counts in the windows {@code from} to {@code to}. */
-    Timeline(long from, long to) {
+    Timeline(long from, long to, boolean countsLate) {
+        this.countsLate = countsLate;
         this.from = from;
         this.to = to;
     }
@@ -57,7 +59,7 @@ final class Timeline {
         for (long window = Math.max(from, Windows.of(batch.from())); window <= last && bytesLeft >= 0; window++) {
             bytesLeft -= OVERHEAD_BYTES;
             Map<Feed, List<Batch>> feeds = byWindow.computeIfAbsent(window, _ -> new LinkedHashMap<>());
-            if (!lateWindows.contains(window))
+            if (countsLate || !lateWindows.contains(window))
                 feeds.computeIfAbsent(feed, _ -> new ArrayList<>()).add(batch);
         }
         if (bytesLeft < 0)
