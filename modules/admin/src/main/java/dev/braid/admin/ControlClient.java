@@ -1,10 +1,10 @@
 package dev.braid.admin;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.client.Trust;
 import dev.braid.wire.MalformedException;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -58,7 +58,8 @@ final class ControlClient {
 
     ControlClient redirectedTo(List<String> hostsAndPorts) {
         String scheme = URI.create(addresses.element()).getScheme();
-        return new ControlClient(hostsAndPorts.stream().map(address -> scheme + "://" + address).toList(), token, http);
+        return new ControlClient(
+                hostsAndPorts.stream().map(address -> scheme + "://" + address).toList(), token, http);
     }
 
     JsonNode send(String method, String path, Object body) throws IOException {

@@ -25,7 +25,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code braid export}. */
-@Command(name = "export", description = "Writes a span of a stream's saved rows, from all sites, to a file for `braid run`.")
+@Command(
+        name = "export",
+        description = "Writes a span of a stream's saved rows, from all sites, to a file for `braid run`.")
 public final class ExportCommand implements Tool {
     private static final int SITES_AT_ONCE = 8;
 
@@ -56,7 +58,10 @@ public final class ExportCommand implements Tool {
                     + " region. Several values of one column are alternatives.")
     List<String> only = new ArrayList<>();
 
-    @Option(names = "--without-site", paramLabel = "SITE", description = "Leaves out a site, such as one that is cut off.")
+    @Option(
+            names = "--without-site",
+            paramLabel = "SITE",
+            description = "Leaves out a site, such as one that is cut off.")
     List<String> withoutSites = new ArrayList<>();
 
     @Override
@@ -65,7 +70,8 @@ public final class ExportCommand implements Tool {
         long first = window("--from", from, now);
         long last = to == null ? now - 3 : window("--to", to, now);
         if (first > last) throw new MalformedException("--from is after --to");
-        if (last >= now) throw new MalformedException("--to must be a window that has ended; the present one is " + now);
+        if (last >= now)
+            throw new MalformedException("--to must be a window that has ended; the present one is " + now);
         var filter = new ExportFilter(cluster.get("streams/" + Connection.escape(stream)), only);
         List<SiteExport> sites = sites(filter);
         Path partial = Files.createTempFile(file.toAbsolutePath().getParent(), file.getFileName() + ".", ".partial");
@@ -73,11 +79,17 @@ public final class ExportCommand implements Tool {
         var progress = new Progress("Exported", sites.size() * (last - first + 1));
         long rows;
         try (OutputStream out = Files.newOutputStream(partial)) {
-            rows = copy(sites, new SiteExport.Job(stream, first, last, file.toString().endsWith(".gz"), out, progress));
+            rows = copy(
+                    sites,
+                    new SiteExport.Job(stream, first, last, file.toString().endsWith(".gz"), out, progress));
         }
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
         cluster.show(
-                Connection.object().put("rows", rows).put("sites", sites.size()).put("from", first).put("to", last),
+                Connection.object()
+                        .put("rows", rows)
+                        .put("sites", sites.size())
+                        .put("from", first)
+                        .put("to", last),
                 _ -> Screen.print("Wrote %d rows of windows %d to %d, from %d sites, to %s."
                         .formatted(rows, first, last, sites.size(), file)));
         return 0;

@@ -78,10 +78,12 @@ final class SiteExport {
 
     private long write(InputStream batches, long from, long until, OutputStream out) throws IOException {
         long rows = 0;
-        try (MappingIterator<ObjectNode> lines = JSON.readerFor(ObjectNode.class).readValues(batches)) {
+        try (MappingIterator<ObjectNode> lines =
+                JSON.readerFor(ObjectNode.class).readValues(batches)) {
             while (lines.hasNextValue()) {
                 ObjectNode batch = lines.nextValue();
-                if (batch.has("error")) throw new IOException(batch.path("error").asText());
+                if (batch.has("error"))
+                    throw new IOException(batch.path("error").asText());
                 if (!filter.admitsSource(batch.path("source"))) continue;
                 int kept = trim(batch, from, until);
                 if (kept == 0) continue;

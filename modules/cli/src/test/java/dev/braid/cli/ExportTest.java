@@ -31,23 +31,36 @@ class ExportTest {
             site.startAll();
             long first = System.currentTimeMillis() / 1000 - 100;
             String rows = LongStream.range(first, first + 70)
-                    .mapToObj(window -> "{\"ts\": %d000, \"target\": \"192.0.2.7\"}, {\"ts\": %<d999, \"target\": \"2001:db8::1\"}"
-                            .formatted(window))
+                    .mapToObj(window ->
+                            "{\"ts\": %d000, \"target\": \"192.0.2.7\"}, {\"ts\": %<d999, \"target\": \"2001:db8::1\"}"
+                                    .formatted(window))
                     .collect(Collectors.joining(","));
-            post(site, "{\"source\": \"p\", \"from\": %d000, \"until\": %d000, \"last\": true, \"rows\": [%s]}"
-                    .formatted(first, first + 70, rows));
+            post(
+                    site,
+                    "{\"source\": \"p\", \"from\": %d000, \"until\": %d000, \"last\": true, \"rows\": [%s]}"
+                            .formatted(first, first + 70, rows));
             site.kill(0);
 
             String from = "--from=" + (first + 2);
             String to = "--to=" + (first + 66);
-            assertThat(site.outputOf("export", "measurements", "all.jsonl.gz", from, to)).contains("Wrote 130 rows");
-            site.outputOf("export", "measurements", "v4.jsonl", from, to, "--only=target=192.0.2.0/24", "--only=region=europe");
+            assertThat(site.outputOf("export", "measurements", "all.jsonl.gz", from, to))
+                    .contains("Wrote 130 rows");
+            site.outputOf(
+                    "export",
+                    "measurements",
+                    "v4.jsonl",
+                    from,
+                    to,
+                    "--only=target=192.0.2.0/24",
+                    "--only=region=europe");
 
             assertThat(run(site, "all.jsonl.gz", "--skip-empty")).isEmpty();
             assertThat(run(site, "all.jsonl.gz", "--count-late").lines())
                     .hasSize(65)
                     .allMatch(line -> line.endsWith("[{\"region\":\"europe\",\"site\":\"ams\",\"n\":2}]}"));
-            assertThat(run(site, "v4.jsonl", "--count-late").lines()).hasSize(65).allMatch(line -> line.endsWith("\"n\":1}]}"));
+            assertThat(run(site, "v4.jsonl", "--count-late").lines())
+                    .hasSize(65)
+                    .allMatch(line -> line.endsWith("\"n\":1}]}"));
         }
     }
 

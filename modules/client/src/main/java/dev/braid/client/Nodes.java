@@ -1,9 +1,9 @@
 package dev.braid.client;
 
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import dev.braid.wire.MalformedException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

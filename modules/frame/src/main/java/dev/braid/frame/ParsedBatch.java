@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param lateWindows what a line of an export lists; a request has none
  */
 public record ParsedBatch(
-        Batch batch, @Nullable Batch untimed, @Nullable String site, @Nullable String region, List<Rejection> rejected, List<Long> lateWindows) {
+        Batch batch,
+        @Nullable Batch untimed,
+        @Nullable String site,
+        @Nullable String region,
+        List<Rejection> rejected,
+        List<Long> lateWindows) {
     public static final int MAX_LISTED_REJECTIONS = 10_000;
 
     public int rowCount() {

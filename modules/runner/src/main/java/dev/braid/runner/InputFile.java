@@ -6,9 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An {@code --input}: a file of a stream, and where its rows come from unless they say so themselves. */
@@ -34,7 +34,10 @@ record InputFile(String stream, String region, @Nullable String site, String pat
         if (isStandardInput()) return List.of();
         if (!Files.isDirectory(named)) return List.of(named);
         try (Stream<Path> entries = Files.list(named)) {
-            return entries.filter(entry -> Files.isRegularFile(entry) && !entry.toFile().isHidden()).sorted().toList();
+            return entries.filter(entry ->
+                            Files.isRegularFile(entry) && !entry.toFile().isHidden())
+                    .sorted()
+                    .toList();
         }
     }
 

@@ -9,10 +9,10 @@ import dev.braid.agent.formats.TextValues;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.Schema;
+import dev.braid.platform.Progress;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
-import dev.braid.platform.Progress;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,7 +20,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Reads one {@code --input} into the timeline, in whichever format its first bytes show. */
 final class InputReader {

@@ -6,15 +6,14 @@ import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.Result;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.platform.Progress;
 import dev.braid.platform.Tool;
 import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import dev.braid.platform.Progress;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -97,7 +96,8 @@ public final class RunCommand implements Tool {
         var timeline = new Timeline(from == null ? 0 : from, to == null ? Long.MAX_VALUE : to, countLate);
         List<InputFile> files = inputs.stream().map(InputFile::parse).toList();
         long bytes = 0;
-        for (InputFile file : files) for (Path part : file.parts()) bytes += Files.size(part);
+        for (InputFile file : files)
+            for (Path part : file.parts()) bytes += part.toFile().length();
         var progress = new Progress("Read", bytes);
         for (InputFile file : files)
             new InputReader(file, scripts.stream(file.stream()), new TextValues(timePattern, zone, true), timeline)

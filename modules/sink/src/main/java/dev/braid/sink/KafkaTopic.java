@@ -137,8 +137,8 @@ final class KafkaTopic implements Destination {
     private OptionalLong windowOf(String key) {
         String number = key.substring(key.lastIndexOf('/') + 1);
         if (!key.equals(query + "/" + number) || !number.matches("[0-9]{1,12}"))
-            throw new MalformedException(
-                    partition.topic() + " holds something other than the windows of " + query + "; use a topic of its own");
+            throw new MalformedException(partition.topic() + " holds something other than the windows of " + query
+                    + "; use a topic of its own");
         return OptionalLong.of(Long.parseLong(number));
     }
 

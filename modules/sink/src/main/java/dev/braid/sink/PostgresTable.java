@@ -33,7 +33,8 @@ final class PostgresTable implements Destination {
 
     PostgresTable(String url, @Nullable String password, String table, String query) throws IOException {
         if (!url.startsWith("jdbc:postgresql:"))
-            throw new MalformedException("--database takes an address such as jdbc:postgresql://host/database?user=braid");
+            throw new MalformedException(
+                    "--database takes an address such as jdbc:postgresql://host/database?user=braid");
         if (!table.matches("([a-z_][a-z0-9_]*\\.)?[a-z_][a-z0-9_]*"))
             throw new MalformedException("--table takes a name in lower case, such as windows or braid.windows");
         this.table = "\"" + table.replace(".", "\".\"") + "\"";

@@ -23,7 +23,12 @@ public final class SinkCommand implements Tool {
     @Parameters(paramLabel = "QUERY")
     String query;
 
-    @Option(names = "--nodes", required = true, split = ",", paramLabel = "URL", description = "A console site's nodes.")
+    @Option(
+            names = "--nodes",
+            required = true,
+            split = ",",
+            paramLabel = "URL",
+            description = "A console site's nodes.")
     List<URI> nodes;
 
     @Option(names = "--token-file", description = "A file with a read token. Default: the variable BRAID_TOKEN.")

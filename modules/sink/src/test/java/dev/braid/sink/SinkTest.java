@@ -52,7 +52,17 @@ class SinkTest {
     void postgresGetsEachWindowOnce() throws Exception {
         Path programs = postgresPrograms();
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
-        assertThat(unprivileged(programs + "/initdb", "-D", "data", "-U", "braid", "-A", "trust", "-E", "UTF8", "--no-sync")
+        assertThat(unprivileged(
+                                programs + "/initdb",
+                                "-D",
+                                "data",
+                                "-U",
+                                "braid",
+                                "-A",
+                                "trust",
+                                "-E",
+                                "UTF8",
+                                "--no-sync")
                         .waitFor())
                 .isZero();
         String port = Integer.toString(freePort());
@@ -61,7 +71,9 @@ class SinkTest {
         Callable<List<String>> delivered = () -> {
             var rows = new ArrayList<String>();
             try (var connection = DriverManager.getConnection(url);
-                    var found = connection.createStatement().executeQuery("SELECT rows FROM braid_windows ORDER BY xmin::text::bigint")) {
+                    var found = connection
+                            .createStatement()
+                            .executeQuery("SELECT rows FROM braid_windows ORDER BY xmin::text::bigint")) {
                 while (found.next()) rows.add(found.getString(1));
             } catch (SQLException _) {
                 // The server or the table isn't there yet.
@@ -88,12 +100,23 @@ class SinkTest {
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
                 """.formatted(broker, freePort()));
-        assertThat(java("kafka.tools.StorageTool", "format", "--cluster-id=" + Uuid.randomUuid(), "-c", "broker.properties")
+        assertThat(java(
+                                "kafka.tools.StorageTool",
+                                "format",
+                                "--cluster-id=" + Uuid.randomUuid(),
+                                "-c",
+                                "broker.properties")
                         .waitFor())
                 .isZero();
         var values = new ArrayList<String>();
         try (var consumer = new KafkaConsumer<>(
-                Map.of("bootstrap.servers", broker, "isolation.level", "read_committed", "auto.offset.reset", "earliest"),
+                Map.of(
+                        "bootstrap.servers",
+                        broker,
+                        "isolation.level",
+                        "read_committed",
+                        "auto.offset.reset",
+                        "earliest"),
                 new StringDeserializer(),
                 new StringDeserializer())) {
             consumer.assign(List.of(new TopicPartition("results", 0)));
@@ -102,7 +125,12 @@ class SinkTest {
                 return values;
             };
             deliverThroughCrashes(
-                    () -> java("kafka.Kafka", "broker.properties"), delivered, "--brokers", broker, "--topic", "results");
+                    () -> java("kafka.Kafka", "broker.properties"),
+                    delivered,
+                    "--brokers",
+                    broker,
+                    "--topic",
+                    "results");
         }
         assertThat(values)
                 .isEqualTo(windows()
@@ -117,7 +145,15 @@ class SinkTest {
             node.end = ScriptedNode.FIRST + WINDOWS;
             Files.writeString(directory.resolve("token"), "token\n");
             String[] command = Stream.concat(
-                            Stream.of(SinkTest.class.getName(), "q", "--nodes", node.url(), "--token-file", "token", "--from", "" + ScriptedNode.FIRST),
+                            Stream.of(
+                                    SinkTest.class.getName(),
+                                    "q",
+                                    "--nodes",
+                                    node.url(),
+                                    "--token-file",
+                                    "token",
+                                    "--from",
+                                    "" + ScriptedNode.FIRST),
                             Stream.of(target))
                     .toArray(String[]::new);
             Process server = startServer.call();
@@ -162,25 +198,31 @@ class SinkTest {
     /** PostgreSQL refuses to run as root. */
     private Process unprivileged(String... command) throws IOException {
         boolean root = System.getProperty("user.name").equals("root");
-        return start(root ? List.of("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups") : List.of(), command);
+        return start(
+                root ? List.of("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups") : List.of(), command);
     }
 
     private Process java(String... command) throws IOException {
         String java = System.getProperty("java.home") + "/bin/java";
-        return start(List.of(java, "-Xmx512m", "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")), command);
+        return start(
+                List.of(java, "-Xmx512m", "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path")),
+                command);
     }
 
     private Process start(List<String> launcher, String... command) throws IOException {
-        started.add(new ProcessBuilder(Stream.concat(launcher.stream(), Stream.of(command)).toList())
+        started.add(new ProcessBuilder(
+                        Stream.concat(launcher.stream(), Stream.of(command)).toList())
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(directory.resolve("log").toFile()))
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("log").toFile()))
                 .start());
         return started.getLast();
     }
 
     private static void kill(Process process) {
-        List<ProcessHandle> all = Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
+        List<ProcessHandle> all = Stream.concat(Stream.of(process.toHandle()), process.descendants())
+                .toList();
         all.forEach(ProcessHandle::destroyForcibly);
         all.forEach(each -> each.onExit().join());
     }

@@ -67,8 +67,8 @@ final class ConsolePage {
 
     /** Without the header. */
     List<String> export(String button) throws IOException {
-        List<String> lines = Files.readAllLines(
-                page.waitForDownload(() -> press(button)).path());
+        List<String> lines =
+                Files.readAllLines(page.waitForDownload(() -> press(button)).path());
         return lines.subList(1, lines.size());
     }
 }
