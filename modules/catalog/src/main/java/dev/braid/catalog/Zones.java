@@ -62,7 +62,7 @@ public final class Zones {
         return feeding;
     }
 
-    private static boolean reads(Stage stage, Site site) {
+    public static boolean reads(Stage stage, Site site) {
         return stage.scope() == Stage.Scope.SITE
                 && site.streams().contains(stage.stream())
                 && stage.reach().includes(site.region(), site.name());

@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.catalog.Catalog;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Store;
@@ -11,8 +12,10 @@ final class Retention {
 
     private final Store store;
     private final Ledger ledger;
+    private final SealedWindows sealed;
 
-    Retention(Store store, Ledger ledger) {
+    Retention(Store store, Ledger ledger, SealedWindows sealed) {
+        this.sealed = sealed;
         this.store = store;
         this.ledger = ledger;
     }
@@ -21,7 +24,7 @@ final class Retention {
     void apply(Catalog catalog, long siteMillis) {
         long present = Windows.of(siteMillis);
         long needed = Math.min(catalog.safeBeforeWindow(), ledger.progress().settledBefore() - 1);
-        ledger.keepFrom(Math.min(present - catalog.keepWindows(), needed));
+        ledger.keepFrom(sealed.neededFrom(Math.min(present - catalog.keepWindows(), needed)));
         store.note(ledger.progress());
         store.dropBefore(ledger.oldestKept() - Ledger.MARGIN_WINDOWS);
         store.limitSegment(Math.clamp(catalog.keepWindows() / 8, 30, LONGEST_SEGMENT_WINDOWS), present);

@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import java.util.function.LongUnaryOperator;
 import dev.braid.frame.Batch;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +19,9 @@ public interface SealedLog {
     long sealedBefore();
 
     long oldestKept();
+
+    /** Before the log lets the windows below some window go, it asks this for the window that it must keep from instead. */
+    void retain(LongUnaryOperator neededFrom);
 
     /** Calls the listener whenever {@link #sealedBefore()} has grown. */
     void watch(Runnable listener);

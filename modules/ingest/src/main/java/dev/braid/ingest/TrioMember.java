@@ -129,7 +129,7 @@ final class TrioMember implements Peer.Handler {
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness);
         sealed = new SealedWindows(store, ledger, fetcher);
         pages = new PageServer(store);
-        retention = new Retention(store, ledger);
+        retention = new Retention(store, ledger, sealed);
         scrubber = new Scrubber(store, ledger);
         Metrics metrics = platform.metrics();
         sealDelay =

@@ -1,5 +1,7 @@
 package dev.braid.replica;
 
+import dev.braid.replica.table.TableName;
+import dev.braid.replica.table.TableHost;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -62,6 +64,7 @@ public final class ReplicaHost implements Replicas {
 
     private final Set<Partition> standIns = new LinkedHashSet<>();
     private final Map<String, SiteStages> trios = new TreeMap<>();
+    private final TableHost tables;
     private final Failures failures;
     private Set<String> directories = new HashSet<>(List.of(""));
     private @Nullable Dataflow dataflow;
@@ -84,6 +87,7 @@ public final class ReplicaHost implements Replicas {
         var memory = new MemoryBudget(heapBytes, this::outgrow);
         around = new Surroundings(
                 platform, self, messenger, streams, inquiry, new SpareLane(platform.loop()), new InputBudget(), memory);
+        tables = new TableHost(platform, self, streams, around.spareLane(), ingest, () -> platform.loop().defer(this::stopReadersOfLostTables));
         messenger.listen(Messenger.Channel.REPLICA, this::receive);
         streams.serve(this::open);
         platform.metrics().gauge("braid_replicas", "Stage replicas on this node", replicas::size);
@@ -94,8 +98,11 @@ public final class ReplicaHost implements Replicas {
         Dataflow before = dataflow;
         dataflow = new Dataflow(catalog, self);
         if (before != null) failures.follow(before, dataflow);
-        code.keySet().removeIf(query -> !running(query));
-        follow(dataflow);
+        Dataflow flow = dataflow;
+        code.keySet().removeIf(id -> !(flow.query(id) instanceof Query query && TableHost.keeps(flow, query)));
+        tables.follow(flow, this::codeOf);
+        follow(flow);
+        stopReadersOfLostTables();
         retired.keySet().removeIf(partition -> !running(partition.query()));
     }
 
@@ -210,6 +217,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private FrameStreams.@Nullable Source open(StreamKey key, FrameStreams.Outlet outlet) {
+        if (TableName.isTable(key)) return tables.open(key, outlet);
         StreamName name = StreamName.parse(key);
         if (name == null) return null;
         StageReplica replica = replicas.get(name.partition());
@@ -224,6 +232,12 @@ public final class ReplicaHost implements Replicas {
         StageReplica replica = replicas.get(message.partition());
         if (replica != null) replica.receive(from, message);
         else if (message instanceof Message.StandIn) standIn(message.partition());
+    }
+
+    private void stopReadersOfLostTables() {
+        for (Query query : Objects.requireNonNull(dataflow).catalog().queries())
+            if (running(query.id()) && tables.failure(query, codeOf(query).tables()) instanceof String reason)
+                fail(query.finalPartition(), reason);
     }
 
     private void fail(Partition partition, String reason) {

@@ -2,6 +2,7 @@ package dev.braid.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongUnaryOperator;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.Ingest;
@@ -52,6 +53,9 @@ final class ClockworkIngest implements Ingest, SealedLog {
     public long oldestKept() {
         return oldestKept.getAsLong();
     }
+
+    @Override
+    public void retain(LongUnaryOperator neededFrom) {}
 
     @Override
     public void watch(Runnable listener) {

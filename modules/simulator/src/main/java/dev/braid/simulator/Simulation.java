@@ -1,5 +1,6 @@
 package dev.braid.simulator;
 
+import dev.braid.simulator.operator.QueryOperations;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Site;
@@ -53,13 +54,22 @@ CREATE QUERY recent AS
 SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY region;
 """;
 
-    /** Half of the runs have a query whose final stage reads the sites directly, or one with unbounded history. */
-    private static final List<String> OTHER_SHAPES = List.of("", "", """
+    /** Tables that the trios keep: one that the final stage reads, and one that every region looks into. */
+    private static final String TABLES = QueryOperations.newest("total") + """
+CREATE QUERY routed AS
+WITH changes AS (SELECT ts, prefix, kind, origin_as FROM route_changes),
+     routes AS (SELECT * FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE kind = 'announce')
+SELECT p.region, COUNT(*) AS n, SUM(r.origin_as) AS origins
+FROM pings p JOIN routes r ON LONGEST_MATCH(r.prefix, p.prefix) GROUP BY p.region;
+""";
+
+    /** Most runs also have a final stage that reads the sites directly, tables, or a stage with unbounded history. */
+    private static final List<String> OTHER_SHAPES = List.of("", "", TABLES, """
 CREATE QUERY slowest AS SELECT site, rtt_us FROM pings WHERE rtt_us > 93000;
 """, """
-CREATE QUERY newest AS
-WITH times AS (SELECT ts, prefix, rtt_us FROM pings)
-SELECT COUNT(*) AS prefixes, SUM(rtt_us) AS total FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(prefix));
+CREATE QUERY busiest AS
+WITH counts AS (SELECT MAX(ts) AS ts, prefix, COUNT(*) AS n FROM pings GROUP BY prefix)
+SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(prefix));
 """);
 
     /**
@@ -94,12 +104,13 @@ SELECT COUNT(*) AS prefixes, SUM(rtt_us) AS total FROM LATEST(TABLE times, DESCR
         traffic = settings.storms() == 0 || settings.sites() > SMALL_SITES ? Traffic.USUAL : Traffic.draw(random);
         var secret = new byte[32];
         random.nextBytes(secret);
+        prelude = settings.storms() == 0 || settings.sites() > SMALL_SITES ? Prelude.NONE : Prelude.draw(random);
+        String shapes = prelude == Prelude.EXPIRY ? TABLES : new Dice(random).one(OTHER_SHAPES);
         cluster = new SimulatedCluster(
                 world,
-                ClusterFile.of(topology, secret, settings.sql() + SHORT_HISTORY + new Dice(random).one(OTHER_SHAPES)),
+                ClusterFile.of(topology, secret, settings.sql() + SHORT_HISTORY + shapes),
                 planner,
                 random.nextInt(4) == 0 ? 300 : 150);
-        prelude = settings.storms() == 0 || settings.sites() > SMALL_SITES ? Prelude.NONE : Prelude.draw(random);
     }
 
     public Outcome run() {
@@ -116,6 +127,7 @@ SELECT COUNT(*) AS prefixes, SUM(rtt_us) AS total FROM LATEST(TABLE times, DESCR
         var nemesis = new Nemesis(cluster);
         var onCall = new OnCall(cluster, sources);
         Runnable endPrelude = prelude.play(cluster, deliveries);
+        if (prelude == Prelude.EXPIRY) firstWindow = Windows.of(world.millis()) - Prelude.UNEXPIRED_WINDOWS;
         if (settings.storms() == 0) world.runFor(settings.stormLength());
         for (int storm = 0; storm < settings.storms(); storm++) {
             onCall.actDuring(settings.stormLength());

@@ -1,5 +1,10 @@
 package dev.braid.sql;
 
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.Compactor;
+import java.util.function.ToLongFunction;
+import java.util.function.LongFunction;
+import java.util.TreeMap;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.operators.CompiledQuery;
@@ -69,6 +74,31 @@ public final class ReferenceRun {
         return window;
     }
 
+    /** Before the first window, fills the tables that began earlier, as a cluster's trios would. */
+    public void seed(ToLongFunction<LatestTable> firstWindow, LongFunction<List<Input>> inputs) {
+        for (LatestTable table : LatestTable.of(plan)) {
+            var shares = new TreeMap<String, Compactor>();
+            for (long past = firstWindow.applyAsLong(table); past < window; past++)
+                for (Output output : runSites(table.siteStage(), past, inputs.apply(past)))
+                    shares.computeIfAbsent(output.region(), _ -> query.compactor(table)).add(output.frame());
+            shares.forEach((region, share) -> seed(table, region, share.frames(1).getFirst()));
+        }
+    }
+
+    private void seed(LatestTable table, String from, byte[] rows) {
+        Stage stage = plan.stages().get(table.stage());
+        Stage.Edge edge = stage.inputs().get(table.edge());
+        int count = stage.splittable() ? slices : 1;
+        for (String region : stage.scope() == Stage.Scope.REGION ? regions : List.of(""))
+            for (int slice = 0; slice < count && (!edge.sameRegion() || region.equals(from)); slice++)
+                runner(table.stage(), region, slice)
+                        .seed(table, edge.sliced() ? query.slice(edge.from(), rows, count).get(slice) : rows);
+    }
+
+    private StageRunner runner(int stage, String region, int slice) {
+        return runners.computeIfAbsent(List.of(stage, region, slice), _ -> query.stageRunner(stage, window));
+    }
+
     /** Runs one window and gives its result. Throws {@link QueryLimitException} as a cluster would stop the query. */
     public Rows next(List<Input> inputs) {
         return query.resultRows(nextFrame(inputs));
@@ -84,14 +114,14 @@ public final class ReferenceRun {
         outputs.addFirst(current);
         for (int stage = 0; stage < plan.stages().size(); stage++) {
             boolean atSites = plan.stages().get(stage).scope() == Stage.Scope.SITE;
-            current.add(atSites ? runSites(stage, inputs) : runPartitions(stage));
+            current.add(atSites ? runSites(stage, window, inputs) : runPartitions(stage));
         }
         if (outputs.size() > longestLag) outputs.removeLast();
         window++;
         return current.getLast().getFirst().frame();
     }
 
-    private List<Output> runSites(int index, List<Input> inputs) {
+    private List<Output> runSites(int index, long window, List<Input> inputs) {
         Stage stage = plan.stages().get(index);
         var made = new ArrayList<Output>();
         for (Input input : inputs) {
@@ -115,8 +145,7 @@ public final class ReferenceRun {
         for (String region : stage.scope() == Stage.Scope.REGION ? regions : List.of("")) {
             if (wanted != null && !wanted.contains(region)) continue;
             for (int slice = 0; slice < count; slice++) {
-                StageRunner runner =
-                        runners.computeIfAbsent(List.of(index, region, slice), _ -> query.stageRunner(index, window));
+StageRunner runner = runner(index, region, slice);
                 feed(runner, stage, region, slice, count);
                 made.add(new Output(region, runner.finish()));
                 runner.advance();

@@ -30,7 +30,8 @@ final class Agreement {
         QueryPlan plan = plan(script);
         var whole = new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST);
         var sliced = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3);
-        var late = new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST + 2);
+        var late = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST + 2, 2);
+        late.seed(_ -> TestData.FIRST, data::inputs);
         long lateIsRight = late.window() + history(plan, plan.stages().size() - 1);
         int compared = 0;
         for (long window = TestData.FIRST; window < TestData.FIRST + TestData.WINDOWS; window++) {

@@ -117,7 +117,7 @@ final class SiteChanges {
     private String forgetting() {
         List<String> unbounded = office.state().catalog().queries().stream()
                 .filter(query -> query.isOpen()
-                        && query.plan().stages().stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED))
+                        && query.hasUnboundedHistory())
                 .map(Query::name)
                 .toList();
         return unbounded.isEmpty()

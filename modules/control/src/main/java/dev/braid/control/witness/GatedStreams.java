@@ -32,7 +32,7 @@ public final class GatedStreams implements FrameStreams {
 
     private @Nullable Source open(Publisher publisher, StreamKey key, Outlet outlet) {
         StreamName name = StreamName.parse(key);
-        if (name == null) return null;
+        if (name == null) return publisher.open(key, outlet);
         var gated = new GatedOutlet(name.partition(), outlet);
         Source source = publisher.open(key, gated);
         return source == null ? null : new WatchedSource(source, gated.held);

@@ -1,5 +1,6 @@
 package dev.braid.ingest.serve;
 
+import java.util.function.LongUnaryOperator;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.copy.Fetcher;
@@ -27,6 +28,7 @@ public final class SealedWindows implements SealedLog {
     private final Fetcher fetcher;
     private final List<Runnable> listeners = new ArrayList<>();
     private final ArrayDeque<Read> waiting = new ArrayDeque<>();
+    private LongUnaryOperator neededFrom = wish -> wish;
     private long announcedBefore;
     private long retriedAt;
     private boolean retired;
@@ -45,6 +47,16 @@ public final class SealedWindows implements SealedLog {
     @Override
     public long oldestKept() {
         return Math.max(ledger.firstWindow(), ledger.oldestKept());
+    }
+
+    @Override
+    public void retain(LongUnaryOperator given) {
+        neededFrom = given;
+    }
+
+    /** Where the log must be kept from, if nothing else needs the windows below {@code wish}. */
+    public long neededFrom(long wish) {
+        return neededFrom.applyAsLong(wish);
     }
 
     @Override

@@ -111,7 +111,12 @@ public final class Dataflow {
     /** The first window for which a zone has frames. Earlier ones count as empty. */
     public long firstFrame(Query query, int stage, String zone) {
         long first = query.inputFromWindow();
-        return isSiteStage(query, stage) ? Math.max(first, firstSeals.getOrDefault(zone, first)) : first;
+        return isSiteStage(query, stage) ? Math.max(first, firstSeal(zone)) : first;
+    }
+
+    /** The first window that a trio seals. */
+    public long firstSeal(String trio) {
+        return firstSeals.getOrDefault(trio, 0L);
     }
 
     /** Every replica of a zone, serving or not, however it is sliced. */

@@ -1,5 +1,6 @@
 package dev.braid.replica.stage;
 
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
@@ -19,6 +20,7 @@ final class Assignment {
     final Partition partition;
     final Stage stage;
     final QueryCode code;
+    final List<LatestTable> tables;
     final Worker worker;
     final Outlets outlets;
     final Average inputBytes = new Average();
@@ -41,6 +43,7 @@ final class Assignment {
         this.code = code;
         query = Objects.requireNonNull(dataflow.query(partition.query()));
         stage = query.plan().stages().get(partition.stage());
+        tables = code.tables().stream().filter(table -> table.stage() == partition.stage()).toList();
         worker = new Worker(around.spareLane(), failed, tooBig);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
     }

@@ -1,5 +1,7 @@
 package dev.braid.replica.stage;
 
+import dev.braid.catalog.Partition;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.StageRunner;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.Envelope;
@@ -14,6 +16,9 @@ final class Computation {
     /** One zone's frames for the window, which may be the last over their edge. */
     record Delivery(int edgeIndex, boolean lagged, List<byte[]> frames, boolean last) {}
 
+    /** A part of one trio's share of a table. If it is {@code sliced}, a slice takes only its own keys. */
+    record Seed(LatestTable table, boolean sliced, byte[] part) {}
+
     /** What a step does with the window once it has fed it. */
     enum Ending {
         STAY_OPEN,
@@ -24,7 +29,7 @@ final class Computation {
 
     /** One hand-off's work, in the order in which it is done. */
     record Step(
-            boolean advance, boolean snapshot, List<Delivery> deliveries, Ending ending, List<Integer> partCounts) {}
+            boolean advance, boolean snapshot, List<Seed> seeds, List<Delivery> deliveries, Ending ending, List<Integer> partCounts) {}
 
     /** What came of it. The digest is the whole frame's. */
     record Result(
@@ -34,16 +39,18 @@ final class Computation {
             long stateBytes) {}
 
     private final QueryCode code;
+    private final Partition partition;
     private final int stage;
     private final LongConsumer meter;
     private Snapshot origin;
     private @Nullable StageRunner runner;
     private Coverage coverage = Coverage.COMPLETE;
 
-    Computation(QueryCode code, int stage, Snapshot origin, LongConsumer meter) {
+    Computation(QueryCode code, Partition partition, Snapshot origin, LongConsumer meter) {
         this.meter = meter;
         this.code = code;
-        this.stage = stage;
+        this.partition = partition;
+        stage = partition.stage();
         this.origin = origin;
     }
 
@@ -51,6 +58,7 @@ final class Computation {
         StageRunner running = runner();
         if (step.advance()) running.advance();
         Snapshot snapshot = step.snapshot() ? new Snapshot(running.window(), running.snapshot()) : null;
+        for (Seed seed : step.seeds()) running.seed(seed.table(), rowsOf(seed));
         for (Delivery delivery : step.deliveries()) {
             for (byte[] frame : delivery.frames()) {
                 Envelope envelope = Envelope.decode(frame);
@@ -65,6 +73,12 @@ final class Computation {
         long window = running.window();
         Frame frame = Frame.divided(window, new Envelope(covered, running.finish()), code, stage, step.partCounts());
         return new Result(snapshot, frame, Digest.of(frame.whole()), running.stateBytes());
+    }
+
+    private byte[] rowsOf(Seed seed) {
+        byte[] rows = Envelope.decode(seed.part()).payload();
+        if (!seed.sliced()) return rows;
+        return code.get().slice(seed.table().siteStage(), rows, partition.slices()).get(partition.slice());
     }
 
     private StageRunner runner() {

@@ -24,6 +24,9 @@ final class Front {
     /** Wants this close to the highest belong to live consumers, since none looks further ahead than this. */
     private static final int FRONT_WINDOWS = 200;
 
+    /** What fetching its tables afresh is taken to cost, in windows of input. */
+    private static final int SEED_WINDOWS = 120;
+
     private static final long OVERDUE_MILLIS = 1200;
     private static final long SNAPSHOT_BAR_NANOS = 15_000_000_000L;
 
@@ -159,7 +162,7 @@ final class Front {
         long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
         long target = origins.firstReachable(Math.max(first, Math.min(wish, assignment.limit())));
         if (live != null && target <= live.next()) return;
-        long replayCost = origins.reaches(target) ? target - origins.startFor(target) : Long.MAX_VALUE;
+        long replayCost = origins.reaches(target) ? target - origins.startFor(target) + (assignment.tables.isEmpty() ? 0 : SEED_WINDOWS) : Long.MAX_VALUE;
         Twins.Donor donor = loop.nanos() - snapshotsFromNanos >= 0 ? twins.donor() : null;
         // Waiting for the twin's next window and then fetching takes about as long as replaying a few.
         long snapshotCost =
@@ -168,7 +171,7 @@ final class Front {
             drop();
             LOG.info("{} fetches a snapshot from {}", assignment, donor.node());
             fetch = new SnapshotFetch(assignment, donor.node());
-        } else if (replayCost != Long.MAX_VALUE && replayCost <= budget) {
+        } else if (replayCost != Long.MAX_VALUE && replayCost <= budget && (live == null || !live.seeding())) {
             if (live != null) headway.jump();
             replayTo(target, headway.adjust(urgency.pace(origins.startFor(target), target, twins, false)));
         }

@@ -1,5 +1,6 @@
 package dev.braid.replica.stage;
 
+import dev.braid.replica.table.TableFetch;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.MemoryBudget;
@@ -13,10 +14,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of a partition over consecutive windows. It gives a frame only when it has every input and all history. */
-final class Run implements Input.Listener {
+final class Run implements Input.Listener, TableFetch.Listener {
     /** Fewer bytes than this wait for the rest of their window, since a hand-off would cost more than it saves. */
     private static final int FEED_BYTES = 4096;
 
+    private static final long WINDOW_NANOS = Windows.LENGTH_MILLIS * 1_000_000;
     private static final long STALL_NANOS = 1_000_000_000;
 
     /** Hears what a run comes to. */
@@ -43,6 +45,7 @@ final class Run implements Input.Listener {
     private final Computation computation;
     private final long first;
     private final long rightFrom;
+    private final Seeds seeds;
     private final List<Input> inputs = new ArrayList<>();
     private List<Consumer<Snapshot>> snapshotTakers = new ArrayList<>();
     private Loop.@Nullable Timer timer;
@@ -50,6 +53,8 @@ final class Run implements Input.Listener {
     private long next;
     private long end = Long.MAX_VALUE;
     private long finishedNanos;
+    private long completeWindow;
+    private long completeNanos;
     private long windowBytes;
     private boolean advanceOwed;
     private boolean busy;
@@ -72,7 +77,7 @@ final class Run implements Input.Listener {
         this.listener = listener;
         loop = assignment.around.loop();
         memory = assignment.around.memory().open(assignment.partition);
-        computation = new Computation(assignment.code, assignment.partition.stage(), origin, memory);
+        computation = new Computation(assignment.code, assignment.partition, origin, memory);
         first = next = origin.window();
         finishedNanos = loop.nanos();
         List<Stage.Edge> edges = assignment.stage.inputs();
@@ -84,6 +89,7 @@ final class Run implements Input.Listener {
                         assignment.around.streams(), assignment.partition, i, edge, zone, firstFrame, next, this));
             }
         }
+        seeds = origin.bytes() == null ? new Seeds(assignment, first, this) : new Seeds(assignment);
         pace(pace);
         connect();
         perform(Goal.UPKEEP);
@@ -105,7 +111,12 @@ final class Run implements Input.Listener {
     }
 
     boolean right() {
-        return next >= rightFrom;
+        return next >= rightFrom && !seeding();
+    }
+
+    /** Whether it is still fetching its tables. */
+    boolean seeding() {
+        return !seeds.isDone();
     }
 
     /** Whether it has not finished a window for a while. */
@@ -121,12 +132,14 @@ final class Run implements Input.Listener {
                     .producers(assignment.query(), input.edge.from(), input.zone, assignment.partition.stage()));
             allow(input, true);
         }
+        seeds.connect();
         loop.defer(this::pump);
     }
 
     void pace(Pace changed) {
         assignment.around.budget().paceChanged(pace, changed);
         pace = changed;
+        seeds.urgent(!pace.spare());
         for (Input input : inputs) {
             input.pace(pace);
             allow(input, false);
@@ -167,6 +180,7 @@ final class Run implements Input.Listener {
     List<String> holdUps() {
         var sites = new TreeSet<String>();
         for (Input input : inputs) if (input.window() == next) input.addHoldUps(assignment.around.inquiry(), sites);
+        seeds.addHoldUps(sites);
         return List.copyOf(sites);
     }
 
@@ -175,12 +189,18 @@ final class Run implements Input.Listener {
         closed = true;
         memory.close();
         cancelTimer();
+        seeds.close();
         inputs.forEach(Input::close);
     }
 
     @Override
     public void arrived(Input input) {
         allow(input, true);
+        pump();
+    }
+
+    @Override
+    public void partArrived() {
         pump();
     }
 
@@ -208,6 +228,11 @@ final class Run implements Input.Listener {
 
     private void pump() {
         if (busy || closed || next >= limit()) return;
+        if (seeding()) {
+            List<Computation.Seed> arrived = seeds.takeArrived();
+            if (!arrived.isEmpty()) hand(new Computation.Step(false, false, arrived, List.of(), Computation.Ending.STAY_OPEN, List.of()));
+            return;
+        }
         boolean complete = true;
         boolean timedByInput = false;
         long readyBytes = 0;
@@ -228,9 +253,21 @@ final class Run implements Input.Listener {
         return advanceOwed && assignment.stage.historyWindows() != 0;
     }
 
-    /** With no input of its own window to wait for, a stage would run into the future. */
+    /**
+     * With no input of its own window to wait for, a stage would run into the future. The clock may be slow, so a later frame
+     * counts as proof too, and so does a second that has passed since the frames of the window before were all in.
+     */
     private boolean hasEnded() {
-        return next < assignment.around.liveEdge();
+        boolean begun = false;
+        for (Input input : inputs) {
+            if (input.provesEnded(next)) return true;
+            begun |= input.firstWindow <= next;
+        }
+        if (begun && completeWindow != next) {
+            completeWindow = next;
+            completeNanos = loop.nanos();
+        }
+        return next < assignment.around.liveEdge() || (begun && loop.nanos() - completeNanos >= WINDOW_NANOS);
     }
 
     private void wakeAtWindowsEnd() {
@@ -250,13 +287,19 @@ final class Run implements Input.Listener {
         var step = new Computation.Step(
                 advanceOwed,
                 snapshot,
+                List.of(),
                 goal == Goal.UPKEEP ? List.of() : takeReady(),
                 ending,
                 assignment.outlets.partCounts());
 
         advanceOwed = false;
+        hand(step);
+    }
+
+    private void hand(Computation.Step step) {
+        boolean finish = step.ending() != Computation.Ending.STAY_OPEN;
         busy = true;
-        finishing = ending == Computation.Ending.FINISH;
+        finishing = step.ending() == Computation.Ending.FINISH;
         assignment.worker.run(pace.urgent(), () -> computation.perform(step), result -> performed(result, finish));
     }
 

@@ -1,5 +1,6 @@
 package dev.braid.replica.stage;
 
+import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -32,6 +33,9 @@ public final class StageReplica {
     /** A window's input has come by this time after its end, unless something is wrong. */
     private static final long EXPECTED_MILLIS = 350;
 
+    /** A twin that has just restarted says for a moment that it has nothing. */
+    private static final long LOST_NANOS = 20_000_000_000L;
+
     private static final int PROVING_WINDOWS = 2;
     private static final long PROVING_NANOS = PROVING_WINDOWS * Windows.LENGTH_MILLIS * 1_000_000;
     private static final int REPORTED_DIGESTS = 8;
@@ -56,6 +60,7 @@ public final class StageReplica {
     private Loop.@Nullable Timer timer;
     private @Nullable StandIn standIn;
     private long reviewedNanos;
+    private long hopeNanos;
     private long producedBefore;
     private long producedMillis;
 
@@ -81,7 +86,7 @@ public final class StageReplica {
         front = new Front(assignment, origins, spool, outcomes);
         backlist = new Backlist(assignment, origins, spool, front, outcomes);
         shelf = new SnapshotShelf(assignment);
-        startNanos = reviewedNanos = loop.nanos();
+        startNanos = hopeNanos = reviewedNanos = loop.nanos();
         reviewIn(0);
         front.startIfNew();
     }
@@ -144,6 +149,7 @@ public final class StageReplica {
         Run live = front.live();
         long next = live == null ? 0 : live.next();
         long needsFrom = assignment.unbounded() ? origins.startFor(Long.MAX_VALUE / 2) : assignment.replayStart(next);
+        if (hasLostState()) needsFrom = assignment.around.liveEdge();
         // A replica that only ever jumps ahead must not look on time, and a frame under way can't be called back.
         long given = Math.max(producedBefore, live != null && live.finishing() ? next + 1 : 0);
         return new Replicas.Report(
@@ -160,13 +166,13 @@ public final class StageReplica {
     }
 
     public void addWarnings(List<Warning> warnings) {
-        if (front.live() != null || !assignment.unbounded() || origins.reaches(assignment.around.liveEdge())) return;
+        if (!hasLostState()) return;
         warnings.add(new Warning(
                 "state-lost",
                 "a replica of " + assignment.query().name() + " has lost its state, and the input is no longer kept",
                 producedMillis,
-                "that query stays stale unless a twin gives its snapshot",
-                "bring the other replica back, or replace the query to start it afresh"));
+                "that query is stale unless a twin has the state, and stops if every twin says that it has none",
+                "bring the other replica back, or remove its node and then replace the query"));
     }
 
     public void close() {
@@ -177,6 +183,10 @@ public final class StageReplica {
         assignment.worker.stop();
         assignment.outlets.close();
         spool.close();
+    }
+
+    private boolean hasLostState() {
+        return assignment.unbounded() && front.live() == null && !origins.reaches(assignment.around.liveEdge());
     }
 
     /** Consumers take up to two windows to notice that a replica has restarted, and until then its twin is alone. */
@@ -206,6 +216,7 @@ public final class StageReplica {
         boolean calm = onTime && backlist.idle() && !isOnCall();
         if (calm) level = false;
         else recover(onTime);
+        if (closed) return;
         Run live = front.live();
         if (live != null) {
             if (onTime) live.pace(Pace.STEADY);
@@ -229,6 +240,11 @@ public final class StageReplica {
                 return;
             }
             twins = twins.withoutTheSilent();
+        }
+        if (!hasLostState() || !twins.allAnswered() || twins.next() > 0) hopeNanos = loop.nanos();
+        else if (loop.nanos() - hopeNanos > LOST_NANOS) {
+            failed.accept(StopReasons.stateLost("no replica of " + assignment + " has its tables, and the input has expired"));
+            return;
         }
         if (!onTime) front.steer(twins);
         Run live = front.live();

@@ -76,7 +76,7 @@ record Twins(
             }
         }
         return assignment.dataflow().nearestFirst(List.copyOf(twins.keySet())).stream()
-                .limit(MOST_ASKED)
+                .limit(assignment.unbounded() ? twins.size() : MOST_ASKED)
                 .map(twins::get)
                 .toList();
     }

@@ -1,5 +1,6 @@
 package dev.braid.simulator.check;
 
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
@@ -54,6 +55,7 @@ public final class ResultCheck {
             if (query.stoppedBecause() != null)
                 throw new Violation("query-stopped", query.name() + ": " + query.stoppedBecause());
             check(query);
+            checkTablesGoOn(query);
         }
         for (String name : deliveries.queries())
             for (long window : deliveries.of(name).keySet())
@@ -65,11 +67,21 @@ public final class ResultCheck {
         return query.name().equals(name) && window >= query.firstWindow() && window < query.endWindow();
     }
 
+    private void checkTablesGoOn(Query query) {
+        for (Query earlier : catalog.queries()) {
+            if (earlier.id() >= query.id() || !earlier.name().equals(query.name()) || earlier.endWindow() != query.firstWindow()) continue;
+            for (LatestTable table : LatestTable.of(earlier.plan()))
+                if (query.firstWindowOf(table) != earlier.firstWindowOf(table))
+                    throw new Violation("table-emptied", query.name() + " at window " + query.firstWindow());
+        }
+    }
+
     private void check(Query query) {
         SortedMap<Long, ResultWindow> delivered = deliveries
                 .of(query.name())
                 .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
         var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), query.inputFromWindow());
+        reference.seed(query::firstWindowOf, window -> inputs(query, window));
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));
             byte[] expected = JsonRows.array(reference.next(inputs(query, got.window())));

@@ -1,5 +1,10 @@
 package dev.braid.simulator.operator;
 
+import java.util.function.BooleanSupplier;
+import java.util.Objects;
+import dev.braid.ingest.Ingest;
+import dev.braid.cluster.Trio;
+import dev.braid.cluster.ClusterFile;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
@@ -24,7 +29,13 @@ public enum Prelude {
     NONE,
     HOT_STAGE,
     LIMPING_MACHINE,
-    ROLLING_RESTART;
+    ROLLING_RESTART,
+    /** The first input expires under a short retention, which is then raised again. */
+    EXPIRY;
+
+    /** So many windows before the end of a prelude are still kept. */
+    public static final int UNEXPIRED_WINDOWS = 30;
+
 
     private static final long TOIL_NANOS = 350_000_000;
     private static final Duration NOTICING = Duration.ofSeconds(90);
@@ -35,6 +46,7 @@ public enum Prelude {
             case 0, 1, 2 -> HOT_STAGE;
             case 3, 4 -> LIMPING_MACHINE;
             case 5 -> ROLLING_RESTART;
+            case 6, 7, 8, 9 -> EXPIRY;
             default -> NONE;
         };
     }
@@ -46,11 +58,39 @@ public enum Prelude {
             case NONE -> () -> {};
             case HOT_STAGE -> heat(cluster, client.dice);
             case LIMPING_MACHINE -> limp(cluster, client.dice);
+            case EXPIRY -> {
+                expire(client);
+                yield () -> {};
+            }
             case ROLLING_RESTART -> {
                 restartAll(client, deliveries);
                 yield () -> {};
             }
         };
+    }
+
+    private static void expire(ControlClient client) {
+        SimulatedCluster cluster = client.cluster;
+        long from = Windows.of(cluster.world.millis()) + 5;
+        keep(client, ClusterFile.LEAST_KEEP_WINDOWS);
+        BooleanSupplier expired = () -> cluster.topology.trios().stream()
+                .allMatch(trio -> trio.members().stream().allMatch(node -> oldestKept(cluster, trio, node) > from));
+        if (!cluster.world.runUntil(expired, NOTICING.multipliedBy(2)))
+            throw new Violation("no-expiry", "input outlives its retention" + cluster.complaints());
+        keep(client, ClusterFile.DEFAULT_KEEP_WINDOWS);
+        cluster.census.add("effect", "input expired");
+    }
+
+    private static long oldestKept(SimulatedCluster cluster, Trio trio, NodeId node) {
+        Ingest ingest = Objects.requireNonNull(cluster.running(node)).member().ingest();
+        return Objects.requireNonNull(ingest.sealedLog(trio.name())).oldestKept();
+    }
+
+    private static void keep(ControlClient client, long windows) {
+        BooleanSupplier set = () -> client.cluster.catalog().keepWindows() == windows;
+        client.insist("set retention", "PUT retention", "{\"retention_s\": " + windows + "}", set, () -> {});
+        if (!client.cluster.world.runUntil(set, NOTICING)) throw new Violation("operation-stuck", "the retention stays as it was");
+        client.cluster.world.runFor(Duration.ofSeconds(5));
     }
 
     /** The stage is split, unless the placer happens to move it to a cool machine first. */

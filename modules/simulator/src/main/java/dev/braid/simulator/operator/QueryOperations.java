@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Creates, replaces and drops queries, and brings them back from a backup. */
-final class QueryOperations {
+public final class QueryOperations {
     private static final Duration PAUSE = Duration.ofSeconds(6);
     private static final List<String> BODIES = List.of(
             "SELECT site, COUNT(*) AS n, SUM(rtt_us) AS total FROM measurements GROUP BY site",
@@ -21,7 +21,7 @@ final class QueryOperations {
     }
 
     List<Runnable> all() {
-        return List.of(this::create, this::replace, this::drop, this::backUpAndRestore);
+        return List.of(this::create, this::replace, this::drop, this::backUpAndRestore, this::renameColumn, this::setRetention);
     }
 
     private void create() {
@@ -46,6 +46,24 @@ final class QueryOperations {
     private void replace() {
         client.request(
                 "replace query", "POST queries", "CREATE OR REPLACE QUERY region_health AS " + client.dice.one(BODIES));
+    }
+
+    /** A query of a table, whose versions differ in the name of a column. */
+    public static String newest(String column) {
+        return """
+CREATE OR REPLACE QUERY newest AS
+WITH times AS (SELECT ts, target, rtt_us FROM measurements WHERE rtt_us < 100000 AND rtt_us > 0)
+SELECT COUNT(*) AS targets, SUM(rtt_us) AS %s FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(target));
+""".formatted(column);
+    }
+
+    private void renameColumn() {
+        client.request("replace a table's query", "POST queries", newest("total" + client.random.nextInt(100)));
+    }
+
+    /** Long enough that a console which a storm holds up is not overtaken by it. */
+    private void setRetention() {
+        client.request("set retention", "PUT retention", "{\"retention_s\": " + client.random.nextInt(600, 100_000) + "}");
     }
 
     private void drop() {

@@ -64,10 +64,16 @@ final class ProgramWriter {
 
     private int history(Step step) {
         if (step.isEdge()) return 0;
-        if (step.operator() instanceof Operator.Latest) return Stage.UNBOUNDED;
+        if (step.operator() instanceof Operator.Latest) return isKeptAtSites(step) ? 0 : Stage.UNBOUNDED;
         long below = step.inputs().stream().mapToInt(this::history).max().orElse(0);
         long own = step.operator() instanceof Operator.Slide slide ? slide.oldest() - lagBelow(step) : 0;
         return (int) Math.min(Stage.UNBOUNDED, below + own);
+    }
+
+    /** Whether a runner can be seeded with this table: see {@link dev.braid.operators.plan.LatestTable}. */
+    private static boolean isKeptAtSites(Step latest) {
+        Step changes = latest.input().input();
+        return changes.isEdge() && changes.input().scope() == Stage.Scope.SITE;
     }
 
     private int write(Step step) {

@@ -1,0 +1,81 @@
+package dev.braid.replica.table;
+
+import dev.braid.catalog.StopReasons;
+import dev.braid.cluster.NodeId;
+import dev.braid.overlay.FrameStreams;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Receives a trio's share of a table, as it stood when a window began, from any of the trio's members. */
+public final class TableFetch implements FrameStreams.Sink {
+    private static final int FIRST_PARTS = 4;
+    private static final int AHEAD_BYTES = 1 << 20;
+
+    /** Hears what the members say. */
+    public interface Listener {
+        void partArrived();
+
+        /** No member can give the table as of that window. */
+        void gone(long window);
+
+        void disputed(String reason);
+    }
+
+    private final long window;
+    private final Listener listener;
+    private final FrameStreams.Subscription subscription;
+    private final ArrayDeque<byte[]> parts = new ArrayDeque<>();
+    private int taken;
+    private int allowed = FIRST_PARTS;
+
+    public TableFetch(FrameStreams streams, TableName name, long window, List<NodeId> members, Listener listener) {
+        this.window = window;
+        this.listener = listener;
+        subscription = streams.subscribe(name.key(window), window, members, this);
+        subscription.allowBefore(window + allowed);
+    }
+
+    /** Whether it travels as live traffic, and not as catch-up. */
+    public void urgent(boolean urgent) {
+        subscription.neededFrom(urgent ? 0 : Long.MAX_VALUE);
+    }
+
+    public void members(List<NodeId> members) {
+        subscription.senders(members);
+    }
+
+    /** The next part, if it has come. */
+    public byte @Nullable [] poll() {
+        byte[] part = parts.poll();
+        if (part == null) return null;
+        taken++;
+        allowed = Math.clamp(taken + 1L + AHEAD_BYTES / part.length, allowed, TableName.PARTS);
+        subscription.allowBefore(window + allowed);
+        return part;
+    }
+
+    public boolean isDone() {
+        return taken == TableName.PARTS;
+    }
+
+    public void close() {
+        subscription.close();
+    }
+
+    @Override
+    public void frame(long number, byte[] part) {
+        parts.add(part);
+        listener.partArrived();
+    }
+
+    @Override
+    public void mismatch(long number, NodeId one, NodeId other) {
+        listener.disputed(StopReasons.dispute(one, other, window, "a table"));
+    }
+
+    @Override
+    public void gone(long number) {
+        listener.gone(window);
+    }
+}

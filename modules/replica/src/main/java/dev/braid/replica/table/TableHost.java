@@ -1,0 +1,133 @@
+package dev.braid.replica.table;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.ingest.Ingest;
+import dev.braid.ingest.SealedLog;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Stage;
+import dev.braid.overlay.FrameStreams;
+import dev.braid.overlay.StreamKey;
+import dev.braid.platform.Platform;
+import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.flow.SpareLane;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the tables that this node's trios feed, for as long as some query reads them or may be mended to. A suspended site
+ * keeps its own up to date as well, so that they are whole when it is resumed.
+ */
+public final class TableHost {
+    private final Platform platform;
+    private final NodeId self;
+    private final FrameStreams streams;
+    private final SpareLane spareLane;
+    private final Ingest ingest;
+    private final Runnable lost;
+    private final Map<TableName, TrioTable> tables = new LinkedHashMap<>();
+    private final Map<String, SealedLog> logs = new HashMap<>();
+    private boolean swept;
+
+    /** {@code lost} runs when some table has a new {@link #failure}. */
+    public TableHost(Platform platform, NodeId self, FrameStreams streams, SpareLane spareLane, Ingest ingest, Runnable lost) {
+        this.platform = platform;
+        this.self = self;
+        this.streams = streams;
+        this.spareLane = spareLane;
+        this.ingest = ingest;
+        this.lost = lost;
+    }
+
+    /** Whether a version's tables are kept. */
+    public static boolean keeps(Dataflow flow, Query query) {
+        if (query.isOpen() || flow.isPlaced(query.id())) return true;
+        return query.stoppedBecause() != null
+                && !StopReasons.isStateLost(query.stoppedBecause())
+                && flow.catalog().queries().stream().noneMatch(later -> later.id() > query.id() && later.name().equals(query.name()));
+    }
+
+    public void follow(Dataflow flow, Function<Query, QueryCode> code) {
+        Catalog catalog = flow.catalog();
+        var wanted = new HashSet<TableName>();
+        for (Trio trio : catalog.topology().trios()) {
+            SealedLog log = trio.members().contains(self) ? ingest.sealedLog(trio.name()) : null;
+            if (log == null) continue;
+            if (!log.equals(logs.put(trio.name(), log))) attach(log);
+            Site site = catalog.topology().site(trio.site());
+            List<NodeId> mates = trio.members().stream().filter(member -> !member.equals(self)).toList();
+            for (Query query : catalog.queries())
+                for (LatestTable table : keeps(flow, query) ? code.apply(query).tables() : List.<LatestTable>of()) {
+                    Stage stage = query.plan().stages().get(table.siteStage());
+                    if (!Zones.reads(stage, site)) continue;
+                    var name = TableName.of(query, table, trio.name());
+                    long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()));
+                    var source = new TableSource(table, code.apply(query), Objects.requireNonNull(stage.stream()), site, first);
+                    tableFor(name, source, log).follow(mates, catalog.keepWindows());
+                    wanted.add(name);
+                }
+        }
+        keepOnly(wanted);
+    }
+
+    /** Why a version can't go on, if a trio that it counts has lost a table that it reads. */
+    public @Nullable String failure(Query query, List<LatestTable> read) {
+        for (LatestTable table : read)
+            for (String trio : query.trios())
+                if (tables.get(TableName.of(query, table, trio)) instanceof TrioTable kept && kept.failure() != null)
+                    return kept.failure();
+        return null;
+    }
+
+    public FrameStreams.@Nullable Source open(StreamKey key, FrameStreams.Outlet outlet) {
+        for (Map.Entry<TableName, TrioTable> table : tables.entrySet()) {
+            long window = table.getKey().windowOf(key);
+            if (window >= 0) return table.getValue().open(window, outlet);
+        }
+        return null;
+    }
+
+    private TrioTable tableFor(TableName name, TableSource source, SealedLog log) {
+        TrioTable table = tables.get(name);
+        if (table != null && table.log.equals(log)) return table;
+        if (table != null) table.close();
+        table = new TrioTable(platform, streams, spareLane, name, source, log, _ -> lost.run());
+        tables.put(name, table);
+        return table;
+    }
+
+    private void attach(SealedLog log) {
+        log.watch(() -> {
+            for (TrioTable table : List.copyOf(tables.values())) if (table.log.equals(log)) table.proceed();
+        });
+        log.retain(wish -> {
+            long from = wish;
+            for (TrioTable table : tables.values()) if (table.log.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
+            return from;
+        });
+    }
+
+    private void keepOnly(Set<TableName> wanted) {
+        if (swept && wanted.size() == tables.size()) return;
+        swept = true;
+        for (TableName name : new ArrayList<>(tables.keySet()))
+            if (!wanted.contains(name)) Objects.requireNonNull(tables.remove(name)).close();
+        for (String file : platform.disk().list(TableCheckpoints.DIRECTORY))
+            if (wanted.stream().noneMatch(name -> file.startsWith(TableCheckpoints.directory(name) + "/")))
+                platform.disk().delete(file);
+    }
+}

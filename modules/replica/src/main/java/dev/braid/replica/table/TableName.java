@@ -1,0 +1,37 @@
+package dev.braid.replica.table;
+
+import dev.braid.catalog.Query;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.overlay.StreamKey;
+
+/** One trio's share of a table. It names no query, so every version that reads the table finds the same rows. */
+public record TableName(String id, long firstWindow, String trio) {
+    /** A table is stored and sent in this many parts, by the hash of its keys. */
+    static final int PARTS = 8;
+
+    private static final String KEY_PREFIX = "table/";
+
+    public static TableName of(Query query, LatestTable table, String trio) {
+        return new TableName(table.id(), query.firstWindowOf(table), trio);
+    }
+
+    public static boolean isTable(StreamKey key) {
+        return key.name().startsWith(KEY_PREFIX);
+    }
+
+    /** The stream of its rows as they stood when a window began. The parts are numbered from that window on. */
+    StreamKey key(long window) {
+        return new StreamKey(KEY_PREFIX + this + "/" + window);
+    }
+
+    /** The window of one of its streams, or -1 if the key is not its own. */
+    long windowOf(StreamKey key) {
+        String prefix = KEY_PREFIX + this + "/";
+        return key.name().startsWith(prefix) ? Long.parseLong(key.name().substring(prefix.length())) : -1;
+    }
+
+    @Override
+    public String toString() {
+        return id + "-" + firstWindow + "-" + trio;
+    }
+}

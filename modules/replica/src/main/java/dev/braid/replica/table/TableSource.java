@@ -1,0 +1,22 @@
+package dev.braid.replica.table;
+
+import dev.braid.cluster.Site;
+import dev.braid.operators.Compactor;
+import dev.braid.operators.SiteRunner;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.replica.flow.QueryCode;
+
+/**
+ * How a trio computes a table's changes, taken from any query that reads it.
+ *
+ * @param firstWindow the first that both the table and the trio have
+ */
+record TableSource(LatestTable table, QueryCode code, String stream, Site site, long firstWindow) {
+    SiteRunner newRunner() {
+        return code.get().siteRunner(table.siteStage(), site.region(), site.name());
+    }
+
+    Compactor newCompactor() {
+        return code.get().compactor(table);
+    }
+}

@@ -1,0 +1,273 @@
+package dev.braid.replica.table;
+
+import dev.braid.catalog.StopReasons;
+import dev.braid.cluster.NodeId;
+import dev.braid.ingest.SealedLog;
+import dev.braid.overlay.FrameStreams;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Platform;
+import dev.braid.replica.flow.SpareLane;
+import dev.braid.replica.flow.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A trio's share of a table, at one member. It checkpoints the table as the log grows, keeps the log from expiring past a
+ * checkpoint, and gives the table as of any window that the log still reaches. With no usable checkpoint, it copies one
+ * from a mate.
+ */
+final class TrioTable {
+    private static final Logger LOG = LoggerFactory.getLogger(TrioTable.class);
+
+    /** The most log that a new replica waits to have compacted. */
+    private static final long CHECKPOINT_WINDOWS = 60;
+
+    /** Besides the newest, this many checkpoints are spread over the retention time. The log outlives it by one gap. */
+    private static final int SPREAD_CHECKPOINTS = 8;
+
+    private static final int NEWEST_CHECKPOINTS = 3;
+    private static final long COPY_PATIENCE_NANOS = 20_000_000_000L;
+    private static final long NONE = -1;
+
+    final SealedLog log;
+
+    private final Loop loop;
+    private final FrameStreams streams;
+    private final SpareLane spareLane;
+    private final TableName name;
+    private final TableSource source;
+    private final Consumer<String> lost;
+    private final TableCheckpoints checkpoints;
+    private final List<Reader> readers = new ArrayList<>();
+    private List<NodeId> mates = List.of();
+    private long keepWindows;
+    private @Nullable Compaction compaction;
+    private @Nullable Copy copy;
+    private TableCheckpoints.@Nullable Writer writer;
+    private long retryFromWindow;
+    private boolean copiesNewest;
+    private @Nullable String failure;
+
+    TrioTable(Platform platform, FrameStreams streams, SpareLane spareLane, TableName name, TableSource source, SealedLog log, Consumer<String> lost) {
+        loop = platform.loop();
+        this.streams = streams;
+        this.spareLane = spareLane;
+        this.name = name;
+        this.source = source;
+        this.log = log;
+        this.lost = lost;
+        checkpoints = new TableCheckpoints(platform, name);
+    }
+
+    void follow(List<NodeId> changedMates, long changedKeepWindows) {
+        if (copy != null && !mates.equals(changedMates)) copy.fetch.members(changedMates);
+        mates = changedMates;
+        keepWindows = changedKeepWindows;
+    }
+
+    /** Why this member can't keep the table any more, if it can't. */
+    @Nullable
+    String failure() {
+        return failure;
+    }
+
+    /** The window from which the log must be kept, so that the table can be given as of {@code wish} and later. */
+    long logNeededFrom(long wish) {
+        if (failure != null) return wish;
+        long base = baseFor(wish);
+        return Math.min(base == NONE ? wish : base, copy == null ? wish : copy.window);
+    }
+
+    FrameStreams.Source open(long window, FrameStreams.Outlet outlet) {
+        var reader = new Reader(window, outlet);
+        readers.add(reader);
+        return reader;
+    }
+
+    /** Call whenever the log has sealed more. */
+    void proceed() {
+        for (Reader reader : List.copyOf(readers)) if (reader.compaction != null) reader.compaction.proceed();
+        if (copy != null && loop.nanos() - copy.progressNanos > COPY_PATIENCE_NANOS) copyAnother();
+        long sealedBefore = log.sealedBefore();
+        if (failure != null || writer != null || sealedBefore <= Math.max(source.firstWindow(), retryFromWindow)) return;
+        long base = baseFor(Long.MAX_VALUE);
+        if (base == NONE) {
+            copy = new Copy(copiesNewest ? sealedBefore : Math.min(sealedBefore, nextSpread(nextSpread(log.oldestKept()))));
+            return;
+        }
+        long due = Math.min(nextSpread(base), sealedBefore / interval() * interval());
+        if (due > base) checkpoint(base, due);
+    }
+
+    void close() {
+        endWriting();
+        for (Reader reader : List.copyOf(readers)) {
+            reader.close();
+            reader.outlet.close();
+        }
+        checkpoints.close();
+    }
+
+    /** The newest checkpoint, or the empty table at its first window, from which the log leads to this window. */
+    private long baseFor(long window) {
+        Long saved = checkpoints.windows().floor(window);
+        long base = saved == null ? source.firstWindow() : saved;
+        return base <= window && base >= log.oldestKept() ? base : NONE;
+    }
+
+    private long interval() {
+        return Math.clamp(keepWindows / SPREAD_CHECKPOINTS, 1, CHECKPOINT_WINDOWS);
+    }
+
+    /** All members put their checkpoints at the same windows, so that one usually has what another asks for. */
+    private long nextSpread(long after) {
+        long gap = Math.max(1, keepWindows / SPREAD_CHECKPOINTS / interval()) * interval();
+        return (after / gap + 1) * gap;
+    }
+
+    private void checkpoint(long base, long window) {
+        writer = checkpoints.write(window);
+        compaction = new Compaction(source, checkpoints, log, newWorker(), base, window, false, this::endWriting);
+        for (int part = 0; part < TableName.PARTS; part++) compaction.request(part, this::write);
+    }
+
+    private void write(byte[] part) {
+        TableCheckpoints.Writer writing = Objects.requireNonNull(writer);
+        writing.add(part);
+        if (writing.parts() < TableName.PARTS) return;
+        int before = checkpoints.windows().size();
+        writing.commit(() -> {
+            if (checkpoints.windows().size() <= before) retryFromWindow = log.sealedBefore() + interval();
+            writer = null;
+            copiesNewest = false;
+            endWriting();
+            thin();
+            proceed();
+        });
+    }
+
+    private void endWriting() {
+        if (compaction != null) compaction.close();
+        if (copy != null) copy.fetch.close();
+        if (writer != null) writer.abandon();
+        compaction = null;
+        copy = null;
+        writer = null;
+    }
+
+    private void thin() {
+        List<Long> windows = List.copyOf(checkpoints.windows());
+        long keptUpTo = 0;
+        for (long window : windows.subList(0, Math.max(0, windows.size() - NEWEST_CHECKPOINTS))) {
+            boolean read = readers.stream().anyMatch(reader -> reader.compaction != null && reader.compaction.from == window);
+            if (window >= Math.max(keptUpTo, log.oldestKept())) keptUpTo = nextSpread(window);
+            else if (!read) checkpoints.delete(window);
+        }
+    }
+
+    /** An old copy lets this member give old windows too, but the newest is the one that some mate is sure to have. */
+    private void copyAnother() {
+        copiesNewest = !copiesNewest;
+        endWriting();
+    }
+
+    private Worker newWorker() {
+        return new Worker(spareLane, reason -> fail("its table can't be kept at " + name.trio() + ", since " + reason));
+    }
+
+    private void fail(String what) {
+        if (failure != null) return;
+        failure = StopReasons.stateLost(what);
+        endWriting();
+        lost.accept(failure);
+    }
+
+    private final class Copy implements TableFetch.Listener {
+        final long window;
+        final TableFetch fetch;
+        long progressNanos = loop.nanos();
+
+        Copy(long window) {
+            this.window = window;
+            LOG.info("Copying the table {} as of window {} from {}", name, window, mates);
+            writer = checkpoints.write(window);
+            fetch = new TableFetch(streams, name, window, mates, this);
+            fetch.urgent(false);
+        }
+
+        @Override
+        public void partArrived() {
+            progressNanos = loop.nanos();
+            write(Objects.requireNonNull(fetch.poll()));
+        }
+
+        @Override
+        public void gone(long goneWindow) {
+            if (copiesNewest) fail("no member of " + name.trio() + " has its table, and the input has expired");
+            else copyAnother();
+        }
+
+        @Override
+        public void disputed(String reason) {
+            fail(reason);
+        }
+    }
+
+    /** Somebody's subscription to the table as of one window. */
+    private final class Reader implements FrameStreams.Source {
+        final long window;
+        final FrameStreams.Outlet outlet;
+        final TreeSet<Long> wants = new TreeSet<>();
+
+        @Nullable
+        Compaction compaction;
+
+        Reader(long window, FrameStreams.Outlet outlet) {
+            this.window = window;
+            this.outlet = outlet;
+        }
+
+        @Override
+        public void want(long number) {
+            if (number >= window && number < window + TableName.PARTS && wants.add(number)) loop.defer(() -> serve(number));
+        }
+
+        @Override
+        public void unwant(long number) {
+            wants.remove(number);
+        }
+
+        @Override
+        public void close() {
+            wants.clear();
+            readers.remove(this);
+            if (compaction != null) compaction.close();
+        }
+
+        private void serve(long number) {
+            if (!wants.contains(number)) return;
+            long base = failure == null ? baseFor(window) : NONE;
+            if (compaction == null && base != NONE)
+                compaction = new Compaction(source, checkpoints, log, newWorker(), base, window, outlet.needed(number), this::startAgain);
+            if (compaction == null) {
+                wants.remove(number);
+                outlet.gone(number);
+                return;
+            }
+            compaction.request((int) (number - window), part -> {
+                if (wants.remove(number)) outlet.offer(number, part);
+            });
+        }
+
+        private void startAgain() {
+            compaction = null;
+            for (long number : wants) loop.defer(() -> serve(number));
+        }
+    }
+}

@@ -1,0 +1,220 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Query;
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.control.Control;
+import dev.braid.operators.plan.Planner;
+import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** LATEST tables through changes of their queries, after the input that filled them has expired. */
+class TableTest {
+    private static final String STREAMS = """
+CREATE STREAM measurements (ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT);
+CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR);
+CREATE VIEW seen AS SELECT ts, target FROM measurements;
+CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY target;
+""";
+    private static final String TABLE = "LATEST(TABLE seen, DESCRIPTOR(ts), DESCRIPTOR(target))";
+    private static final String DERIVED_TABLE = "LATEST(TABLE counted, DESCRIPTOR(ts), DESCRIPTOR(target))";
+    private static final Planner PLANNER = new RememberingPlanner();
+
+    private final World world = new World(1);
+    private final Deliveries deliveries = new Deliveries();
+    private final List<Source> sources = new ArrayList<>();
+    private SimulatedCluster cluster;
+    private Console console;
+
+    @Test
+    void aTableOutlivesItsQuerysVersionsItsInputAndEachDisk() {
+        start(TABLE);
+        long keys = fillAndExpire();
+        assertThat(send("POST queries", query("m", TABLE))).isEqualTo(200);
+        assertThat(keysAfter(8)).isEqualTo(keys);
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        assertThat(keysAfter(8)).isEqualTo(keys);
+        for (NodeId member : cluster.ingestNodes(site("s0"))) {
+            cluster.machine(member).losePower();
+            cluster.machine(member).disk().wipe();
+            cluster.machine(member).start();
+            world.runFor(Duration.ofSeconds(15));
+        }
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        assertThat(keysAfter(30)).isEqualTo(keys);
+        assertThat(cluster.catalog().queries().getLast().leftOutSites()).isEmpty();
+    }
+
+    @Test
+    void aSuspendedSitesRowsLeaveTheTableAndComeBackWithWhatItSavedMeanwhile() {
+        start(TABLE);
+        feed("s0");
+        feed("s2");
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        expire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        long without = keysAfter(1);
+        sources.forEach(Source::stop);
+        long resumed = Windows.of(world.millis());
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        assertThat(keysAfter(20)).isGreaterThan(without + 100);
+        // The version from before the suspension has left the catalog.
+        deliveries.of("q").headMap(resumed).clear();
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE})
+    void aRealLossStopsTheQueryHoldsNoInputAndIsClearedByReplacingIt(String table) {
+        start(table);
+        fillAndExpire();
+        world.machines().forEach(Machine::losePower);
+        for (Machine machine : world.machines()) {
+            Map<String, byte[]> files = machine.disk().copy();
+            files.keySet().removeIf(name -> name.startsWith("tables/") || name.startsWith("replica/"));
+            machine.disk().restore(files);
+            machine.start();
+        }
+        long lost = Windows.of(world.millis());
+        assertThat(world.runUntil(() -> console.endedBecause() != null, Duration.ofSeconds(50))).isTrue();
+        assertThat(console.endedBecause()).startsWith("state-lost");
+        assertThat(world.runUntil(() -> oldestKept() > lost + 20, Duration.ofSeconds(150))).isTrue();
+        assertThat(send("POST queries", query("n", table))).isEqualTo(200);
+        follow();
+        assertThat(keysAfter(40)).isZero();
+    }
+
+    @Test
+    void aTableDoesNotStartInThePastWhileASiteCanNotBeToldToKeepItsInput() {
+        start(TABLE);
+        fillAndExpire();
+        Predicate<Machine> away = machine -> machine.name().startsWith("s2-");
+        Runnable heal = world.network().cut(away, away.negate());
+        world.runFor(Duration.ofSeconds(12));
+        long from = Math.max(cluster.catalog().safeBeforeWindow() - 1, Windows.of(world.millis()) - 28);
+        assertThat(from).isLessThan(cluster.catalog().safeBeforeWindow());
+        assertThat(send("POST queries from=" + from, query("n", TABLE).replace(" q ", " past "))).isEqualTo(503);
+        heal.run();
+    }
+
+    @Test
+    void aLongerRetentionDoesNotOfferInputThatHasExpired() {
+        start(TABLE);
+        fillAndExpire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        assertThat(send("POST queries from=" + (oldestKept() - 1), query("n", TABLE).replace(" q ", " past "))).isEqualTo(422);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, "LAGGED(TABLE seen, DESCRIPTOR(ts), INTERVAL '3' SECOND)"})
+    void aStageThatReadsOnlyThePastDoesNotWaitForItsNodesClocks(String past) {
+        start(past);
+        feed("s0");
+        world.runFor(Duration.ofSeconds(5));
+        // Two right clocks in each trio keep the sites on time.
+        List<NodeId> hosts = cluster.catalog().replicas().stream().map(replica -> replica.node()).distinct().toList();
+        var slowed = new ArrayList<String>();
+        for (NodeId host : hosts) {
+            String site = cluster.topology.siteOf(host).name();
+            if (slowed.contains(site)) continue;
+            slowed.add(site);
+            cluster.machine(host).stepClock(-30_000);
+        }
+        long from = Windows.of(world.millis());
+        keysAfter(12);
+        assertThat(deliveries.lateFrom(from)).isEmpty();
+    }
+
+    private static String query(String column, String table) {
+        return "CREATE OR REPLACE QUERY q AS SELECT COUNT(*) AS " + column + " FROM " + table;
+    }
+
+    private void start(String table) {
+        Topology topology = Geography.draw(3, world.forkRandom());
+        var file = ClusterFile.of(topology, new byte[32], STREAMS + query("n", table));
+        cluster = new SimulatedCluster(world, file, PLANNER, 150);
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(10));
+        follow();
+    }
+
+    private void follow() {
+        Query query = cluster.catalog().queries().getLast();
+        Site site = cluster.topology.sites().stream().filter(Site::consoles).findFirst().orElseThrow();
+        console = new Console(cluster, site, 0, "q", query.firstWindow(), deliveries);
+    }
+
+    private Site site(String name) {
+        return cluster.topology.site(name);
+    }
+
+    private void feed(String site) {
+        var stream = cluster.catalog().findStream(Geography.MEASUREMENTS);
+        sources.add(new Source(cluster, site(site), stream, 0, Source.Manner.HEDGING));
+        sources.getLast().start();
+    }
+
+    private long fillAndExpire() {
+        feed("s0");
+        world.runFor(Duration.ofSeconds(8));
+        sources.forEach(Source::stop);
+        long keys = keysAfter(3);
+        assertThat(keys).isGreaterThan(50);
+        expire();
+        return keys;
+    }
+
+    private void expire() {
+        long now = Windows.of(world.millis());
+        assertThat(send("PUT retention", "{\"retention_s\": 60}")).isEqualTo(200);
+        assertThat(world.runUntil(() -> oldestKept() > now, Duration.ofSeconds(200))).isTrue();
+    }
+
+    private long oldestKept() {
+        return cluster.running(new NodeId("s0-1")).member().ingest().sealedLog("s0").oldestKept();
+    }
+
+    private long keysAfter(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+        assertThat(console.nextWindow()).as("%s", console).isGreaterThan(Windows.of(world.millis()) - 2);
+        String rows = new String(deliveries.of("q").lastEntry().getValue().rowsJson(), StandardCharsets.UTF_8);
+        return Long.parseLong(rows.replaceAll("[^0-9]", ""));
+    }
+
+    private int send(String line, String body) {
+        String[] words = line.split("[ =]", -1);
+        var request = new Control.Request(
+                words[0],
+                List.of(words[1].split("/")),
+                words.length > 2 ? Map.of(words[2], words[3]) : Map.of(),
+                body.getBytes(StandardCharsets.UTF_8));
+        var responses = new ArrayList<Control.Response>();
+        SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
+        node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
+        world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
+        return responses.getFirst().status();
+    }
+}
