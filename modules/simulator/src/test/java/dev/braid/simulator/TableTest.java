@@ -2,6 +2,8 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
@@ -135,7 +137,8 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         feed("s0");
         world.runFor(Duration.ofSeconds(5));
         // Two right clocks in each trio keep the sites on time.
-        List<NodeId> hosts = cluster.catalog().replicas().stream().map(replica -> replica.node()).distinct().toList();
+        Partition first = cluster.catalog().replicas().getFirst().partition();
+        List<NodeId> hosts = cluster.catalog().replicas().stream().filter(replica -> replica.partition().equals(first)).map(Replica::node).toList();
         var slowed = new ArrayList<String>();
         for (NodeId host : hosts) {
             String site = cluster.topology.siteOf(host).name();
