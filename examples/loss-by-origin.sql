@@ -1,6 +1,6 @@
 -- Needs lanternet.sql. The networks that lose the most packets.
 
--- The routing table: each prefix whose newest change since the query began is an announcement.
+-- The routing table: each prefix whose newest change since the query was first created is an announcement.
 CREATE VIEW routes AS
 WITH changes AS (
   SELECT ts, prefix, kind, origin_as FROM route_changes

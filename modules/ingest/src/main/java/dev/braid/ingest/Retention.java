@@ -1,8 +1,8 @@
 package dev.braid.ingest;
 
-import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.catalog.Catalog;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.Windows;
 

@@ -1,9 +1,9 @@
 package dev.braid.ingest;
 
-import java.util.function.LongUnaryOperator;
 import dev.braid.frame.Batch;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 
 /** A trio's decided windows, which are the same at every member for ever. */
 public interface SealedLog {

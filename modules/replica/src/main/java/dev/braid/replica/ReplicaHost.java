@@ -1,7 +1,5 @@
 package dev.braid.replica;
 
-import dev.braid.replica.table.TableName;
-import dev.braid.replica.table.TableHost;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -28,6 +26,8 @@ import dev.braid.replica.stage.SiteStages;
 import dev.braid.replica.stage.StageReplica;
 import dev.braid.replica.stage.Surroundings;
 import dev.braid.replica.store.WindowStore;
+import dev.braid.replica.table.TableHost;
+import dev.braid.replica.table.TableName;
 import dev.braid.replica.talk.Inquiry;
 import dev.braid.replica.talk.Message;
 import dev.braid.wire.Windows;
@@ -87,7 +87,13 @@ public final class ReplicaHost implements Replicas {
         var memory = new MemoryBudget(heapBytes, this::outgrow);
         around = new Surroundings(
                 platform, self, messenger, streams, inquiry, new SpareLane(platform.loop()), new InputBudget(), memory);
-        tables = new TableHost(platform, self, streams, around.spareLane(), ingest, () -> platform.loop().defer(this::stopReadersOfLostTables));
+        tables = new TableHost(
+                platform,
+                self,
+                streams,
+                around.spareLane(),
+                ingest,
+                () -> platform.loop().defer(this::stopReadersOfLostTables));
         messenger.listen(Messenger.Channel.REPLICA, this::receive);
         streams.serve(this::open);
         platform.metrics().gauge("braid_replicas", "Stage replicas on this node", replicas::size);

@@ -2,7 +2,6 @@ package dev.braid.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.LongUnaryOperator;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.Ingest;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** Trios that seal every window just after its end, and lose nothing. */
 final class ClockworkIngest implements Ingest, SealedLog {

@@ -1,6 +1,5 @@
 package dev.braid.simulator;
 
-import dev.braid.simulator.operator.QueryOperations;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Site;
@@ -22,6 +21,7 @@ import dev.braid.simulator.cluster.Violation;
 import dev.braid.simulator.fault.Nemesis;
 import dev.braid.simulator.operator.OnCall;
 import dev.braid.simulator.operator.Prelude;
+import dev.braid.simulator.operator.QueryOperations;
 import dev.braid.wire.Windows;
 import dev.braid.world.Effect;
 import dev.braid.world.Machine;

@@ -2,9 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.catalog.Replica;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -101,9 +101,11 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
             machine.start();
         }
         long lost = Windows.of(world.millis());
-        assertThat(world.runUntil(() -> console.endedBecause() != null, Duration.ofSeconds(50))).isTrue();
+        assertThat(world.runUntil(() -> console.endedBecause() != null, Duration.ofSeconds(50)))
+                .isTrue();
         assertThat(console.endedBecause()).startsWith("state-lost");
-        assertThat(world.runUntil(() -> oldestKept() > lost + 20, Duration.ofSeconds(150))).isTrue();
+        assertThat(world.runUntil(() -> oldestKept() > lost + 20, Duration.ofSeconds(150)))
+                .isTrue();
         assertThat(send("POST queries", query("n", table))).isEqualTo(200);
         follow();
         assertThat(keysAfter(40)).isZero();
@@ -118,7 +120,8 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         world.runFor(Duration.ofSeconds(12));
         long from = Math.max(cluster.catalog().safeBeforeWindow() - 1, Windows.of(world.millis()) - 28);
         assertThat(from).isLessThan(cluster.catalog().safeBeforeWindow());
-        assertThat(send("POST queries from=" + from, query("n", TABLE).replace(" q ", " past "))).isEqualTo(503);
+        assertThat(send("POST queries from=" + from, query("n", TABLE).replace(" q ", " past ")))
+                .isEqualTo(503);
         heal.run();
     }
 
@@ -127,7 +130,10 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         start(TABLE);
         fillAndExpire();
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
-        assertThat(send("POST queries from=" + (oldestKept() - 1), query("n", TABLE).replace(" q ", " past "))).isEqualTo(422);
+        assertThat(send(
+                        "POST queries from=" + (oldestKept() - 1),
+                        query("n", TABLE).replace(" q ", " past ")))
+                .isEqualTo(422);
     }
 
     @ParameterizedTest
@@ -138,7 +144,10 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         world.runFor(Duration.ofSeconds(5));
         // Two right clocks in each trio keep the sites on time.
         Partition first = cluster.catalog().replicas().getFirst().partition();
-        List<NodeId> hosts = cluster.catalog().replicas().stream().filter(replica -> replica.partition().equals(first)).map(Replica::node).toList();
+        List<NodeId> hosts = cluster.catalog().replicas().stream()
+                .filter(replica -> replica.partition().equals(first))
+                .map(Replica::node)
+                .toList();
         var slowed = new ArrayList<String>();
         for (NodeId host : hosts) {
             String site = cluster.topology.siteOf(host).name();
@@ -166,7 +175,10 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
 
     private void follow() {
         Query query = cluster.catalog().queries().getLast();
-        Site site = cluster.topology.sites().stream().filter(Site::consoles).findFirst().orElseThrow();
+        Site site = cluster.topology.sites().stream()
+                .filter(Site::consoles)
+                .findFirst()
+                .orElseThrow();
         console = new Console(cluster, site, 0, "q", query.firstWindow(), deliveries);
     }
 
@@ -193,11 +205,16 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     private void expire() {
         long now = Windows.of(world.millis());
         assertThat(send("PUT retention", "{\"retention_s\": 60}")).isEqualTo(200);
-        assertThat(world.runUntil(() -> oldestKept() > now, Duration.ofSeconds(200))).isTrue();
+        assertThat(world.runUntil(() -> oldestKept() > now, Duration.ofSeconds(200)))
+                .isTrue();
     }
 
     private long oldestKept() {
-        return cluster.running(new NodeId("s0-1")).member().ingest().sealedLog("s0").oldestKept();
+        return cluster.running(new NodeId("s0-1"))
+                .member()
+                .ingest()
+                .sealedLog("s0")
+                .oldestKept();
     }
 
     private long keysAfter(int seconds) {

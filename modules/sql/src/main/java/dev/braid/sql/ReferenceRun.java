@@ -1,17 +1,14 @@
 package dev.braid.sql;
 
-import dev.braid.operators.plan.LatestTable;
-import dev.braid.operators.Compactor;
-import java.util.function.ToLongFunction;
-import java.util.function.LongFunction;
-import java.util.TreeMap;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
+import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
 import dev.braid.operators.Result;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
@@ -19,7 +16,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 
 /**
  * Runs a query in one thread with no replicas and no faults, by the same stage runners as a cluster. What it gives is
@@ -80,8 +80,10 @@ public final class ReferenceRun {
             var shares = new TreeMap<String, Compactor>();
             for (long past = firstWindow.applyAsLong(table); past < window; past++)
                 for (Output output : runSites(table.siteStage(), past, inputs.apply(past)))
-                    shares.computeIfAbsent(output.region(), _ -> query.compactor(table)).add(output.frame());
-            shares.forEach((region, share) -> seed(table, region, share.frames(1).getFirst()));
+                    shares.computeIfAbsent(output.region(), _ -> query.compactor(table))
+                            .add(output.frame());
+            shares.forEach(
+                    (region, share) -> seed(table, region, share.frames(1).getFirst()));
         }
     }
 
@@ -92,7 +94,11 @@ public final class ReferenceRun {
         for (String region : stage.scope() == Stage.Scope.REGION ? regions : List.of(""))
             for (int slice = 0; slice < count && (!edge.sameRegion() || region.equals(from)); slice++)
                 runner(table.stage(), region, slice)
-                        .seed(table, edge.sliced() ? query.slice(edge.from(), rows, count).get(slice) : rows);
+                        .seed(
+                                table,
+                                edge.sliced()
+                                        ? query.slice(edge.from(), rows, count).get(slice)
+                                        : rows);
     }
 
     private StageRunner runner(int stage, String region, int slice) {
@@ -145,7 +151,7 @@ public final class ReferenceRun {
         for (String region : stage.scope() == Stage.Scope.REGION ? regions : List.of("")) {
             if (wanted != null && !wanted.contains(region)) continue;
             for (int slice = 0; slice < count; slice++) {
-StageRunner runner = runner(index, region, slice);
+                StageRunner runner = runner(index, region, slice);
                 feed(runner, stage, region, slice, count);
                 made.add(new Output(region, runner.finish()));
                 runner.advance();

@@ -116,8 +116,7 @@ final class SiteChanges {
 
     private String forgetting() {
         List<String> unbounded = office.state().catalog().queries().stream()
-                .filter(query -> query.isOpen()
-                        && query.hasUnboundedHistory())
+                .filter(query -> query.isOpen() && query.hasUnboundedHistory())
                 .map(Query::name)
                 .toList();
         return unbounded.isEmpty()

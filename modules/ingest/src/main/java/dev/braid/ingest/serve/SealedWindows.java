@@ -1,6 +1,5 @@
 package dev.braid.ingest.serve;
 
-import java.util.function.LongUnaryOperator;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.copy.Fetcher;
@@ -15,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Hands sealed windows to site stages, fetching from a peer whatever this member missed. */

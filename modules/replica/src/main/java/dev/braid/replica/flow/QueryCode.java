@@ -1,9 +1,9 @@
 package dev.braid.replica.flow;
 
-import dev.braid.operators.plan.LatestTable;
-import java.util.List;
 import dev.braid.operators.CompiledQuery;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.braid.replica.stage;
 
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Horizons;
@@ -43,7 +43,9 @@ final class Assignment {
         this.code = code;
         query = Objects.requireNonNull(dataflow.query(partition.query()));
         stage = query.plan().stages().get(partition.stage());
-        tables = code.tables().stream().filter(table -> table.stage() == partition.stage()).toList();
+        tables = code.tables().stream()
+                .filter(table -> table.stage() == partition.stage())
+                .toList();
         worker = new Worker(around.spareLane(), failed, tooBig);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
     }

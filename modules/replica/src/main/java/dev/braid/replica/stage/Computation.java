@@ -1,8 +1,8 @@
 package dev.braid.replica.stage;
 
 import dev.braid.catalog.Partition;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.Envelope;
 import dev.braid.replica.flow.QueryCode;
@@ -29,7 +29,12 @@ final class Computation {
 
     /** One hand-off's work, in the order in which it is done. */
     record Step(
-            boolean advance, boolean snapshot, List<Seed> seeds, List<Delivery> deliveries, Ending ending, List<Integer> partCounts) {}
+            boolean advance,
+            boolean snapshot,
+            List<Seed> seeds,
+            List<Delivery> deliveries,
+            Ending ending,
+            List<Integer> partCounts) {}
 
     /** What came of it. The digest is the whole frame's. */
     record Result(
@@ -78,7 +83,9 @@ final class Computation {
     private byte[] rowsOf(Seed seed) {
         byte[] rows = Envelope.decode(seed.part()).payload();
         if (!seed.sliced()) return rows;
-        return code.get().slice(seed.table().siteStage(), rows, partition.slices()).get(partition.slice());
+        return code.get()
+                .slice(seed.table().siteStage(), rows, partition.slices())
+                .get(partition.slice());
     }
 
     private StageRunner runner() {

@@ -162,7 +162,9 @@ final class Front {
         long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
         long target = origins.firstReachable(Math.max(first, Math.min(wish, assignment.limit())));
         if (live != null && target <= live.next()) return;
-        long replayCost = origins.reaches(target) ? target - origins.startFor(target) + (assignment.tables.isEmpty() ? 0 : SEED_WINDOWS) : Long.MAX_VALUE;
+        long replayCost = origins.reaches(target)
+                ? target - origins.startFor(target) + (assignment.tables.isEmpty() ? 0 : SEED_WINDOWS)
+                : Long.MAX_VALUE;
         Twins.Donor donor = loop.nanos() - snapshotsFromNanos >= 0 ? twins.donor() : null;
         // Waiting for the twin's next window and then fetching takes about as long as replaying a few.
         long snapshotCost =

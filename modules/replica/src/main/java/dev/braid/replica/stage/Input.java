@@ -88,7 +88,8 @@ final class Input {
     /** Whether it holds a frame of this window of the producers' or a later one, which proves that the window has ended. */
     boolean provesEnded(long producerWindow) {
         for (Slice slice : slices)
-            if (!slice.frames.isEmpty() && window + slice.frames.size() - edge.lagWindows() > producerWindow) return true;
+            if (!slice.frames.isEmpty() && window + slice.frames.size() - edge.lagWindows() > producerWindow)
+                return true;
         return false;
     }
 

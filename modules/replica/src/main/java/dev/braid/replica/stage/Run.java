@@ -1,9 +1,9 @@
 package dev.braid.replica.stage;
 
-import dev.braid.replica.table.TableFetch;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.MemoryBudget;
+import dev.braid.replica.table.TableFetch;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -230,7 +230,8 @@ final class Run implements Input.Listener, TableFetch.Listener {
         if (busy || closed || next >= limit()) return;
         if (seeding()) {
             List<Computation.Seed> arrived = seeds.takeArrived();
-            if (!arrived.isEmpty()) hand(new Computation.Step(false, false, arrived, List.of(), Computation.Ending.STAY_OPEN, List.of()));
+            if (!arrived.isEmpty())
+                hand(new Computation.Step(false, false, arrived, List.of(), Computation.Ending.STAY_OPEN, List.of()));
             return;
         }
         boolean complete = true;

@@ -27,7 +27,12 @@ final class Seeds {
             for (String trio : assignment.zonesFeeding(edge(table))) {
                 var name = TableName.of(assignment.query(), table, trio);
                 if (window <= Math.max(name.firstWindow(), assignment.dataflow().firstSeal(trio))) continue;
-                var fetch = new TableFetch(assignment.around.streams(), name, window, producer(table, trio).senders(), listener);
+                var fetch = new TableFetch(
+                        assignment.around.streams(),
+                        name,
+                        window,
+                        producer(table, trio).senders(),
+                        listener);
                 shares.add(new Share(table, trio, fetch));
             }
     }
@@ -38,7 +43,8 @@ final class Seeds {
 
     /** Follows the catalog. */
     void connect() {
-        for (Share share : shares) share.fetch().members(producer(share.table(), share.trio()).senders());
+        for (Share share : shares)
+            share.fetch().members(producer(share.table(), share.trio()).senders());
     }
 
     void urgent(boolean urgent) {
@@ -48,8 +54,11 @@ final class Seeds {
     List<Computation.Seed> takeArrived() {
         var seeds = new ArrayList<Computation.Seed>();
         for (Share share : List.copyOf(shares)) {
-            for (byte[] part = share.fetch().poll(); part != null; part = share.fetch().poll())
-                seeds.add(new Computation.Seed(share.table(), edge(share.table()).sliced(), part));
+            for (byte[] part = share.fetch().poll();
+                    part != null;
+                    part = share.fetch().poll())
+                seeds.add(
+                        new Computation.Seed(share.table(), edge(share.table()).sliced(), part));
             if (!share.fetch().isDone()) continue;
             share.fetch().close();
             shares.remove(share);
@@ -58,7 +67,8 @@ final class Seeds {
     }
 
     void addHoldUps(Set<String> sites) {
-        for (Share share : shares) sites.addAll(producer(share.table(), share.trio()).sites());
+        for (Share share : shares)
+            sites.addAll(producer(share.table(), share.trio()).sites());
     }
 
     void close() {
@@ -71,6 +81,9 @@ final class Seeds {
     }
 
     private Producer producer(LatestTable table, String trio) {
-        return assignment.dataflow().producers(assignment.query(), table.siteStage(), trio, table.stage()).getFirst();
+        return assignment
+                .dataflow()
+                .producers(assignment.query(), table.siteStage(), trio, table.stage())
+                .getFirst();
     }
 }

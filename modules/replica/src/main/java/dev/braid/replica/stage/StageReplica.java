@@ -1,9 +1,9 @@
 package dev.braid.replica.stage;
 
-import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
@@ -243,7 +243,8 @@ public final class StageReplica {
         }
         if (!hasLostState() || !twins.allAnswered() || twins.next() > 0) hopeNanos = loop.nanos();
         else if (loop.nanos() - hopeNanos > LOST_NANOS) {
-            failed.accept(StopReasons.stateLost("no replica of " + assignment + " has its tables, and the input has expired"));
+            failed.accept(StopReasons.stateLost(
+                    "no replica of " + assignment + " has its tables, and the input has expired"));
             return;
         }
         if (!onTime) front.steer(twins);

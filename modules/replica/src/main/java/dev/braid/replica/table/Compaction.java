@@ -37,7 +37,15 @@ final class Compaction {
     private boolean busy;
 
     /** {@code broken} runs if the checkpoint at {@code from} or the log since turns out to be gone. */
-    Compaction(TableSource source, TableCheckpoints checkpoints, SealedLog log, Worker worker, long from, long window, boolean urgent, Runnable broken) {
+    Compaction(
+            TableSource source,
+            TableCheckpoints checkpoints,
+            SealedLog log,
+            Worker worker,
+            long from,
+            long window,
+            boolean urgent,
+            Runnable broken) {
         this.source = source;
         this.checkpoints = checkpoints;
         this.log = log;

@@ -44,7 +44,8 @@ public final class TableHost {
     private boolean swept;
 
     /** {@code lost} runs when some table has a new {@link #failure}. */
-    public TableHost(Platform platform, NodeId self, FrameStreams streams, SpareLane spareLane, Ingest ingest, Runnable lost) {
+    public TableHost(
+            Platform platform, NodeId self, FrameStreams streams, SpareLane spareLane, Ingest ingest, Runnable lost) {
         this.platform = platform;
         this.self = self;
         this.streams = streams;
@@ -58,7 +59,9 @@ public final class TableHost {
         if (query.isOpen() || flow.isPlaced(query.id())) return true;
         return query.stoppedBecause() != null
                 && !StopReasons.isStateLost(query.stoppedBecause())
-                && flow.catalog().queries().stream().noneMatch(later -> later.id() > query.id() && later.name().equals(query.name()));
+                && flow.catalog().queries().stream()
+                        .noneMatch(
+                                later -> later.id() > query.id() && later.name().equals(query.name()));
     }
 
     public void follow(Dataflow flow, Function<Query, QueryCode> code) {
@@ -69,14 +72,17 @@ public final class TableHost {
             if (log == null) continue;
             if (!log.equals(logs.put(trio.name(), log))) attach(log);
             Site site = catalog.topology().site(trio.site());
-            List<NodeId> mates = trio.members().stream().filter(member -> !member.equals(self)).toList();
+            List<NodeId> mates = trio.members().stream()
+                    .filter(member -> !member.equals(self))
+                    .toList();
             for (Query query : catalog.queries())
                 for (LatestTable table : keeps(flow, query) ? code.apply(query).tables() : List.<LatestTable>of()) {
                     Stage stage = query.plan().stages().get(table.siteStage());
                     if (!Zones.reads(stage, site)) continue;
                     var name = TableName.of(query, table, trio.name());
                     long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()));
-                    var source = new TableSource(table, code.apply(query), Objects.requireNonNull(stage.stream()), site, first);
+                    var source = new TableSource(
+                            table, code.apply(query), Objects.requireNonNull(stage.stream()), site, first);
                     tableFor(name, source, log).follow(mates, catalog.keepWindows());
                     wanted.add(name);
                 }
@@ -116,7 +122,8 @@ public final class TableHost {
         });
         log.retain(wish -> {
             long from = wish;
-            for (TrioTable table : tables.values()) if (table.log.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
+            for (TrioTable table : tables.values())
+                if (table.log.equals(log)) from = Math.min(from, table.logNeededFrom(wish));
             return from;
         });
     }
@@ -125,7 +132,8 @@ public final class TableHost {
         if (swept && wanted.size() == tables.size()) return;
         swept = true;
         for (TableName name : new ArrayList<>(tables.keySet()))
-            if (!wanted.contains(name)) Objects.requireNonNull(tables.remove(name)).close();
+            if (!wanted.contains(name))
+                Objects.requireNonNull(tables.remove(name)).close();
         for (String file : platform.disk().list(TableCheckpoints.DIRECTORY))
             if (wanted.stream().noneMatch(name -> file.startsWith(TableCheckpoints.directory(name) + "/")))
                 platform.disk().delete(file);

@@ -54,7 +54,14 @@ final class TrioTable {
     private boolean copiesNewest;
     private @Nullable String failure;
 
-    TrioTable(Platform platform, FrameStreams streams, SpareLane spareLane, TableName name, TableSource source, SealedLog log, Consumer<String> lost) {
+    TrioTable(
+            Platform platform,
+            FrameStreams streams,
+            SpareLane spareLane,
+            TableName name,
+            TableSource source,
+            SealedLog log,
+            Consumer<String> lost) {
         loop = platform.loop();
         this.streams = streams;
         this.spareLane = spareLane;
@@ -95,10 +102,12 @@ final class TrioTable {
         for (Reader reader : List.copyOf(readers)) if (reader.compaction != null) reader.compaction.proceed();
         if (copy != null && loop.nanos() - copy.progressNanos > COPY_PATIENCE_NANOS) copyAnother();
         long sealedBefore = log.sealedBefore();
-        if (failure != null || writer != null || sealedBefore <= Math.max(source.firstWindow(), retryFromWindow)) return;
+        if (failure != null || writer != null || sealedBefore <= Math.max(source.firstWindow(), retryFromWindow))
+            return;
         long base = baseFor(Long.MAX_VALUE);
         if (base == NONE) {
-            copy = new Copy(copiesNewest ? sealedBefore : Math.min(sealedBefore, nextSpread(nextSpread(log.oldestKept()))));
+            copy = new Copy(
+                    copiesNewest ? sealedBefore : Math.min(sealedBefore, nextSpread(nextSpread(log.oldestKept()))));
             return;
         }
         long due = Math.min(nextSpread(base), sealedBefore / interval() * interval());
@@ -165,7 +174,8 @@ final class TrioTable {
         List<Long> windows = List.copyOf(checkpoints.windows());
         long keptUpTo = 0;
         for (long window : windows.subList(0, Math.max(0, windows.size() - NEWEST_CHECKPOINTS))) {
-            boolean read = readers.stream().anyMatch(reader -> reader.compaction != null && reader.compaction.from == window);
+            boolean read =
+                    readers.stream().anyMatch(reader -> reader.compaction != null && reader.compaction.from == window);
             if (window >= Math.max(keptUpTo, log.oldestKept())) keptUpTo = nextSpread(window);
             else if (!read) checkpoints.delete(window);
         }
@@ -235,7 +245,8 @@ final class TrioTable {
 
         @Override
         public void want(long number) {
-            if (number >= window && number < window + TableName.PARTS && wants.add(number)) loop.defer(() -> serve(number));
+            if (number >= window && number < window + TableName.PARTS && wants.add(number))
+                loop.defer(() -> serve(number));
         }
 
         @Override
@@ -254,7 +265,8 @@ final class TrioTable {
             if (!wants.contains(number)) return;
             long base = failure == null ? baseFor(window) : NONE;
             if (compaction == null && base != NONE)
-                compaction = new Compaction(source, checkpoints, log, newWorker(), base, window, outlet.needed(number), this::startAgain);
+                compaction = new Compaction(
+                        source, checkpoints, log, newWorker(), base, window, outlet.needed(number), this::startAgain);
             if (compaction == null) {
                 wants.remove(number);
                 outlet.gone(number);

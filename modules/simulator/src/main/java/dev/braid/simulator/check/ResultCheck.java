@@ -1,11 +1,11 @@
 package dev.braid.simulator.check;
 
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SentBatch;
@@ -69,7 +69,9 @@ public final class ResultCheck {
 
     private void checkTablesGoOn(Query query) {
         for (Query earlier : catalog.queries()) {
-            if (earlier.id() >= query.id() || !earlier.name().equals(query.name()) || earlier.endWindow() != query.firstWindow()) continue;
+            if (earlier.id() >= query.id()
+                    || !earlier.name().equals(query.name())
+                    || earlier.endWindow() != query.firstWindow()) continue;
             for (LatestTable table : LatestTable.of(earlier.plan()))
                 if (query.firstWindowOf(table) != earlier.firstWindowOf(table))
                     throw new Violation("table-emptied", query.name() + " at window " + query.firstWindow());

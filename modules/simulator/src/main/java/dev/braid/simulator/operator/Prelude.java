@@ -1,14 +1,12 @@
 package dev.braid.simulator.operator;
 
-import java.util.function.BooleanSupplier;
-import java.util.Objects;
-import dev.braid.ingest.Ingest;
-import dev.braid.cluster.Trio;
-import dev.braid.cluster.ClusterFile;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
+import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
+import dev.braid.ingest.Ingest;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
@@ -16,7 +14,9 @@ import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -35,7 +35,6 @@ public enum Prelude {
 
     /** So many windows before the end of a prelude are still kept. */
     public static final int UNEXPIRED_WINDOWS = 30;
-
 
     private static final long TOIL_NANOS = 350_000_000;
     private static final Duration NOTICING = Duration.ofSeconds(90);
@@ -89,7 +88,8 @@ public enum Prelude {
     private static void keep(ControlClient client, long windows) {
         BooleanSupplier set = () -> client.cluster.catalog().keepWindows() == windows;
         client.insist("set retention", "PUT retention", "{\"retention_s\": " + windows + "}", set, () -> {});
-        if (!client.cluster.world.runUntil(set, NOTICING)) throw new Violation("operation-stuck", "the retention stays as it was");
+        if (!client.cluster.world.runUntil(set, NOTICING))
+            throw new Violation("operation-stuck", "the retention stays as it was");
         client.cluster.world.runFor(Duration.ofSeconds(5));
     }
 

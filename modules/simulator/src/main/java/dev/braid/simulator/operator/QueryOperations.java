@@ -21,7 +21,13 @@ public final class QueryOperations {
     }
 
     List<Runnable> all() {
-        return List.of(this::create, this::replace, this::drop, this::backUpAndRestore, this::renameColumn, this::setRetention);
+        return List.of(
+                this::create,
+                this::replace,
+                this::drop,
+                this::backUpAndRestore,
+                this::renameColumn,
+                this::setRetention);
     }
 
     private void create() {
@@ -63,7 +69,8 @@ SELECT COUNT(*) AS targets, SUM(rtt_us) AS %s FROM LATEST(TABLE times, DESCRIPTO
 
     /** Long enough that a console which a storm holds up is not overtaken by it. */
     private void setRetention() {
-        client.request("set retention", "PUT retention", "{\"retention_s\": " + client.random.nextInt(600, 100_000) + "}");
+        client.request(
+                "set retention", "PUT retention", "{\"retention_s\": " + client.random.nextInt(600, 100_000) + "}");
     }
 
     private void drop() {
