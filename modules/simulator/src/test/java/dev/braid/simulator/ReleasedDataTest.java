@@ -1,0 +1,198 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.Member;
+import dev.braid.frame.Batch;
+import dev.braid.frame.BatchParser;
+import dev.braid.frame.JsonRows;
+import dev.braid.frame.Schema;
+import dev.braid.ingest.ExportOutcome;
+import dev.braid.ingest.SaveOutcome;
+import dev.braid.operators.plan.Planner;
+import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultWindow;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.sql.ReferenceRun;
+import dev.braid.sql.SqlPlanner;
+import dev.braid.wire.Windows;
+import dev.braid.world.World;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Today's nodes start on the disks of earlier releases' nodes, which were killed under load. The world is virtual so
+ * that its clocks can be set to that moment. experiments/released-data made the recordings.
+ */
+class ReleasedDataTest {
+    private static final List<String> STREAMS = List.of("measurements", "route_changes");
+    private static final int WINDOWS_AFTER = 70;
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    @TempDir
+    Path directory;
+
+    private final World world = new World(1);
+    private long clockOffsetMillis;
+    private SimulatedCluster cluster;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"79992af", "c73b1ab"})
+    void everythingIsThereAndTheQueriesGoOnFromTheirState(String release) throws IOException {
+        Map<String, byte[]> files = unpack(release);
+        List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
+        long last = JSON.readTree(delivered.getLast()).get("window").asLong();
+        List<NodeId> nodes = start(files, Windows.endMillis(last));
+
+        var batches = new TreeMap<String, List<Batch>>();
+        for (String stream : STREAMS) batches.put(stream, new ArrayList<>());
+        for (long window = last + 1; window <= last + WINDOWS_AFTER; window++) {
+            long end = Windows.endMillis(window);
+            world.runUntil(() -> world.millis() + clockOffsetMillis >= end, PATIENCE);
+            for (String stream : STREAMS) batches.get(stream).add(send(nodes.getFirst(), stream, window));
+        }
+
+        assertThat(cluster.catalog().revokedTokens()).containsExactly("former-colleague");
+        for (String stream : STREAMS) {
+            List<String> lines = Files.readAllLines(directory.resolve(stream + ".jsonl"));
+            for (NodeId node : nodes)
+                assertThat(export(node, stream, last - lines.size() + 1, last))
+                        .containsExactlyInAnyOrderElementsOf(lines);
+            for (String line : lines)
+                if (line.contains("\"late_windows\":[]")) batches.get(stream).add(parse(stream, line));
+        }
+        for (NodeId node : nodes)
+            for (String line : delivered) {
+                JsonNode event = JSON.readTree(line);
+                assertThat(line)
+                        .endsWith(rows(
+                                        node,
+                                        event.get("query").asText(),
+                                        event.get("window").asLong()) + "}");
+            }
+        for (var declared : new SqlPlanner().plan(List.of(), Files.readString(directory.resolve("queries.sql"))))
+            if (declared instanceof Planner.DeclaredQuery query)
+                assertEqualsReference(nodes.getLast(), query, batches, last + WINDOWS_AFTER);
+    }
+
+    private Map<String, byte[]> unpack(String release) throws IOException {
+        var files = new TreeMap<String, byte[]>();
+        try (var zip = new ZipInputStream(getClass().getResourceAsStream("/released/" + release + ".zip"))) {
+            for (var entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry())
+                if (!entry.isDirectory()) files.put(entry.getName(), zip.readAllBytes());
+        }
+        for (var file : files.entrySet())
+            if (!file.getKey().contains("/")) Files.write(directory.resolve(file.getKey()), file.getValue());
+        return files;
+    }
+
+    private List<NodeId> start(Map<String, byte[]> files, long nowMillis) throws IOException {
+        cluster =
+                new SimulatedCluster(world, ClusterFile.read(directory.resolve("cluster.yaml")), new SqlPlanner(), 10);
+        clockOffsetMillis = nowMillis - world.millis();
+        List<NodeId> nodes = cluster.topology.nodes().stream().map(Node::id).toList();
+        for (NodeId node : nodes) {
+            var disk = new TreeMap<String, byte[]>();
+            files.forEach((name, content) -> {
+                if (name.startsWith(node + "/")) disk.put(name.substring(name.indexOf('/') + 1), content);
+            });
+            cluster.machine(node).disk().restore(disk);
+            cluster.machine(node).stepClock(clockOffsetMillis);
+            cluster.machine(node).start();
+        }
+        assertThat(world.runUntil(() -> nodes.stream().allMatch(cluster::ready), PATIENCE))
+                .as(cluster::complaints)
+                .isTrue();
+        return nodes;
+    }
+
+    /** Slower pings to the same prefixes, so that results depend on the old baselines and the old routing table. */
+    private Batch send(NodeId node, String stream, long window) {
+        String ping = "{\"ts\": %d000, \"target\": \"198.18.%d.1\", \"rtt_us\": %%s}".formatted(window, window % 8);
+        String rows =
+                stream.equals("measurements") ? (ping + "," + ping + "," + ping).formatted(null, 50_000, 60_000) : "";
+        Batch batch = parse(
+                stream,
+                "{\"source\": \"%s\", \"from\": %d000, \"until\": %d000, \"rows\": [%s]}"
+                        .formatted(stream, window, window + 1, rows));
+        SaveOutcome outcome = ask(node, (member, reply) -> member.ingest().save("ams", stream, batch, reply));
+        assertThat(outcome).isInstanceOf(SaveOutcome.Saved.class);
+        return batch;
+    }
+
+    private void assertEqualsReference(
+            NodeId node, Planner.DeclaredQuery query, Map<String, List<Batch>> batches, long last) {
+        long first = cluster.catalog().queries().getFirst().firstWindow();
+        var reference = new ReferenceRun(query.plan(), List.of("europe"), first);
+        var inputs = new ArrayList<ReferenceRun.Input>();
+        batches.forEach((stream, all) -> inputs.add(new ReferenceRun.Input("ams", "europe", stream, all)));
+        String expected = "[]";
+        for (long window = first; window <= last; window++) {
+            expected = new String(JsonRows.array(reference.next(inputs)), StandardCharsets.UTF_8);
+            assertThat(rows(node, query.name(), window))
+                    .as("%s in %d", query.name(), window)
+                    .isEqualTo(expected);
+            if (window == last - WINDOWS_AFTER + 1) assertThat(expected).isNotEqualTo("[]");
+        }
+    }
+
+    private String rows(NodeId node, String query, long window) {
+        ResultFeed feed = cluster.running(node).member().results().feed(query);
+        assertThat(world.runUntil(() -> feed.nextWindow() > window, PATIENCE))
+                .as(cluster::complaints)
+                .isTrue();
+        List<ResultWindow> read = ask(node, (_, reply) -> feed.read(window, reply, () -> fail(window + " is gone")));
+        return new String(read.getFirst().rowsJson(), StandardCharsets.UTF_8);
+    }
+
+    private List<String> export(NodeId node, String stream, long first, long last) {
+        ExportOutcome outcome = ask(node, (member, reply) -> member.ingest().export("ams", stream, first, last, reply));
+        var lines = new ArrayList<String>();
+        while (true) {
+            List<ExportOutcome.SavedBatch> page =
+                    ask(node, (_, reply) -> ((ExportOutcome.Pages) outcome).next(reply, reason -> fail(reason)));
+            if (page.isEmpty()) return lines;
+            for (var saved : page)
+                lines.add(new String(
+                                JsonRows.exportLine(saved.batch(), schema(stream), saved.lateWindows()),
+                                StandardCharsets.UTF_8)
+                        .strip());
+        }
+    }
+
+    private Batch parse(String stream, String json) {
+        byte[] bytes = json.getBytes(StandardCharsets.UTF_8);
+        return new BatchParser(schema(stream)).json(bytes, 0, bytes.length, 0).batch();
+    }
+
+    private Schema schema(String stream) {
+        return cluster.catalog().findStream(stream).schema();
+    }
+
+    private <T> T ask(NodeId node, BiConsumer<Member, Consumer<T>> request) {
+        var replies = new ArrayList<T>();
+        cluster.call(node, request, replies::add, () -> fail(node + " did not answer"));
+        world.runUntil(() -> !replies.isEmpty(), PATIENCE);
+        return replies.getFirst();
+    }
+}
