@@ -11,9 +11,8 @@ public interface SealedLog {
      * One stream's part of a sealed window. Batches may reach into other windows.
      *
      * @param missingSources how many sources were given up on in this window
-     * @param catalogVersion the newest version that the seal's proposer knew, and never lower than in an earlier window
      */
-    record SealedWindow(long window, List<Batch> batches, int missingSources, long catalogVersion) {}
+    record SealedWindow(long window, List<Batch> batches, int missingSources) {}
 
     /** This member knows the seal of every kept window below this one. */
     long sealedBefore();

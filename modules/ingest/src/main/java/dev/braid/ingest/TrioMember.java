@@ -23,6 +23,8 @@ import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.Status;
+import dev.braid.ingest.overlap.Claim;
+import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
@@ -77,6 +79,7 @@ final class TrioMember implements Peer.Handler {
     private final Reconciler reconciler;
     private final Fetcher fetcher;
     private final Agreement agreement;
+    private final Disputes disputes;
     private final Copies[] copies = new Copies[2];
     private final Receipts receipts;
     private final Intake intake;
@@ -113,20 +116,21 @@ final class TrioMember implements Peer.Handler {
         store = new Store(platform, name, pulse::wake);
         ledger = new Ledger(store, firstWindow);
         roster = new Roster(ledger, health);
-        holdings = new Holdings(store, ledger, roster, peers);
+        disputes = new Disputes(loop, pulse, self, store, peers, new Disputing());
+        holdings = new Holdings(store, ledger, roster, peers, disputes, this::isMerged);
         reconciler = new Reconciler(platform, calls, name, store, holdings, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
         history = new History(loop, peers, ledger, reconciler);
         watchdog = new Watchdog(loop, peers, roster, health, failed -> history.due(peers.other(failed)));
-        agreement = new Agreement(loop, pulse, self, store, ledger, peers, new Sealing());
+        agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history);
         closer = new Closer(loop, pulse, peers, ledger, roster, watchdog, agreement, new Closing(calls));
 
         var lateness = new Lateness(ledger, fetcher);
-        receipts = new Receipts(platform, name, peers, store.log(), lateness, roster, health);
-        intake = new Intake(peers, store, ledger, roster, holdings, history, receipts, watchdog);
+        receipts = new Receipts(platform, name, pulse, peers, store.log(), lateness, disputes, roster, health);
+        intake = new Intake(loop, disputes, peers, store, ledger, roster, holdings, history, receipts, watchdog);
+        exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes);
         stamper = new Stamper(loop, peers, ledger, fetcher);
-        exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness);
         sealed = new SealedWindows(store, ledger, fetcher);
         pages = new PageServer(store);
         retention = new Retention(store, ledger, sealed);
@@ -149,6 +153,7 @@ final class TrioMember implements Peer.Handler {
         for (NodeId member : trio.members()) if (!member.equals(self)) peers.add(slot -> newPeer(member, slot));
         configure(trio, catalog);
         agreement.load();
+        disputes.load(ledger.sealedBefore());
         pulse.drive(this::pass);
         tick();
     }
@@ -159,7 +164,8 @@ final class TrioMember implements Peer.Handler {
         trio = newTrio;
         catalog = newCatalog;
         roster.configure(catalog::findStream);
-        agreement.configure(trio.members(), catalog.version());
+        intake.configure(catalog::findStream);
+        agreement.configure(trio.members());
         recovery.configure(trio.members());
         if (!changed) return;
         for (Peer peer : peers)
@@ -253,7 +259,7 @@ final class TrioMember implements Peer.Handler {
 
     @Override
     public void opened(Peer peer) {
-        copies[peer.slot()] = new Copies(peer, holdings, store.log());
+        copies[peer.slot()] = new Copies(peer, holdings, store.log(), disputes);
         recovery.greet(peer);
         receipts.forget(peer);
     }
@@ -262,6 +268,7 @@ final class TrioMember implements Peer.Handler {
     public void closed(Peer peer) {
         recovery.forget(peer);
         agreement.forget(peer);
+        disputes.forget(peer);
         receipts.forget(peer);
 
         closer.forget(peer);
@@ -281,6 +288,7 @@ final class TrioMember implements Peer.Handler {
             case POLL -> closer.receivePoll(peer, in);
             case SPARE -> holdings.receiveSpare(in, recovery.isReady());
             case POLL_ANSWER -> closer.receiveAnswer(peer, in);
+            case DISPUTE -> disputes.receive(peer, in);
             case RELEASE -> releaseHere();
             case STATUS, PING -> {}
         }
@@ -310,6 +318,7 @@ final class TrioMember implements Peer.Handler {
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
         receipts.ask();
         if (recovery.isReady()) {
+            disputes.step();
             closer.step();
             agreement.step();
         }
@@ -348,6 +357,7 @@ final class TrioMember implements Peer.Handler {
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();
+        disputes.tidy(ledger.sealedBefore(), ledger.oldestKept() - Ledger.MARGIN_WINDOWS);
         scrubber.step();
         for (Label damaged : store.damaged()) fetcher.want(damaged.firstWindow(), List.of(damaged.key()));
         if (store.takeLostEntries()) for (Peer peer : peers) history.due(peer);
@@ -361,6 +371,10 @@ final class TrioMember implements Peer.Handler {
     private Peer nextPeer() {
         List<NodeId> members = trio.members();
         return Objects.requireNonNull(peers.find(members.get((members.indexOf(self) + 1) % members.size())));
+    }
+
+    private boolean isMerged(long window) {
+        return history.isMerged(window);
     }
 
     private boolean isStoring() {
@@ -396,6 +410,34 @@ final class TrioMember implements Peer.Handler {
                     new WireWriter(),
                     in -> well.accept(in.bool()),
                     () -> well.accept(false));
+        }
+    }
+
+    private final class Disputing implements Disputes.Context {
+        @Override
+        public void fetch(long window, List<Digest> keys) {
+            fetcher.want(window, keys);
+        }
+
+        @Override
+        public boolean ensureMerged(long firstWindow, long lastWindow) {
+            return history.ensureMerged(firstWindow, lastWindow);
+        }
+
+        @Override
+        public Claim claimFromSeals(Label batch) {
+            return agreement.claimOn(batch);
+        }
+
+        @Override
+        public int rank() {
+            return agreement.rank();
+        }
+
+        @Override
+        public void settled(Label batch, boolean lost) {
+            if (lost) agreement.drop(batch);
+            receipts.settled(batch);
         }
     }
 

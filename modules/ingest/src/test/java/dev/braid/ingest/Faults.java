@@ -18,6 +18,8 @@ final class Faults {
     private final SplittableRandom random;
     private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
     private int doubtedDisk = -1;
+    private boolean racing;
+    private boolean sparesDisks;
 
     Faults(TestSite site) {
         this.site = site;
@@ -39,7 +41,8 @@ final class Faults {
         }
         site.run(10_000);
         site.wires.lossShare = 0;
-        if (random.nextBoolean()) overloadAndLoseAMember();
+        if (racing && !sparesDisks) site.run(20_000).races.askAgain();
+        if (random.nextBoolean() && !sparesDisks) overloadAndLoseAMember();
     }
 
     /** On a starved machine every node stalls again and again. Two must recover from that without the third. */
@@ -59,7 +62,21 @@ final class Faults {
         site.run(20_000);
     }
 
-    private void inject(int node, long millis) {
+    /** Overlapping batches race a moment before or after each fault. */
+    Faults withRaces(boolean harmsDisks) {
+        sparesDisks = !harmsDisks;
+        racing = true;
+        return this;
+    }
+
+    private void inject(int node, long drawnMillis) {
+        // Two members that miss the third for 10 s keep both batches, if it alone could tell them apart.
+        long millis = sparesDisks ? drawnMillis / 3 : drawnMillis;
+        if (racing) {
+            for (long delay : new long[] {0, 3, 300, 3000})
+                site.world.after(Duration.ofMillis(random.nextLong(delay + 1)), site.races::start);
+            site.run(random.nextLong(6));
+        }
         Machine machine = site.machine(node);
         int kind = random.nextInt(19);
         LOG.debug(
@@ -135,7 +152,7 @@ final class Faults {
                 || (site.machine(doubtedDisk).isUp() && isWhole(doubtedDisk));
         Machine machine = site.machine(node);
         machine.kill();
-        if (!healed) return;
+        if (!healed || sparesDisks) return;
         doubtedDisk = node;
 
         int kind = random.nextInt(3);

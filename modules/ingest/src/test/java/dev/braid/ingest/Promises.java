@@ -2,12 +2,14 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Holds what a site's probes were told against its windows and exports. */
@@ -17,9 +19,10 @@ final class Promises {
     /** Lets the probes finish, then checks every promise at every running node. */
     static void check(TestSite site) {
         site.probes.forEach(Probe::leave);
-        boolean saved = site.world.runUntil(() -> site.probes.stream().allMatch(Probe::isDone), Duration.ofSeconds(60));
+        boolean saved = site.world.runUntil(
+                () -> site.races.isDone() && site.probes.stream().allMatch(Probe::isDone), Duration.ofSeconds(60));
         assertThat(saved).as("every batch has a receipt").isTrue();
-        long last = site.window() + 3;
+        long last = Math.max(site.window() + 3, site.races.lastWindow());
         boolean sealed = site.world.runUntil(
                 () -> site.trios.stream()
                         .allMatch(trio ->
@@ -32,22 +35,23 @@ final class Promises {
             if (site.machine(node).isUp()) checkExport(site, node, last);
     }
 
+    private static Map<Batch, SaveOutcome.Saved> receipts(TestSite site) {
+        Map<Batch, SaveOutcome.Saved> receipts = site.races.receipts();
+        for (Probe probe : site.probes) for (Probe.Sent sent : probe.sent) receipts.put(sent.batch, sent.receipt);
+        return receipts;
+    }
+
     private static void checkWindows(TestSite site, long last) {
         var expected = new HashMap<Long, Set<Digest>>();
-        for (Probe probe : site.probes)
-            for (Probe.Sent sent : probe.sent)
-                for (long window = Windows.of(sent.batch.from());
-                        window <= Windows.of(sent.batch.until() - 1);
-                        window++)
-                    if (!sent.receipt.lateWindows().contains(window))
-                        expected.computeIfAbsent(window, _ -> new HashSet<>()).add(sent.batch.digest());
+        receipts(site).forEach((batch, receipt) -> {
+            for (long window = Windows.of(batch.from()); window <= Windows.of(batch.until() - 1); window++)
+                if (!receipt.lateWindows().contains(window))
+                    expected.computeIfAbsent(window, _ -> new HashSet<>()).add(batch.digest());
+        });
         for (long window = site.firstWindow; window <= last; window++) {
             var held = new HashSet<Digest>();
             for (var windows : site.sealed.values()) {
                 held.addAll(windows.get(window).batches());
-                if (window > site.firstWindow)
-                    assertThat(windows.get(window).catalogVersion())
-                            .isGreaterThanOrEqualTo(windows.get(window - 1).catalogVersion());
             }
             assertThat(held.equals(expected.getOrDefault(window, Set.of())))
                     .as("window %d holds what the receipts say", window - site.firstWindow)
@@ -61,7 +65,8 @@ final class Promises {
                 assertThat(probe.lateWindows())
                         .as("the late windows of " + probe.name)
                         .isEmpty();
-        long atFault = site.probes.stream().filter(probe -> probe.atFault).count();
+        long atFault = site.races.count()
+                + site.probes.stream().filter(probe -> probe.atFault).count();
         for (var windows : site.sealed.values())
             windows.headMap(last)
                     .forEach((window, seal) -> assertThat((long) seal.missing())
@@ -72,10 +77,9 @@ final class Promises {
     private static void checkExport(TestSite site, int node, long last) {
         long first = Math.max(site.firstWindow - 30, site.window() - site.keepWindows + 30);
         var expected = new HashMap<Digest, List<Long>>();
-        for (Probe probe : site.probes)
-            for (Probe.Sent sent : probe.sent)
-                if (Windows.of(sent.batch.until() - 1) >= first)
-                    expected.put(sent.batch.digest(), sent.receipt.lateWindows());
+        receipts(site).forEach((batch, receipt) -> {
+            if (Windows.of(batch.until() - 1) >= first) expected.put(batch.digest(), receipt.lateWindows());
+        });
         var exported = new HashMap<Digest, List<Long>>();
         for (ExportOutcome.SavedBatch saved : site.export(node, first, last))
             if (exported.put(saved.batch().digest(), saved.lateWindows()) != null)

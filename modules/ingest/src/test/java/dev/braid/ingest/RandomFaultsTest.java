@@ -17,9 +17,26 @@ class RandomFaultsTest {
                 .mapToObj(seed -> DynamicTest.dynamicTest("seed " + seed, () -> run(seed)));
     }
 
+    /** Sources that race are at fault, and may hold windows up, so these seeds are a set of their own. */
+    @TestFactory
+    Stream<DynamicTest> receiptsSealsAndExportsAgreeOnOverlappingBatches() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 50))
+                .mapToObj(seed -> DynamicTest.dynamicTest("racing seed " + seed, () -> race(seed)));
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7).world.eventCount()).isEqualTo(run(7).world.eventCount());
+    }
+
+    static TestSite race(long seed) {
+        var site = new TestSite(seed);
+        boolean harmsDisks = seed % 2 == 0;
+        new Faults(site).withRaces(harmsDisks).runFor(60_000);
+        Promises.check(site);
+        if (!harmsDisks) assertThat(site.races.withWinners(1)).isEqualTo(site.races.count());
+        return site;
     }
 
     static TestSite run(long seed) {

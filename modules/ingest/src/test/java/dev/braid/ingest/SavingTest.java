@@ -44,18 +44,6 @@ class SavingTest {
     }
 
     @Test
-    void overlappingBatchesThatRaceAreBothSavedAndStaySo() {
-        var batches =
-                List.of(TestSite.batch("a", now - 200, now, true, 1), TestSite.batch("a", now - 200, now, true, 2));
-        site.wires.delayNanos = 5_000_000;
-        site.send(0, TestSite.STREAM, batches.get(0), _ -> {});
-        site.send(1, TestSite.STREAM, batches.get(1), _ -> {});
-        site.run(3000);
-        for (Batch batch : batches) assertThat(late(site.save(2, batch))).isEmpty();
-        assertThat(site.windows().get(Windows.of(now)).batches()).hasSize(2);
-    }
-
-    @Test
     void batchesOutOfTimeAreRefusedByTheSiteClockNotTheNodes() {
         site.machine(0).stepClock(86_400_000);
         long day = 86_400_000;
@@ -90,7 +78,6 @@ class SavingTest {
             SealedLog.SealedWindow read = site.await(
                     reply -> site.ingest(2).sealedLog(TestSite.SITE).read(Windows.of(now), stream, reply, () -> {}));
             assertThat(read.batches()).hasSize(1);
-            assertThat(read.catalogVersion()).isEqualTo(2);
         }
     }
 

@@ -41,10 +41,11 @@ final class TestSite {
     static final long FIRST_WINDOW = Windows.of(World.START_MILLIS);
 
     /** A window's content, and when it was first read. */
-    record Sealed(SortedSet<Digest> batches, int missing, long catalogVersion, long atMillis) {}
+    record Sealed(SortedSet<Digest> batches, int missing, long atMillis) {}
 
     final World world;
     final Wires wires;
+    final Races races;
     final List<NodeId> ids = new ArrayList<>();
     final List<Probe> probes = new ArrayList<>();
     final Map<String, TreeMap<Long, Sealed>> sealed = new TreeMap<>();
@@ -73,6 +74,7 @@ final class TestSite {
         world = new World(seed);
         world.traced = Boolean.getBoolean("ingest.trace");
         wires = new Wires(world);
+        races = new Races(this, seed);
         for (int i = 0; i < nodes; i++) {
             int index = i;
             ids.add(new NodeId("ams-" + i));
@@ -275,9 +277,9 @@ final class TestSite {
         var digests = new TreeSet<Digest>();
         for (Batch batch : read.batches())
             if (!digests.add(batch.digest())) throw new AssertionError("a batch is in a window twice");
-        Sealed first = windows.computeIfAbsent(
-                read.window(), _ -> new Sealed(digests, read.missingSources(), read.catalogVersion(), world.millis()));
-        if (!first.equals(new Sealed(digests, read.missingSources(), read.catalogVersion(), first.atMillis)))
+        Sealed first =
+                windows.computeIfAbsent(read.window(), _ -> new Sealed(digests, read.missingSources(), world.millis()));
+        if (!first.equals(new Sealed(digests, read.missingSources(), first.atMillis)))
             throw new AssertionError("two members read window " + (read.window() - FIRST_WINDOW) + " differently");
     }
 }

@@ -66,7 +66,7 @@ final class ClockworkIngest implements Ingest, SealedLog {
     public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
         assertThat(window).isLessThan(sealedBefore);
         if (window < oldestKept()) gone.run();
-        else reply.accept(new SealedWindow(window, List.of(), missingSources(window), 1));
+        else reply.accept(new SealedWindow(window, List.of(), missingSources(window)));
     }
 
     @Override

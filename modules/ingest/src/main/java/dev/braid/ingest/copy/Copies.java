@@ -2,28 +2,40 @@ package dev.braid.ingest.copy;
 
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
+import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Stores the batches that one peer has taken, for the length of a session. They arrive while the peer is still syncing
  * them, so the two syncs overlap, but the peer asks for a copy only after its own is safe.
  */
 public final class Copies {
+    /** Beyond this the peer gets no answer, and its source sends the batch again. */
+    private static final int MAX_WITHHELD = 1024;
+
     private record Owed(long number, Label label, long ticket) {}
 
     private final Peer peer;
     private final Holdings holdings;
     private final Log log;
     private final ArrayDeque<Owed> owed = new ArrayDeque<>();
+    private final Disputes disputes;
+
+    /** Copies that are safe here, and can't be confirmed until a dispute or a merge has ended. */
+    private final List<Label> withheld = new ArrayList<>();
+
     private long received;
     private long asked;
 
-    public Copies(Peer peer, Holdings holdings, Log log) {
+    public Copies(Peer peer, Holdings holdings, Log log, Disputes disputes) {
+        this.disputes = disputes;
         this.peer = peer;
         this.holdings = holdings;
         this.log = log;
@@ -51,9 +63,17 @@ public final class Copies {
     }
 
     public void step() {
+        if (!withheld.isEmpty())
+            withheld.removeIf(label -> confirm(label) || disputes.standing(label) == Disputes.Standing.LOST);
         while (!owed.isEmpty() && owed.peek().number <= asked && log.reached(owed.peek().ticket)) {
             Label label = owed.remove().label;
-            peer.send(Item.STORED).digest(label.key()).varint(label.marks().ownFrom());
+            if (!confirm(label) && withheld.size() < MAX_WITHHELD) withheld.add(label);
         }
+    }
+
+    private boolean confirm(Label label) {
+        if (!disputes.confirm(label)) return false;
+        peer.send(Item.STORED).digest(label.key()).varint(label.marks().ownFrom());
+        return true;
     }
 }

@@ -3,7 +3,10 @@ package dev.braid.ingest.copy;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.Page;
 import dev.braid.platform.Loop;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -27,6 +30,12 @@ public final class History {
     /** Batches before this window may be missing here, though two other members hold them. */
     private long doubtBefore = Long.MAX_VALUE;
 
+    /** The windows from this one on were merged at the start, and these earlier pages since, ahead of their turn. */
+    private long mergedFrom = Long.MAX_VALUE;
+
+    private final Set<Long> mergedPages = new HashSet<>();
+    private boolean mergingAhead;
+
     public History(Loop loop, Peers peers, Ledger ledger, Reconciler reconciler) {
         this.loop = loop;
         this.peers = peers;
@@ -38,6 +47,25 @@ public final class History {
     /** Whether everything that this member may have lost with its disk is back. */
     public boolean isWhole() {
         return mergedOnce[0] && mergedOnce[1];
+    }
+
+    /** Whether all that this member may have lost of a window with its disk is back. */
+    public boolean isMerged(long window) {
+        return window >= mergedFrom || isWhole() || mergedPages.contains(Page.of(window));
+    }
+
+    /** Whether some windows are merged. If not, they go ahead of the rest of the history. */
+    public boolean ensureMerged(long first, long last) {
+        while (first <= last && isMerged(first)) first = (Page.of(first) + 1) * Page.WINDOWS;
+        if (first > last) return true;
+        if (mergingAhead || mergedFrom == Long.MAX_VALUE) return false;
+        mergingAhead = true;
+        vouch(first, last, _ -> mergingAhead = false);
+        return false;
+    }
+
+    void mergedFrom(long window) {
+        mergedFrom = window;
     }
 
     public boolean isInDoubt(long window) {
@@ -119,6 +147,9 @@ public final class History {
             if (ended) return;
             ended = true;
             timer.cancel();
+            if (vouched && !isWhole())
+                for (long page = Page.of(first); page <= Page.of(Math.min(last, mergedFrom)); page++)
+                    mergedPages.add(page);
             done.accept(vouched);
         }
     }

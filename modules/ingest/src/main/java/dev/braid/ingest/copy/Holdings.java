@@ -4,6 +4,7 @@ import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Entry;
@@ -15,6 +16,7 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The one way in for batches and seals, which keeps the store and the roster in step. */
@@ -28,9 +30,14 @@ public final class Holdings {
     private final Ledger ledger;
     private final Roster roster;
     private final Peers peers;
+    private final Disputes disputes;
+    private final LongPredicate isMerged;
     private boolean full;
 
-    public Holdings(Store store, Ledger ledger, Roster roster, Peers peers) {
+    /** @param isMerged whether all that this member may have lost of a window with its disk is back */
+    public Holdings(Store store, Ledger ledger, Roster roster, Peers peers, Disputes disputes, LongPredicate isMerged) {
+        this.disputes = disputes;
+        this.isMerged = isMerged;
         this.store = store;
         this.ledger = ledger;
         this.roster = roster;
@@ -81,6 +88,7 @@ public final class Holdings {
     boolean adopt(Label label, byte[] bytes, boolean inherit) {
         if (label.lastWindow() < ledger.oldestKept() - Ledger.MARGIN_WINDOWS) return true;
         if (label.kind() == Label.Kind.BATCH) return keep(label, bytes, Roster.UNKNOWN, inherit) != null;
+        if (label.kind() == Label.Kind.DISPUTE) return disputes.adopt(label, bytes);
         if (label.kind() != Label.Kind.SEAL) throw new MalformedException("a peer sent its own vote");
         Seal.read(new WireReader(bytes));
         if (store.holds(label.firstWindow(), label.key())) return true;
@@ -104,9 +112,16 @@ public final class Holdings {
                                 && batch.marks().countsFrom() < own.marks().countsFrom()));
         if (own != null && taker != Roster.UNKNOWN) own = roster.repeat(own, batch, taker, peers.siteMillis());
         if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return own;
-        if (!store.log().hasRoomForBatch(bytes.length + OVERHEAD_BYTES)) {
+        int needed = bytes.length + OVERHEAD_BYTES;
+        if (!store.log().hasRoomForBatch(needed)) {
             full = true;
             return null;
+        }
+        boolean merging = own == null && !isMerged.test(batch.firstWindow());
+        if (own == null) {
+            Label admitted = disputes.admit(batch, merging);
+            if (admitted == null || !store.log().hasRoom(needed)) return null;
+            batch = admitted;
         }
         if (own == null)
             own = taker == Roster.SELF
@@ -124,7 +139,8 @@ public final class Holdings {
                                     held == null ? Marks.NEVER : marks.awaitedFrom(),
                                     batch.marks().awaitedFrom())));
         }
-        store.add(own, bytes);
+        Entry entry = store.add(own, bytes);
+        if (merging) entry.confirmation = Entry.Confirmation.MERGED;
         return own;
     }
 }

@@ -58,6 +58,7 @@ public final class Recovery {
     private boolean fenced;
     private boolean ready;
     private long readyTicket;
+    private long mergedFrom;
     private int behindTicks;
     private long sealedAtTick;
 
@@ -148,6 +149,7 @@ public final class Recovery {
         }
         if (!store.log().reached(readyTicket)) return;
         ready = true;
+        history.mergedFrom(mergedFrom);
         LOG.info("Merged with {}, from window {} on", members, ledger.sealedBefore());
         agreement.votes().reconsiderBaselessCloses();
         roster.rebuild(store, peers.siteMillis());
@@ -198,6 +200,7 @@ public final class Recovery {
         long skippedTo = ledger.sealedBefore();
         long first = skippedTo - Ledger.LIVE_SEALED_WINDOWS;
         history.due(peer, first);
+        mergedFrom = Math.max(mergedFrom, first);
         var purpose = ready ? Reconciler.Purpose.LIVE : Reconciler.Purpose.MERGE;
         reconciler.compare(peer, purpose, first, Reconciler.ALL_LATER, result -> {
             side.running = false;

@@ -26,7 +26,9 @@ public enum Item {
     /** Nothing but the status that every message begins with. */
     STATUS(false),
     /** Asks for nothing but an acknowledgement. */
-    PING(true);
+    PING(true),
+    /** Where the sender stands on two overlapping batches. */
+    DISPUTE(false);
 
     private static final Item[] ALL = values();
 

@@ -8,6 +8,8 @@ import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.overlap.Claim;
+import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
@@ -49,16 +51,24 @@ public final class Agreement {
     private final Ledger ledger;
     private final Peers peers;
     private final Surroundings surroundings;
+    private final Disputes disputes;
     private final Unions unions;
     private final NodeId self;
     private final Votes votes;
     private final Spelling spelling;
     private List<NodeId> members = List.of();
-    private long catalogVersion;
     private long firstJudged = Long.MAX_VALUE;
 
     public Agreement(
-            Loop loop, Pulse pulse, NodeId self, Store store, Ledger ledger, Peers peers, Surroundings surroundings) {
+            Loop loop,
+            Pulse pulse,
+            NodeId self,
+            Store store,
+            Ledger ledger,
+            Peers peers,
+            Disputes disputes,
+            Surroundings surroundings) {
+        this.disputes = disputes;
         this.loop = loop;
         this.pulse = pulse;
         this.self = self;
@@ -66,14 +76,13 @@ public final class Agreement {
         this.ledger = ledger;
         this.peers = peers;
         this.surroundings = surroundings;
-        unions = new Unions(store);
+        unions = new Unions(store, disputes);
         votes = new Votes(loop, store, ledger, unions);
         spelling = new Spelling(pulse, peers, ledger, unions, surroundings::fetch);
     }
 
-    public void configure(List<NodeId> trioMembers, long version) {
+    public void configure(List<NodeId> trioMembers) {
         members = trioMembers;
-        catalogVersion = version;
     }
 
     public Votes votes() {
@@ -88,11 +97,9 @@ public final class Agreement {
     /** Notes what this member would add to an open window's seal, besides batches. */
     public void judged(long window, List<SourceId> missing) {
         Instance instance = votes.instance(window);
-        Seal last = ledger.sealedBefore() > ledger.firstWindow() ? ledger.seal(ledger.sealedBefore() - 1) : null;
         instance.missing = missing;
-        instance.announces = last != null && last.catalogVersion() >= catalogVersion ? 0 : catalogVersion;
         if (firstJudged == Long.MAX_VALUE) firstJudged = Windows.of(peers.siteMillis());
-        instance.plain = missing.isEmpty() && instance.announces == 0 && window > firstJudged + INHERITED_WINDOWS;
+        instance.plain = missing.isEmpty() && window > firstJudged + INHERITED_WINDOWS;
     }
 
     /** Whether this member has only batches to add to a window's seal, and no earlier life of it had any. */
@@ -138,6 +145,32 @@ public final class Agreement {
         for (Instance instance : votes.instances.values()) instance.sides[peer.slot()] = new Instance.Side();
     }
 
+    /** What the seals, and this member's votes on them, say of a batch. */
+    public Claim claimOn(Label batch) {
+        Claim claim = Claim.NONE;
+        for (long window = Math.max(batch.firstWindow(), ledger.firstWindow());
+                window <= batch.lastWindow();
+                window++) {
+            Instance instance = votes.instances.get(window);
+            boolean sealed = window < ledger.sealedBefore();
+            Seal seal = sealed ? ledger.seal(window) : instance == null ? null : instance.decided;
+            if (seal != null && seal.batches().contains(batch.key())) return Claim.CONFIRMED;
+            Seal vote = instance == null ? null : instance.state.value();
+            if (seal == null && (sealed || (vote != null && vote.batches().contains(batch.key()))))
+                claim = Claim.SUSPECTED;
+            else if (!sealed && ledger.isClosed(window) && batch.marks().countsFrom() <= window)
+                claim = claim.max(Claim.CLOSED_WITH);
+        }
+        return claim;
+    }
+
+    /** A batch has lost a dispute. */
+    public void drop(Label loser) {
+        for (Instance instance : votes.instances
+                .subMap(loser.firstWindow(), loser.lastWindow() + 1)
+                .values()) instance.hasNewLosers = true;
+    }
+
     /** Does whatever has become possible. Only a member that has merged with its peers may call this. */
     public void step() {
         long end = Math.min(ledger.closedBefore(), ledger.sealedBefore() + MAX_UNDECIDED);
@@ -156,11 +189,7 @@ public final class Agreement {
             Instance instance = votes.instances.get(window);
             if (instance != null && instance.decided != null) ledger.record(instance.decided);
             Seal seal = ledger.advance();
-            if (seal == null) {
-                if (instance != null && instance.decided != null && window > ledger.firstWindow())
-                    surroundings.fetch(window - 1, List.of(Label.key(Label.Kind.SEAL, window - 1)));
-                break;
-            }
+            if (seal == null) break;
             surroundings.sealed(window, seal);
         }
         while (!votes.instances.isEmpty() && votes.instances.firstKey() < ledger.sealedBefore())
@@ -175,8 +204,9 @@ public final class Agreement {
             decide(instance, decided.with(batches));
             return;
         }
+        if (disputes.holdUp(instance.window) || (instance.hasNewLosers && !votes.dropLosers(instance))) return;
         if (isUnanimous(instance)) {
-            decide(instance, new Seal(spelling.onTime(instance), List.of(), 0));
+            decide(instance, new Seal(spelling.onTime(instance), List.of()));
             return;
         }
         for (Peer peer : peers) follow(instance, peer);
@@ -243,9 +273,7 @@ public final class Agreement {
 
     private Seal union(Instance instance, BatchSet theirs, List<SourceId> theirMissing) {
         BatchSet batches = spelling.onTime(instance).union(theirs);
-        // The ledger raises a seal's version to that of the one before, which the first lacks.
-        long version = instance.window == ledger.firstWindow() ? catalogVersion : instance.announces;
-        return new Seal(batches, unions.missing(instance.window, batches, instance.missing, theirMissing), version);
+        return new Seal(batches, unions.missing(instance.window, batches, instance.missing, theirMissing));
     }
 
     /** Begins a ballot of this member's own if the window is stuck, later the more members come before it. */

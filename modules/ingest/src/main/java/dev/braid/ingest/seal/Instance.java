@@ -31,12 +31,13 @@ final class Instance {
     long ticket;
     /** The first such ticket, or 0. */
     long closingTicket;
-    /** The catalog version that this member would announce, or 0 if an earlier seal has. */
-    long announces;
+    /** A batch of the window has lost a dispute, and may still be in the on-time set or the vote. */
+    boolean hasNewLosers;
+
     /** See {@link Agreement#isPlain}. */
     boolean plain;
 
-    /** Known once the window is judged and closed, and fixed from then on. */
+    /** Known once the window is judged and closed, and from then on changed only by a dispute. */
     @Nullable
     BatchSet onTime;
 

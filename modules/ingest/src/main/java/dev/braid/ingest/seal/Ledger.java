@@ -138,18 +138,8 @@ public final class Ledger {
         return bytes == null ? null : remember(window, Seal.read(new WireReader(bytes)));
     }
 
-    /**
-     * Stores the decision on the first unsealed window, unless there is no room or the seal before it isn't here yet.
-     * Windows are decided side by side, so it is only here that the catalog version is kept from falling.
-     */
-    void record(Seal decided) {
-        long version = decided.catalogVersion();
-        if (sealedBefore > firstWindow) {
-            Seal previous = seal(sealedBefore - 1);
-            if (previous == null) return;
-            version = Math.max(version, previous.catalogVersion());
-        }
-        var seal = new Seal(decided.batches(), decided.missing(), version);
+    /** Stores the decision on the first unsealed window, unless there is no room. */
+    void record(Seal seal) {
         var out = new WireWriter();
         seal.write(out, true);
         if (!store.log().hasRoom(out.size())) return;

@@ -5,20 +5,23 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
 
-/** What a window holds: its batches, the sources given up on in it, and the catalog version that it announces. */
-public record Seal(BatchSet batches, List<SourceId> missing, long catalogVersion) {
+/** What a window holds: its batches, and the sources given up on in it. */
+public record Seal(BatchSet batches, List<SourceId> missing) {
     public static Seal read(WireReader in) {
-        return new Seal(BatchSet.read(in), in.list(SourceId::read), in.varint());
+        var seal = new Seal(BatchSet.read(in), in.list(SourceId::read));
+        // Release 0.2 stored a catalog version here, in votes too.
+        in.varint();
+        return seal;
     }
 
     void write(WireWriter out, boolean spelledOut) {
         batches.write(out, spelledOut);
         writeSources(out, missing);
-        out.varint(catalogVersion);
+        out.varint(0);
     }
 
     Seal with(BatchSet sameBatches) {
-        return new Seal(sameBatches, missing, catalogVersion);
+        return new Seal(sameBatches, missing);
     }
 
     static void writeSources(WireWriter out, List<SourceId> sources) {

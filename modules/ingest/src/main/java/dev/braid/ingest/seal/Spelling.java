@@ -31,7 +31,7 @@ final class Spelling {
         BatchSet batches = spelledOut(instance, peer, set);
         if (batches == null || (instance.onTime != null && batches.matches(instance.onTime))) return batches;
         List<Digest> lacking = unions.lacking(instance.window, batches);
-        if (lacking.isEmpty()) return batches;
+        if (lacking.isEmpty()) return unions.hasLoser(batches) ? null : batches;
         fetch.accept(instance.window, lacking);
         return null;
     }

@@ -1,5 +1,6 @@
 package dev.braid.ingest.seal;
 
+import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
@@ -16,7 +17,10 @@ import java.util.TreeMap;
 final class Unions {
     private final Store store;
 
-    Unions(Store store) {
+    private final Disputes disputes;
+
+    Unions(Store store, Disputes disputes) {
+        this.disputes = disputes;
         this.store = store;
     }
 
@@ -28,9 +32,27 @@ final class Unions {
     BatchSet onTime(long window) {
         var keys = new ArrayList<Digest>();
         for (Entry entry : store.batchesIn(window))
-            if (entry.label().marks().countsFrom() <= window)
+            if (entry.label().marks().countsFrom() <= window
+                    && !disputes.isLiveLoser(entry.label().key()))
                 keys.add(entry.label().key());
         return BatchSet.of(keys);
+    }
+
+    /** The size of the on-time set before any of its batches lost a dispute. */
+    int storedOnTime(long window) {
+        int count = 0;
+        for (Entry entry : store.batchesIn(window)) if (entry.label().marks().countsFrom() <= window) count++;
+        return count;
+    }
+
+    /** Whether a set has a batch that has lost a dispute, in which case no seal is or will be that set. */
+    boolean hasLoser(BatchSet set) {
+        return set.keys().stream().anyMatch(disputes::isLiveLoser);
+    }
+
+    /** Whether this member may vote for a set. */
+    boolean holdsAll(long window, BatchSet set) {
+        return lacking(window, set).isEmpty() && !hasLoser(set);
     }
 
     List<Digest> lacking(long window, BatchSet set) {

@@ -67,10 +67,9 @@ public final class Votes {
         if (instance.missing.isEmpty()) instance.missing = stance.missing();
         if (size(stance.onTime()) > size(instance.closedWith)) instance.closedWith = stance.onTime();
         Seal vote = stance.acceptor().value();
-        Acceptor<Seal> merged =
-                vote != null && unions.lacking(stance.window(), vote.batches()).isEmpty()
-                        ? instance.state.merge(stance.acceptor())
-                        : instance.state.promise(stance.acceptor().promised());
+        Acceptor<Seal> merged = vote != null && unions.holdsAll(stance.window(), vote.batches())
+                ? instance.state.merge(stance.acceptor())
+                : instance.state.promise(stance.acceptor().promised());
         return merged.equals(instance.state) || change(instance, merged);
     }
 
@@ -78,7 +77,7 @@ public final class Votes {
     public void withdrawBaselessVotes() {
         for (Instance instance : instances.values()) {
             Seal vote = instance.state.value();
-            if (vote != null && !unions.lacking(instance.window, vote.batches()).isEmpty())
+            if (vote != null && !unions.holdsAll(instance.window, vote.batches()))
                 change(instance, Acceptor.<Seal>blank().promise(instance.state.promised()));
         }
     }
@@ -112,13 +111,26 @@ public final class Votes {
         return true;
     }
 
+    /** Takes the losers of disputes out of a window's on-time set, and withdraws a vote for one. False if out of room. */
+    boolean dropLosers(Instance instance) {
+        instance.onTime = null;
+        for (Instance.Side side : instance.sides) side.told = false;
+        Seal vote = instance.state.value();
+        if (vote != null && unions.hasLoser(vote.batches())) {
+            instance.own = null;
+            if (!change(instance, Acceptor.<Seal>blank().promise(instance.state.promised()))) return false;
+        }
+        instance.hasNewLosers = false;
+        return true;
+    }
+
     Instance instance(long window) {
         return instances.computeIfAbsent(window, _ -> new Instance(window, loop.nanos()));
     }
 
     private boolean hasLostABatch(long window) {
         Instance instance = instances.get(window);
-        return instance != null && unions.onTime(window).size() < size(instance.closedWith);
+        return instance != null && unions.storedOnTime(window) < size(instance.closedWith);
     }
 
     private static int size(@Nullable BatchSet set) {

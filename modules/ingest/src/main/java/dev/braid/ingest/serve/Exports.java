@@ -6,6 +6,7 @@ import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.copy.History;
 import dev.braid.ingest.copy.Reconciler;
 import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
@@ -34,9 +35,18 @@ public final class Exports {
     private final Receipts receipts;
     private final Lateness lateness;
     private final Pulse pulse;
+    private final Disputes disputes;
 
     public Exports(
-            Loop loop, Pulse pulse, Store store, Ledger ledger, History history, Receipts receipts, Lateness lateness) {
+            Loop loop,
+            Pulse pulse,
+            Store store,
+            Ledger ledger,
+            History history,
+            Receipts receipts,
+            Lateness lateness,
+            Disputes disputes) {
+        this.disputes = disputes;
         this.loop = loop;
         this.pulse = pulse;
         this.store = store;
@@ -83,7 +93,9 @@ public final class Exports {
                     page <= lastPage;
                     page = store.nextPage(page + 1))
                 for (Entry entry : store.entries(page))
-                    if (isInRange(entry.label()) && entry.label().lastWindow() >= sealedBefore)
+                    if (isInRange(entry.label())
+                            && entry.label().lastWindow() >= sealedBefore
+                            && disputes.standing(entry.label()) != Disputes.Standing.LOST)
                         unsealed.put(entry.label().key(), entry);
             if (unsealed.isEmpty()) {
                 reply.accept(this);
@@ -144,7 +156,11 @@ public final class Exports {
                         : unsealedLateness.get(label.key());
                 Entry entry = store.find(Math.max(first, label.firstWindow()), label.key());
                 byte[] bytes = late == null || entry == null ? null : store.read(entry);
-                if (late == null || bytes == null) break;
+                Disputes.Standing standing = disputes.standing(label);
+                if (late == null || bytes == null || standing == Disputes.Standing.DISPUTED) break;
+                // Whatever counts in a window is exported, so that a replay gives the same results.
+                if (standing == Disputes.Standing.LOST && late.size() > label.lastWindow() - label.firstWindow())
+                    continue;
                 batches.add(new ExportOutcome.SavedBatch(Batch.decode(bytes), late));
                 size += bytes.length;
             }

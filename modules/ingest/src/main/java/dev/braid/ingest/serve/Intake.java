@@ -2,22 +2,27 @@ package dev.braid.ingest.serve;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.closing.Watchdog;
 import dev.braid.ingest.copy.History;
 import dev.braid.ingest.copy.Holdings;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.overlap.Disputes;
+import dev.braid.ingest.overlap.SameRows;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Store;
+import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a source's batch against the site's clock and the source's other batches, and stores it. */
@@ -30,6 +35,8 @@ public final class Intake {
     /** Each of these asks a peer about old windows. */
     private static final int MAX_VOUCHING = 64;
 
+    private final Loop loop;
+    private final Disputes disputes;
     private final Peers peers;
     private final Store store;
     private final Ledger ledger;
@@ -39,9 +46,12 @@ public final class Intake {
     private final Receipts receipts;
     private final Watchdog watchdog;
     private final Map<String, Digest> streamDigests = new HashMap<>();
+    private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private int vouching;
 
     public Intake(
+            Loop loop,
+            Disputes disputes,
             Peers peers,
             Store store,
             Ledger ledger,
@@ -50,6 +60,8 @@ public final class Intake {
             History history,
             Receipts receipts,
             Watchdog watchdog) {
+        this.loop = loop;
+        this.disputes = disputes;
         this.peers = peers;
         this.store = store;
         this.ledger = ledger;
@@ -58,6 +70,10 @@ public final class Intake {
         this.history = history;
         this.receipts = receipts;
         this.watchdog = watchdog;
+    }
+
+    public void configure(Function<String, @Nullable StreamDefinition> definitions) {
+        streams = definitions;
     }
 
     /** @param forwarder the node outside the trio that the source sent it to, if any */
@@ -93,7 +109,12 @@ public final class Intake {
             refuse(batch, new SaveOutcome.Overloaded("too many " + what), reply);
             return;
         }
-        if (store.find(batch.firstWindow(), batch.key()) == null) {
+        if (store.find(batch.firstWindow(), batch.key()) != null) {
+            if (disputes.standing(batch) == Disputes.Standing.LOST) {
+                yieldTo(disputes.latestRival(batch), batch, bytes, reply);
+                return;
+            }
+        } else {
             if (batch.firstWindow() > ledger.closedBefore() + Page.WINDOWS && store.liveEntries() > MAX_LIVE_ENTRIES) {
                 refuse(
                         batch,
@@ -101,20 +122,24 @@ public final class Intake {
                         reply);
                 return;
             }
-            Entry overlapped = overlapped(batch);
+            Label overlapped = disputes.latestRival(batch);
             // This very batch may have been saved through another member, or one that it overlaps.
             if (!vouched && (overlapped != null || history.isInDoubt(batch.firstWindow()))) {
                 vouchFirst(batch, bytes, reply);
                 return;
             }
             if (overlapped != null) {
-                reject(overlapped, reply);
+                yieldTo(overlapped, batch, bytes, reply);
                 return;
             }
         }
         Label stored = holdings.keep(batch, bytes, Roster.SELF);
         if (stored == null) refuse(batch, new SaveOutcome.Unavailable("the disk is full"), reply);
-        else receipts.await(stored, bytes, reply);
+        else
+            receipts.await(stored, bytes, outcome -> {
+                if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, true, reply);
+                else reply.accept(outcome);
+            });
     }
 
     private void vouchFirst(Label batch, byte[] bytes, Consumer<SaveOutcome> reply) {
@@ -132,27 +157,48 @@ public final class Intake {
         });
     }
 
-    /** The source will skip what the other batch covers, so that must be safe on two machines first. */
-    private void reject(Entry overlapped, Consumer<SaveOutcome> reply) {
-        byte[] bytes = store.read(overlapped);
-        if (bytes == null) {
+    /**
+     * Answers for a batch that a stored one overlaps. The source will skip what that one covers, so it must be safe on two
+     * machines first. If it has the same rows in another order, its receipt serves for both.
+     *
+     * @param rival null if the batch lost to one that has since lost too
+     */
+    private void yieldTo(@Nullable Label rival, Label batch, byte[] bytes, Consumer<SaveOutcome> reply) {
+        if (rival == null) {
+            reply.accept(new SaveOutcome.Overlaps(batch.until()));
+            return;
+        }
+        Entry entry = store.find(rival.firstWindow(), rival.key());
+        byte[] rivalBytes = entry == null ? null : store.read(entry);
+        if (entry == null || rivalBytes == null) {
             reply.accept(new SaveOutcome.Unavailable("a batch that this one overlaps is being repaired"));
             return;
         }
-        Label label = overlapped.label();
-        receipts.await(label, bytes, outcome -> {
-            if (outcome instanceof SaveOutcome.Saved)
-                reply.accept(new SaveOutcome.Overlaps(Math.max(label.until(), roster.newestUntil(label.source()))));
+        receipts.await(entry.label(), rivalBytes, outcome -> {
+            if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, true, reply);
+            else if (outcome instanceof SaveOutcome.Saved)
+                compare(
+                        batch,
+                        Batch.decode(bytes),
+                        Batch.decode(rivalBytes),
+                        same -> reply.accept(same ? outcome : new SaveOutcome.Overlaps(coveredUntil(rival))));
             else reply.accept(outcome);
         });
     }
 
-    private @Nullable Entry overlapped(Label batch) {
-        if (batch.source().isOneOff()) return null;
-        boolean rosterKnows = batch.firstWindow() >= ledger.sealedBefore() - Roster.LOOKBACK_WINDOWS / 2;
-        if (rosterKnows && batch.from() >= roster.newestUntil(batch.source())) return null;
-        Label latest = store.overlapped(batch);
-        return latest == null ? null : store.find(Math.max(batch.firstWindow(), latest.firstWindow()), latest.key());
+    private void compare(Label label, Batch batch, Batch rival, Consumer<Boolean> same) {
+        StreamDefinition stream = streams.apply(label.source().stream());
+        if (stream == null || !SameRows.isPossible(batch, rival)) same.accept(false);
+        else loop.offload(Loop.Priority.INGEST, () -> SameRows.in(batch, rival, stream.schema()), same);
+    }
+
+    /** The end of the source's newest batch, unless that one has lost a dispute. */
+    private long coveredUntil(Label saved) {
+        long newest = roster.newestUntil(saved.source());
+        if (newest <= saved.until()) return saved.until();
+        var lastMoment = new Label(
+                Label.Kind.BATCH, saved.key(), saved.source(), newest - 1, newest, false, false, saved.marks());
+        return disputes.latestRival(lastMoment) == null ? saved.until() : newest;
     }
 
     private void refuse(Label batch, SaveOutcome outcome, Consumer<SaveOutcome> reply) {

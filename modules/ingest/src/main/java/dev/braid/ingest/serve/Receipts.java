@@ -7,6 +7,8 @@ import dev.braid.ingest.copy.Copies;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.platform.Loop;
@@ -39,6 +41,7 @@ public final class Receipts {
         final long sinceNanos;
         final long[] peerMarks = {UNHEARD, UNHEARD};
         final List<Consumer<SaveOutcome>> replies = new ArrayList<>(1);
+        boolean disputed;
         boolean copied;
         boolean answered;
 
@@ -63,9 +66,11 @@ public final class Receipts {
     }
 
     private final Loop loop;
+    private final Pulse pulse;
     private final Peers peers;
     private final Log log;
     private final Lateness lateness;
+    private final Disputes disputes;
     private final Roster roster;
     private final HealthClock health;
     private final Metrics.Timing receiptTime;
@@ -76,6 +81,9 @@ public final class Receipts {
     /** Those that a peer has confirmed since the last pass, and those that then turned out to need a seal. */
     private final ArrayDeque<Waiting> confirmed = new ArrayDeque<>(), needingSeals = new ArrayDeque<>();
 
+    /** Those whose disputes have ended, and those that couldn't be confirmed before their windows are merged. */
+    private final ArrayDeque<Waiting> reconsidered = new ArrayDeque<>();
+
     private long sealsSeen;
     private long waitingBytes;
     private int waitingReplies;
@@ -83,15 +91,19 @@ public final class Receipts {
     public Receipts(
             Platform platform,
             String trio,
+            Pulse pulse,
             Peers peers,
             Log log,
             Lateness lateness,
+            Disputes disputes,
             Roster roster,
             HealthClock health) {
         loop = platform.loop();
+        this.pulse = pulse;
         this.peers = peers;
         this.log = log;
         this.lateness = lateness;
+        this.disputes = disputes;
         this.roster = roster;
         this.health = health;
         Metrics metrics = platform.metrics();
@@ -105,7 +117,7 @@ public final class Receipts {
         return waitingReplies >= MAX_WAITING || waitingBytes >= MAX_WAITING_BYTES;
     }
 
-    /** Takes a batch that is in the log under this label. */
+    /** Takes a batch that is in the log under this label, and has not lost a dispute. If it does, it overlaps. */
     void await(Label label, byte[] bytes, Consumer<SaveOutcome> reply) {
         Waiting batch = waiting.get(label.key());
         if (batch == null) {
@@ -116,6 +128,12 @@ public final class Receipts {
         }
         batch.replies.add(reply);
         waitingReplies++;
+    }
+
+    /** One of a batch's disputes has ended. */
+    public void settled(Label label) {
+        Waiting batch = waiting.get(label.key());
+        if (batch != null) reconsidered.add(batch);
     }
 
     public void receiveStored(Peer peer, WireReader in) {
@@ -147,6 +165,7 @@ public final class Receipts {
     }
 
     public void step() {
+        for (int left = reconsidered.size(); left > 0; left--) reconsider(reconsidered.remove());
         if (!needingSeals.isEmpty() && sealsSeen != lateness.changes()) {
             confirmed.addAll(needingSeals);
             needingSeals.clear();
@@ -161,6 +180,10 @@ public final class Receipts {
             List<Long> late = lateness.of(batch.label, onTimeFrom);
             if (late == null) {
                 needingSeals.add(batch);
+                continue;
+            }
+            if (!disputes.confirm(batch.label)) {
+                if (disputes.standing(batch.label) != Disputes.Standing.DISPUTED) reconsidered.add(batch);
                 continue;
             }
             receiptTime.record(now - batch.sinceNanos);
@@ -207,7 +230,23 @@ public final class Receipts {
             roster.forgive(batch.label.source(), Math.min(onTimeFrom - 1, batch.label.lastWindow()));
     }
 
+    private void reconsider(Waiting batch) {
+        if (batch.answered) return;
+        if (disputes.standing(batch.label) == Disputes.Standing.LOST) {
+            answer(batch, new SaveOutcome.Overlaps(batch.label.until()));
+            return;
+        }
+        confirmed.add(batch);
+        if (!batch.disputed) return;
+        batch.disputed = false;
+        for (Peer peer : peers) copy(peer, batch);
+        pulse.wake();
+    }
+
     private void copy(Peer peer, Waiting batch) {
+        // A peer takes a request for a copy to mean that this member held no rival first.
+        batch.disputed |= disputes.standing(batch.label) != Disputes.Standing.CLEAR;
+        if (batch.disputed) return;
         boolean full = peer.status().ready() && !peer.status().storing();
         if (!peer.isOpen() || full) return;
         // Sending can end the session, and then this batch belongs to none.

@@ -109,7 +109,7 @@ public final class SealedWindows implements SealedLog {
         }
         int missing = 0;
         for (SourceId source : seal.missing()) if (source.stream().equals(read.stream)) missing++;
-        read.reply.accept(new SealedWindow(read.window, batches, missing, seal.catalogVersion()));
+        read.reply.accept(new SealedWindow(read.window, batches, missing));
         return true;
     }
 

@@ -9,8 +9,14 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.SplittableRandom;
 
-/** All that the index knows about a record. Members exchange batches and seals under the same labels. */
-public record Label(Kind kind, Digest key, SourceId source, long from, long until, boolean last, Marks marks) {
+/**
+ * All that the index knows about a record. Members exchange batches and seals under the same labels.
+ *
+ * @param unordered the batch was merged after a start, or overlaps an earlier one, so its place in the log doesn't show
+ *     that this member held it before any rival
+ */
+public record Label(
+        Kind kind, Digest key, SourceId source, long from, long until, boolean last, boolean unordered, Marks marks) {
     public static final long MAX_SPAN_MILLIS = 300_000;
 
     /** Stored and sent by ordinal: add at the end. */
@@ -18,10 +24,13 @@ public record Label(Kind kind, Digest key, SourceId source, long from, long unti
         BATCH,
         SEAL,
         /** A member's own promise and vote, which is never copied. */
-        VOTE
+        VOTE,
+        /** Where a member stands on two overlapping batches. */
+        DISPUTE
     }
 
     private static final Kind[] KINDS = Kind.values();
+    private static final int LAST = 1, UNORDERED = 2;
 
     /** Equal bytes in two streams are two batches, so the key mixes in the digest of the stream's name. */
     public static Label of(String stream, Digest streamDigest, Batch batch) {
@@ -30,7 +39,7 @@ public record Label(Kind kind, Digest key, SourceId source, long from, long unti
         var key = new Digest(digest.high() ^ streamDigest.high(), digest.low() ^ streamDigest.low());
         if (batch.isStampedOnce()) key = stampedOnceKey(key.high(), Windows.of(batch.from()));
         var source = new SourceId(stream, oneOff == null ? batch.source() : "");
-        return new Label(Kind.BATCH, key, source, batch.from(), batch.until(), batch.last(), Marks.NONE);
+        return new Label(Kind.BATCH, key, source, batch.from(), batch.until(), batch.last(), false, Marks.NONE);
     }
 
     /** The key of a request with an idempotency key, which can be told from the others in its window's seal. */
@@ -40,7 +49,13 @@ public record Label(Kind kind, Digest key, SourceId source, long from, long unti
 
     public static Label of(Kind kind, long window) {
         long from = Windows.startMillis(window);
-        return new Label(kind, key(kind, window), SourceId.NONE, from, from, false, Marks.NONE);
+        return new Label(kind, key(kind, window), SourceId.NONE, from, from, false, false, Marks.NONE);
+    }
+
+    /** A dispute's record is filed under the first millisecond that its batches share. */
+    public static Label ofDispute(Digest key, Label one, Label other) {
+        long from = Math.max(one.from, other.from);
+        return new Label(Kind.DISPUTE, key, one.source, from, from + 1, false, false, Marks.NONE);
     }
 
     /** The key of a window's seal or vote. It is scrambled because keys are summed to compare pages. */
@@ -50,24 +65,31 @@ public record Label(Kind kind, Digest key, SourceId source, long from, long unti
 
     public static Label read(WireReader in) {
         Kind kind = in.oneOf(KINDS);
-        if (kind != Kind.BATCH) return of(kind, Windows.of(readMillis(in)));
+        if (!hasSource(kind)) return of(kind, Windows.of(readMillis(in)));
         long from = readMillis(in);
         long until = from + in.bounded((int) MAX_SPAN_MILLIS);
-        return new Label(
-                kind, in.digest(), SourceId.read(in), from, until, in.bool(), Marks.read(in, Windows.of(from)));
+        Digest key = in.digest();
+        SourceId source = SourceId.read(in);
+        int flags = in.bounded(LAST | UNORDERED);
+        Marks marks = Marks.read(in, Windows.of(from));
+        return new Label(kind, key, source, from, until, (flags & LAST) != 0, (flags & UNORDERED) != 0, marks);
     }
 
     public void write(WireWriter out) {
         out.u8(kind.ordinal()).varint(from);
-        if (kind != Kind.BATCH) return;
+        if (!hasSource(kind)) return;
         out.varint(until - from).digest(key);
         source.write(out);
-        out.bool(last);
+        out.u8((last ? LAST : 0) | (unordered ? UNORDERED : 0));
         marks.write(out, firstWindow());
     }
 
     public Label with(SourceId sameSource, Marks newMarks) {
-        return new Label(kind, key, sameSource, from, until, last, newMarks);
+        return new Label(kind, key, sameSource, from, until, last, unordered, newMarks);
+    }
+
+    public Label withUnordered(boolean value) {
+        return value == unordered ? this : new Label(kind, key, source, from, until, last, value, marks);
     }
 
     public long firstWindow() {
@@ -78,8 +100,12 @@ public record Label(Kind kind, Digest key, SourceId source, long from, long unti
         return Windows.of(Math.max(from, until - 1));
     }
 
-    boolean overlaps(Label other) {
+    public boolean overlaps(Label other) {
         return Math.max(from, other.from) < Math.min(until, other.until);
+    }
+
+    static boolean hasSource(Kind kind) {
+        return kind == Kind.BATCH || kind == Kind.DISPUTE;
     }
 
     private static long readMillis(WireReader in) {

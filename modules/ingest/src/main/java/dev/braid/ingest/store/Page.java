@@ -6,11 +6,22 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The entries that touch a run of windows: the unit in which the index is read, and compared between members. */
 public final class Page {
     public static final int WINDOWS = 8;
+
+    private static final class SourceRecords {
+        final List<Label> labels = new ArrayList<>(4);
+        long until;
+
+        /** A source that sends in order is answered without a search. */
+        boolean anyOverlaps(Label label) {
+            if (label.from() >= until) return false;
+            for (int i = labels.size() - 1; i >= 0; i--) if (labels.get(i).overlaps(label)) return true;
+            return false;
+        }
+    }
 
     final LinkedHashMap<Digest, Entry> entries = new LinkedHashMap<>();
     long lastUse;
@@ -18,8 +29,10 @@ public final class Page {
     private final long firstWindow;
     private final List<List<Entry>> batchesByWindow = new ArrayList<>(WINDOWS);
 
-    /** Built only when a source sends out of order. */
-    private @Nullable Map<SourceId, List<Label>> batchesBySource;
+    private final Map<SourceId, SourceRecords> bySource = new HashMap<>();
+
+    /** Whether any two records of one source overlap. */
+    boolean hasOverlaps;
 
     Page(long number) {
         firstWindow = number * WINDOWS;
@@ -38,6 +51,7 @@ public final class Page {
     void put(Entry entry) {
         Label label = entry.label();
         Entry replaced = entries.put(label.key(), entry);
+        if (replaced == null && Label.hasSource(label.kind()) && !label.source().isOneOff()) file(label);
         if (label.kind() != Label.Kind.BATCH) return;
         long last = Math.min(label.lastWindow(), firstWindow + WINDOWS - 1);
         for (long window = Math.max(label.firstWindow(), firstWindow); window <= last; window++) {
@@ -45,23 +59,22 @@ public final class Page {
             if (replaced == null) batches.add(entry);
             else batches.set(batches.lastIndexOf(replaced), entry);
         }
-        if (batchesBySource != null && replaced == null) file(batchesBySource, label);
     }
 
     List<Entry> batchesIn(long window) {
         return batchesByWindow.get((int) (window - firstWindow));
     }
 
-    List<Label> batchesOf(SourceId source) {
-        if (batchesBySource == null) {
-            batchesBySource = new HashMap<>();
-            for (Entry entry : entries.values())
-                if (entry.label().kind() == Label.Kind.BATCH) file(batchesBySource, entry.label());
-        }
-        return batchesBySource.getOrDefault(source, List.of());
+    /** The source's records, or none if none of them overlaps this one. */
+    List<Label> recordsAround(Label label) {
+        SourceRecords records = bySource.get(label.source());
+        return records != null && records.anyOverlaps(label) ? records.labels : List.of();
     }
 
-    private static void file(Map<SourceId, List<Label>> bySource, Label label) {
-        bySource.computeIfAbsent(label.source(), _ -> new ArrayList<>()).add(label);
+    private void file(Label label) {
+        SourceRecords records = bySource.computeIfAbsent(label.source(), _ -> new SourceRecords());
+        hasOverlaps = hasOverlaps || records.anyOverlaps(label);
+        records.labels.add(label);
+        records.until = Math.max(records.until, label.until());
     }
 }

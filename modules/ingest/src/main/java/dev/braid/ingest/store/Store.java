@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Store {
     private static final int CACHED_OLD_PAGES = 3;
     private static final int CACHED_CONTENT_BYTES = 16 << 20;
+    private static final int MAX_UNCONFIRMED = 16_384;
     private static final int OPEN_OLD_SEGMENTS = 4;
 
     /** Where one page's index lies. */
@@ -44,7 +46,14 @@ public final class Store {
     private final ArrayDeque<Entry> cached = new ArrayDeque<>();
     private final ArrayDeque<Segment> opened = new ArrayDeque<>();
     private final LinkedHashMap<Digest, Label> damaged = new LinkedHashMap<>();
+
+    /** Batches of pages that have left memory, and that this member never confirmed. There are few, unless it was away. */
+    private final LinkedHashSet<Digest> unconfirmed = new LinkedHashSet<>();
+
     private final Metrics.Counter damage;
+    private final long firstSegmentOfRun;
+    private final int firstPositionOfRun;
+    private final boolean startedEmpty;
     private Progress progress = Progress.NONE;
     private long cachedBytes;
     private long liveFromWindow;
@@ -60,6 +69,7 @@ public final class Store {
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
         String directory = "ingest/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
         for (String name : disk.list(directory)) segments.add(Segment.load(disk, name));
+        startedEmpty = segments.isEmpty();
         if (segments.isEmpty() || segments.getLast().finished) {
             long number = segments.isEmpty() ? 0 : segments.getLast().number + 1;
             segments.add(Segment.create(
@@ -68,6 +78,8 @@ public final class Store {
         for (Segment segment : segments) adopt(segment, onSynced);
         segments.getLast().progress = progress;
         liveFromWindow = progress.settledBefore();
+        firstSegmentOfRun = segments.getLast().number;
+        firstPositionOfRun = segments.getLast().end;
         log = new Log(platform, directory, segments.getLast(), onSynced);
     }
 
@@ -78,6 +90,15 @@ public final class Store {
     /** Whether what was found at the start is durable. A killed process leaves writes that were never synced. */
     public boolean startSynced() {
         return unsyncedAtStart == 0 && log.reached(1);
+    }
+
+    public boolean startedEmpty() {
+        return startedEmpty;
+    }
+
+    public boolean isFromThisRun(Entry entry) {
+        return entry.segment.number > firstSegmentOfRun
+                || (entry.segment.number == firstSegmentOfRun && entry.position >= firstPositionOfRun);
     }
 
     public Progress progress() {
@@ -92,8 +113,10 @@ public final class Store {
 
     /** Appends a record, for which the log must have room. */
     public Entry add(Label label, byte[] content) {
-        boolean isNew = find(label.firstWindow(), label.key()) == null;
+        Entry replaced = find(label.firstWindow(), label.key());
+        boolean isNew = replaced == null;
         Entry entry = log.append(label, content, isNew);
+        entry.confirmation = replaced == null ? Entry.Confirmation.NOT_GIVEN : replaced.confirmation;
         Segment segment = entry.segment;
         if (segments.getLast().number != segment.number) segments.add(segment);
         for (long number = Page.of(label.firstWindow()); number <= Page.of(label.lastWindow()); number++) {
@@ -142,15 +165,27 @@ public final class Store {
         return load(Page.of(window)).batchesIn(window);
     }
 
-    /** The source's batch that overlaps this one and ends last, if any. */
-    public @Nullable Label overlapped(Label batch) {
-        Label latest = null;
-        for (long page = nextPage(Page.of(batch.firstWindow()));
-                page <= Page.of(batch.lastWindow());
-                page = nextPage(page + 1))
-            for (Label other : load(page).batchesOf(batch.source()))
-                if (other.overlaps(batch) && (latest == null || other.until() > latest.until())) latest = other;
-        return latest;
+    /** The source's other batches, and the records of its disputes, that overlap this one. */
+    public List<Label> overlapping(Label label) {
+        List<Label> found = List.of();
+        long first = Page.of(label.firstWindow());
+        for (long page = first; page <= Page.of(label.lastWindow()); page++) {
+            if (page > first && !shelves.containsKey(page)) continue;
+            for (Label other : load(page).recordsAround(label)) {
+                boolean seen = page > first && Page.of(other.firstWindow()) < page;
+                if (seen || !other.overlaps(label) || other.key().equals(label.key())) continue;
+                if (found.isEmpty()) found = new ArrayList<>();
+                found.add(other);
+            }
+        }
+        return found;
+    }
+
+    /** False if a stored batch overlaps nothing, which is nearly always quick to tell. */
+    public boolean hasOverlaps(Label label) {
+        for (long page = Page.of(label.firstWindow()); page <= Page.of(label.lastWindow()); page++)
+            if (load(page).hasOverlaps) return true;
+        return false;
     }
 
     /** How many entries the live pages keep in memory. */
@@ -186,7 +221,9 @@ public final class Store {
         WireReader in = use(entry.segment).records().read(entry.position);
         if (in == null) {
             Label label = entry.label();
-            if (label.kind() != Label.Kind.VOTE && damaged.put(label.key(), label) == null) damage.add(1);
+            // A damaged vote may be the only copy, and the peers stand in for it.
+            boolean isCopy = label.kind() == Label.Kind.BATCH || label.kind() == Label.Kind.SEAL;
+            if (isCopy && damaged.put(label.key(), label) == null) damage.add(1);
             return null;
         }
         in.u8();
@@ -276,16 +313,28 @@ public final class Store {
                 lostEntries = true;
             }
         shelf.keySum = 0;
-        for (Entry entry : page.entries.values()) shelf.keySum += Page.weight(entry.label());
+        for (Entry entry : page.entries.values()) {
+            Label label = entry.label();
+            shelf.keySum += Page.weight(label);
+            if (Page.of(label.firstWindow()) == number && unconfirmed.remove(label.key()))
+                entry.confirmation = Entry.Confirmation.NOT_GIVEN;
+        }
         return page;
     }
 
     private void trimOldPages() {
         hot = null;
         SortedMap<Long, Page> old = pages.headMap(Page.of(liveFromWindow));
-        while (old.size() > CACHED_OLD_PAGES)
-            old.remove(Collections.min(old.entrySet(), Comparator.comparingLong(page -> page.getValue().lastUse))
-                    .getKey());
+        while (old.size() > CACHED_OLD_PAGES) {
+            var oldest = Collections.min(old.entrySet(), Comparator.comparingLong(page -> page.getValue().lastUse));
+            for (Entry entry : oldest.getValue().entries.values())
+                if (entry.confirmation == Entry.Confirmation.NOT_GIVEN
+                        && entry.label().kind() == Label.Kind.BATCH
+                        && Page.of(entry.label().firstWindow()) == oldest.getKey())
+                    unconfirmed.add(entry.label().key());
+            while (unconfirmed.size() > MAX_UNCONFIRMED) unconfirmed.removeFirst();
+            old.remove(oldest.getKey());
+        }
     }
 
     private Segment use(Segment segment) {

@@ -2,8 +2,10 @@ package dev.braid.ingest.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.ingest.overlap.Verdict;
 import java.util.EnumSet;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,6 +26,21 @@ class ModelTest {
     @EnumSource
     void aPromiseIsBrokenWithout(Rule rule) {
         assertThat(new Model(EnumSet.complementOf(EnumSet.of(rule)), 1, BALLOTS).explore())
+                .isNotNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "0, 3"})
+    void ofTwoOverlappingBatchesNoneThatCountsIsDropped(int lostDisks, int restarts) {
+        var model = new OverlapModel(EnumSet.allOf(OverlapModel.Rule.class), lostDisks, restarts);
+        assertThat(model.explore()).isNull();
+        assertThat(model.verdicts()).containsExactly(Verdict.values());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void overlappingBatchesGoWrongWithout(OverlapModel.Rule rule) {
+        assertThat(new OverlapModel(EnumSet.complementOf(EnumSet.of(rule)), 1, 1).explore())
                 .isNotNull();
     }
 }

@@ -1,0 +1,2 @@
+/** Deciding which of two overlapping batches counts. */
+package dev.braid.ingest.overlap;

@@ -1,0 +1,73 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OverlapTest {
+    private final TestSite site = new TestSite(1).start().run(40_000);
+    private final long now = site.world.millis();
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 1, 2})
+    void oneOfTheBatchesThatRaceCountsWhicheverMemberIsDead(int dead) {
+        site.addProbes(6, false);
+        site.run(1000);
+        if (dead >= 0) site.machine(dead).kill();
+        long first = site.window();
+        for (int race = 0; race < 200; race++) site.run(37).races.start();
+        Promises.check(site);
+        assertThat(site.races.withWinners(1)).isEqualTo(200);
+        assertThat(site.worstDelayMillis(first)).isLessThan(1000);
+    }
+
+    @Test
+    void theSameRowsInAnotherOrderAreTheSameBatch() {
+        site.wires.delayNanos = 5_000_000;
+        var outcomes = new ArrayList<SaveOutcome>();
+        site.send(0, TestSite.STREAM, batchAt(1, 2, 2), outcomes::add);
+        site.send(1, TestSite.STREAM, batchAt(2, 2, 1), outcomes::add);
+        site.run(3000);
+        outcomes.add(site.save(2, batchAt(2, 1, 2)));
+        assertThat(outcomes)
+                .hasSize(3)
+                .allSatisfy(outcome -> assertThat(SavingTest.late(outcome)).isEmpty());
+        assertThat(site.save(2, batchAt(1, 1, 2))).isEqualTo(new SaveOutcome.Overlaps(now));
+        assertThat(site.windows().get(Windows.of(now)).batches()).hasSize(1);
+        assertThat(site.export(0, Windows.of(now), Windows.of(now))).hasSize(1);
+    }
+
+    /** The rival waits on a member that was cut off, until the taker of the acknowledged batch has lost its disk. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void anAcknowledgedLateBatchBeatsItsRivalAfterADiskIsLost(int rows) {
+        Batch acknowledged = TestSite.batch("a", now - 30_000, now - 20_000, true, rows);
+        Batch rival = TestSite.batch("a", now - 21_000, now - 10_000, true, 1);
+        site.isolate(2);
+        site.send(2, TestSite.STREAM, rival, _ -> {});
+        List<Long> late = SavingTest.late(site.save(0, acknowledged));
+        site.run(4000).machine(0).kill();
+        site.machine(0).disk().wipe();
+        site.machine(0).start();
+        site.heal();
+        site.run(3000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.save(node, rival)).isEqualTo(new SaveOutcome.Overlaps(acknowledged.until()));
+            assertThat(SavingTest.late(site.save(node, acknowledged))).isEqualTo(late);
+            assertThat(site.export(node, TestSite.FIRST_WINDOW, site.window())).hasSize(1);
+        }
+    }
+
+    private Batch batchAt(long... offsets) {
+        var rows = new Rows(TestSite.SCHEMA);
+        for (long offset : offsets) rows.longs(0).add(now - 100 + offset);
+        return Batch.of("a", now - 100, now, true, rows);
+    }
+}
