@@ -76,7 +76,8 @@ FROM compared
 WHERE slow + 10 * lossy > 0;
 
 -- The 20 worst, counting double where the routing changed in the minute before.
-CREATE QUERY anomalies AS
+-- While a lost site holds it up, each region that is whole gets a feed of its own, such as anomalies.europe.
+CREATE QUERY anomalies WITH (regional_feeds = 'standby') AS
 WITH recent_changes AS (
   SELECT prefix, COUNT(*) AS changes
   FROM LAGGED(TABLE route_changes, DESCRIPTOR(ts), INTERVAL '60' SECOND)

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdWindow the version is about to end: until {@code endWindow} is fixed, consoles get no window from this one on
  * @param inputFromWindow earlier input counts as empty; a version that only changes the sites inherits it
  * @param trios those whose rows count, sorted
- * @param leftOutSites the suspended sites whose rows would otherwise count, sorted
+ * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
  * @param inheritedTables the first window of each table that an earlier version began, by {@link LatestTable#id}
  */
 public record Query(
@@ -36,6 +36,10 @@ public record Query(
         SortedMap<String, Long> inheritedTables) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
+    /** Stands for the id of a version that is still to be made. */
+    public static final long NEXT_ID = Long.MAX_VALUE;
+    /** Stands between a query's name and a region's in the name of a regional feed. No name in SQL can have it. */
+    private static final char FEED_SEPARATOR = '.';
 
     /** A version of normal priority that inherits no table. */
     public Query(
@@ -161,6 +165,19 @@ public record Query(
 
     public boolean hasUnboundedHistory() {
         return plan.stages().stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED);
+    }
+
+    public Query leavingOut(List<String> sites) {
+        return new Query(id, name, sql, plan, firstWindow, endWindow, stoppedBecause, holdWindow, inputFromWindow, trios, sites, priority, inheritedTables);
+    }
+
+    /** The name of this query's feed for a region, such as {@code anomalies.europe}. */
+    public String feedName(String region) {
+        return name + FEED_SEPARATOR + region;
+    }
+
+    public boolean isRegionalFeed() {
+        return name.indexOf(FEED_SEPARATOR) >= 0;
     }
 
     public int finalStage() {

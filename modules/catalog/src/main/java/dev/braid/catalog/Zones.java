@@ -13,12 +13,12 @@ import java.util.TreeSet;
 public final class Zones {
     private Zones() {}
 
-    /** The trios whose rows a plan can need, sorted. */
+    /** The trios whose rows a new version with this plan can need, sorted. */
     public static List<String> trios(Topology topology, QueryPlan plan) {
         var trios = new ArrayList<String>();
         for (Trio trio : topology.trios()) {
             Site site = topology.site(trio.site());
-            if (plan.stages().stream().anyMatch(stage -> reads(stage, site))) trios.add(trio.name());
+            if (plan.stages().stream().anyMatch(stage -> reads(Query.NEXT_ID, stage, site))) trios.add(trio.name());
         }
         return List.copyOf(trios);
     }
@@ -30,20 +30,20 @@ public final class Zones {
         var zones = new TreeSet<String>();
         for (String trio : query.trios()) {
             Site site = topology.site(topology.trio(trio).site());
-            if (isFedBy(query.plan(), spec, site)) zones.add(spec.scope() == Stage.Scope.SITE ? trio : site.region());
+            if (isFedBy(query, spec, site)) zones.add(spec.scope() == Stage.Scope.SITE ? trio : site.region());
         }
         return List.copyOf(zones);
     }
 
     /** A region stage runs only where some producer of the same region feeds it, since it has no rows elsewhere. */
-    private static boolean isFedBy(QueryPlan plan, Stage stage, Site site) {
-        if (stage.scope() == Stage.Scope.SITE) return reads(stage, site);
+    private static boolean isFedBy(Query query, Stage stage, Site site) {
+        if (stage.scope() == Stage.Scope.SITE) return reads(query.id(), stage, site);
         if (!stage.reach().includes(site.region(), site.name())) return false;
         boolean hasRegionalInput = false;
         for (Stage.Edge edge : stage.inputs()) {
             if (!edge.sameRegion()) continue;
             hasRegionalInput = true;
-            if (isFedBy(plan, plan.stages().get(edge.from()), site)) return true;
+            if (isFedBy(query, query.plan().stages().get(edge.from()), site)) return true;
         }
         return !hasRegionalInput;
     }
@@ -62,9 +62,15 @@ public final class Zones {
         return feeding;
     }
 
-    public static boolean reads(Stage stage, Site site) {
-        return stage.scope() == Stage.Scope.SITE
-                && site.streams().contains(stage.stream())
+    /** Whether a version misses a stream that the site has gained, and that a new one with its plan would read. */
+    public static boolean misses(Query query, Site site, String stream) {
+        return !site.feeds(stream, query.id())
+                && query.plan().stages().stream().anyMatch(stage -> stream.equals(stage.stream()) && reads(Query.NEXT_ID, stage, site));
+    }
+
+    public static boolean reads(long queryId, Stage stage, Site site) {
+        return stage.stream() instanceof String stream
+                && site.feeds(stream, queryId)
                 && stage.reach().includes(site.region(), site.name());
     }
 }

@@ -1,9 +1,19 @@
 package dev.braid.cluster;
+import java.util.SortedMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.TreeSet;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A group of nodes in one place. It has trios exactly if it ingests some stream. */
+/**
+ * A group of nodes in one place. It has trios exactly if it ingests some stream.
+ *
+ * @param streams those whose batches it takes
+ * @param gainedStreams for each stream that it gained while it ingested others, the id of the first query version that
+ *     reads it here. Such a stream joins {@code streams} once the earlier versions have ended.
+ */
 public record Site(
         String name,
         String region,
@@ -11,9 +21,25 @@ public record Site(
         List<String> streams,
         boolean consoles,
         List<Node> nodes,
-        List<Trio> trios) {
+        List<Trio> trios,
+        SortedMap<String, Long> gainedStreams) {
     private static final double GUESS_WITHIN_REGION_KM = 1500;
     private static final double GUESS_BETWEEN_REGIONS_KM = 9000;
+
+    public Site(
+            String name, String region, @Nullable Location location, List<String> streams, boolean consoles, List<Node> nodes, List<Trio> trios) {
+        this(name, region, location, streams, consoles, nodes, trios, Collections.emptySortedMap());
+    }
+
+    /** Whether the query version with this id reads the stream here. That never changes for a version. */
+    public boolean feeds(String stream, long queryId) {
+        Long firstId = gainedStreams.get(stream);
+        return firstId == null ? streams.contains(stream) : queryId >= firstId;
+    }
+
+    public Site withStreams(Collection<String> taken, SortedMap<String, Long> gained) {
+        return new Site(name, region, location, List.copyOf(new TreeSet<>(taken)), consoles, nodes, trios, gained);
+    }
 
     /** The distance, or a guess from the regions if either site has no location. */
     public double kilometresTo(Site other) {
@@ -23,10 +49,10 @@ public record Site(
     }
 
     public Site withNodes(List<Node> nodes) {
-        return new Site(name, region, location, streams, consoles, List.copyOf(nodes), trios);
+        return new Site(name, region, location, streams, consoles, List.copyOf(nodes), trios, gainedStreams);
     }
 
     public Site withTrios(List<Trio> trios) {
-        return new Site(name, region, location, streams, consoles, nodes, List.copyOf(trios));
+        return new Site(name, region, location, streams, consoles, nodes, List.copyOf(trios), gainedStreams);
     }
 }

@@ -83,7 +83,16 @@ public final class Batch {
         return new Batch(bytes);
     }
 
-    /** Decodes the rows onto the end of others of the stream's schema. */
+    /** As {@link #appendTo(Rows)}, for bytes from a client, which must have the stream's columns as they are or were. */
+    void appendChecked(Rows rows) {
+        var in = new WireReader(bytes, columnsAt, bytes.length - columnsAt);
+        int lacked = BatchColumns.read(in, rowCount, rows, NONE);
+        if (in.remaining() > 0) throw new MalformedException("the batch has more columns than its stream");
+        if (lacked > 0 && !rows.schema().field(rows.schema().size() - lacked).added())
+            throw new MalformedException("the batch has fewer columns than its stream");
+    }
+
+    /** Decodes the rows onto the end of others of the stream's schema, from before or after it gained columns. */
     public void appendTo(Rows rows) {
         appendTo(rows, NONE);
     }

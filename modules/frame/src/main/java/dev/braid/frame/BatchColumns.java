@@ -14,8 +14,11 @@ final class BatchColumns {
 
     private BatchColumns() {}
 
+    /** Added columns at the end are left out while they are empty, so a batch that is sent again keeps its digest. */
     static void write(Rows rows, WireWriter out) {
-        for (int c = 0; c < rows.schema().size(); c++) {
+        int count = rows.schema().size();
+        while (rows.schema().field(count - 1).added() && isAllNull(rows.column(count - 1))) count--;
+        for (int c = 0; c < count; c++) {
             Column column = rows.column(c);
             writeNulls(column, out);
             switch (column) {
@@ -28,10 +31,22 @@ final class BatchColumns {
         }
     }
 
-    static void read(WireReader in, int count, Rows rows, BitSet skipped) {
+    private static boolean isAllNull(Column column) {
+        for (int row = 0; row < column.size(); row++) if (!column.isNull(row)) return false;
+        return true;
+    }
+
+    /** Columns that the batch lacks are null, and any beyond the schema stay unread. Returns how many it lacked. */
+    static int read(WireReader in, int count, Rows rows, BitSet skipped) {
+        int lacked = 0;
         for (int c = 0; c < rows.schema().size(); c++) {
             Column column = rows.column(c);
             int first = column.extend(count);
+            if (in.remaining() == 0) {
+                for (int row = first; row < first + count; row++) column.setNull(row);
+                lacked++;
+                continue;
+            }
             int nullBytes = in.bool() ? (count + 7) / 8 : 0;
             int nullsAt = in.skip(nullBytes);
             if (skipped.get(c)) {
@@ -43,7 +58,7 @@ final class BatchColumns {
             else for (int row = first; row < first + count; row++) ((TextColumn) column).values()[row] = in.text();
             if (nullBytes > 0) readNulls(in.array(), nullsAt, column, first, count);
         }
-        if (in.remaining() > 0) throw new MalformedException("the batch has more columns than its stream");
+        return lacked;
     }
 
     /** Copies all the columns, with one value throughout the first, which has no nulls. */

@@ -97,7 +97,7 @@ public final class BatchParser {
         RowSieve.checkHeader(batch.source(), batch.from(), batch.until());
         checkRowCount(batch.rowCount());
         rows.truncate(0);
-        batch.appendTo(rows);
+        batch.appendChecked(rows);
         var sieve = new RowSieve();
         Rows good = sieve.keepGood(rows, batch.from(), batch.until());
         if (good.size() < rows.size())

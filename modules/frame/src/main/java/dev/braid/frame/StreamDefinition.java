@@ -13,4 +13,8 @@ public record StreamDefinition(
     public static StreamDefinition withDefaultGraces(String name, Schema schema) {
         return new StreamDefinition(name, schema, 500, 10_000, 300_000);
     }
+
+public StreamDefinition with(Schema changed) {
+        return new StreamDefinition(name, changed, graceMillis, failoverGraceMillis, outageGraceMillis);
+    }
 }

@@ -1,4 +1,5 @@
 package dev.braid.sql;
+import dev.braid.sql.script.StreamSyntax;
 
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -30,7 +31,8 @@ import java.util.TreeSet;
 final class Declarations {
     private final Names names = new Names();
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, StreamDefinition> streams = new TreeMap<>();
+ private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     /** Declares something new, or the same again. */
     Planner.Declaration add(Statement statement) {
@@ -40,7 +42,7 @@ final class Declarations {
         if (statement.body() instanceof Statement.Query) {
             if (!queries.add(statement.name()))
                 throw statement.at().refuse("this script already has a query " + statement.name());
-        } else if (byName.get(statement.name()) instanceof Statement old) checkReplacement(old, statement);
+        } else if (!(statement.body() instanceof Statement.AddedColumn) && byName.get(statement.name()) instanceof Statement old) checkReplacement(old, statement);
         return restore(statement);
     }
 
@@ -50,7 +52,7 @@ final class Declarations {
             throw next.at().refuse("the name " + old.name() + " is taken");
         if (old.sql().equals(next.sql()) || old.body().equals(next.body())) return;
         if (old.body() instanceof Statement.Stream)
-            throw next.at().refuse("the stream " + old.name() + " exists, and its saved rows fix its definition");
+            throw next.at().refuse("the stream " + old.name() + " exists, and its saved rows fix its definition; to add a column, write ALTER STREAM " + old.name() + " ADD COLUMN");
         if (!next.replace()) throw next.at().refuse(old.name() + " exists; to change it, write CREATE OR REPLACE");
     }
 
@@ -58,7 +60,7 @@ final class Declarations {
     Planner.Declaration restore(Statement statement) {
         try {
             Planner.Declaration declaration = declare(statement);
-            if (!(declaration instanceof Planner.DeclaredQuery)) byName.put(statement.name(), statement);
+            if (!(declaration instanceof Planner.DeclaredQuery || statement.body() instanceof Statement.AddedColumn)) byName.put(statement.name(), statement);
             return declaration;
         } catch (SqlException e) {
             throw e.line() > 0
@@ -80,13 +82,14 @@ final class Declarations {
         String name = statement.name();
         switch (statement.body()) {
             case Statement.Stream(var stream) -> {
-                List<String> columns = Lists.concat(
-                        Lists.map(stream.schema().fields(), Field::name), StreamDefinition.IMPLICIT_COLUMNS);
-                names.relations().put(name, new Relation(new Rel.Scan(name, stream.schema()), columns));
-                return new Planner.DeclaredStream(name, statement.sql(), stream);
+                // Declaring a stream again leaves it the columns that it has gained since.
+                return declareStream(statement, streams.getOrDefault(name, stream));
             }
-            case Statement.Query(var select) -> {
-                return new Planner.DeclaredQuery(name, statement.sql(), plan(select), statement.replace());
+            case Statement.AddedColumn(var field) -> {
+                return declareStream(statement, widened(statement, field));
+            }
+            case Statement.Query(var options, var select) -> {
+                return new Planner.DeclaredQuery(name, statement.sql(), plan(select).with(options), statement.replace());
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();
@@ -102,6 +105,27 @@ final class Declarations {
             }
         }
         return new Planner.DeclaredName(name, statement.sql());
+    }
+
+    private Planner.Declaration declareStream(Statement statement, StreamDefinition stream) {
+        String name = stream.name();
+        streams.put(name, stream);
+        List<String> columns =
+                Lists.concat(Lists.map(stream.schema().fields(), Field::name), StreamDefinition.IMPLICIT_COLUMNS);
+        names.relations().put(name, new Relation(new Rel.Scan(name, stream.schema()), columns));
+        return new Planner.DeclaredStream(name, statement.sql(), stream);
+    }
+
+    private StreamDefinition widened(Statement statement, Field added) {
+        StreamDefinition stream = streams.get(statement.name());
+        if (stream == null) throw statement.at().refuse("no stream is named " + statement.name());
+        List<Field> fields = stream.schema().fields();
+        if (fields.contains(added)) return stream;
+        if (fields.stream().anyMatch(field -> field.name().equalsIgnoreCase(added.name())))
+            throw statement.at().refuse(stream.name() + " already has a column " + added.name());
+        if (fields.size() == StreamSyntax.MAX_COLUMNS)
+            throw statement.at().refuse("at most " + StreamSyntax.MAX_COLUMNS + " columns are allowed");
+        return stream.with(new Schema(Lists.concat(fields, List.of(added))));
     }
 
     private Relation bind(Statement.Select select) {

@@ -126,8 +126,8 @@ public final class Api {
         add("GET ok-to-stop", Where.PLACER, new StopCheck(office)::check);
 
         var scripts = new Scripts(office);
-        var queries = new QueryChanges(office, scripts);
         var explanations = new Explanations(office, scripts);
+ var queries = new QueryChanges(office, scripts, explanations);
         add("POST queries", Where.PLACER, call -> queries.apply(call, false));
         add("POST sql", Where.PLACER, call -> queries.apply(call, true));
         add("DELETE queries/*", Where.PLACER, queries::drop);

@@ -43,12 +43,12 @@ final class CatalogPages {
     void queries(Call call) {
         ObjectNode page = Json.object();
         ArrayNode queries = page.putArray("queries");
-        for (Query query : existing(office.state())) queries.add(describe(query));
+        for (Query query : existing(office.state())) if (!query.isRegionalFeed()) queries.add(describe(office.state(), query));
         call.answer(page);
     }
 
     void query(Call call) {
-        call.answer(describe(Call.query(office.state(), call.name())));
+        call.answer(describe(office.state(), Call.query(office.state(), call.name())));
     }
 
     void revocations(Call call) {
@@ -67,7 +67,7 @@ final class CatalogPages {
         Json.putTexts(page, "definitions", state.definitionTexts());
         ArrayNode queries = page.putArray("queries");
         for (Query query : existing(state))
-            if (query.isOpen()) queries.addObject().put("name", query.name()).put("sql", query.sql());
+            if (query.isOpen() && !query.isRegionalFeed()) queries.addObject().put("name", query.name()).put("sql", query.sql());
         Json.putTexts(page, "revoked", state.catalog().revokedTokens());
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) sites.add(describe(site));
@@ -83,7 +83,7 @@ final class CatalogPages {
                 .toList();
     }
 
-    static ObjectNode describe(Query query) {
+    static ObjectNode describe(ClusterState state, Query query) {
         ObjectNode page = Json.object().put("name", query.name()).put("id", query.id());
         page.put("state", query.isOpen() ? "running" : query.stoppedBecause() == null ? "dropped" : "stopped");
         page.put("stopped_because", query.stoppedBecause()).put("first_window", query.firstWindow());
@@ -96,6 +96,13 @@ final class CatalogPages {
                 .max()
                 .ifPresent(window -> page.put("tables_from_window", window));
         Json.putTexts(page, "left_out_sites", query.leftOutSites());
+        long leaveOutAfter = query.plan().options().leaveOutAfterMillis();
+        Json.putOptional(page, "leave_out_after_ms", leaveOutAfter == 0 ? OptionalLong.empty() : OptionalLong.of(leaveOutAfter));
+        ArrayNode feeds = page.putArray("regional_feeds");
+        for (String region : state.feedRegions(query)) {
+            Query feed = state.newest(query.feedName(region));
+            feeds.addObject().put("region", region).put("query", query.feedName(region)).put("running", feed != null && feed.isOpen());
+        }
         putColumns(page, query.plan().output());
         return page.put("sql", query.sql());
     }

@@ -36,9 +36,12 @@ final class Explanations {
         this.scripts = scripts;
     }
 
-    /** Checks a script and changes nothing, so it also serves an editor as validation. */
+    /** Plans a script and changes nothing. */
     void ofScript(Call call) {
-        scripts.plan(call, declarations -> {
+        scripts.plan(call, declarations -> explain(call, declarations));
+    }
+
+    void explain(Call call, List<Planner.Declaration> declarations) {
             var draft = new Draft(office.state());
             var added = new ArrayList<Query>();
             for (Planner.Declaration declaration : declarations) {
@@ -58,10 +61,7 @@ final class Explanations {
                                 .filter(declaration -> !(declaration instanceof Planner.DeclaredQuery))
                                 .map(Planner.Declaration::name)
                                 .toList());
-                call.answer(page);
-            });
-        });
-    }
+                call.answer(page); }); }
 
     void ofRunning(Call call) {
         ClusterState state = office.state();

@@ -31,8 +31,10 @@ final class QueryChanges {
 
     private final Office office;
     private final Scripts scripts;
+ private final Explanations explanations;
 
-    QueryChanges(Office office, Scripts scripts) {
+    QueryChanges(Office office, Scripts scripts, Explanations explanations) {
+ this.explanations = explanations;
         this.office = office;
         this.scripts = scripts;
     }
@@ -43,8 +45,13 @@ final class QueryChanges {
         scripts.plan(call, declarations -> {
             if (!mayDeclareStreams && declarations.stream().anyMatch(this::isNewStream))
                 throw new Refusal(
-                        403, "only an admin may declare a stream: use POST /v1/sql, or `braid query create --streams`");
+                        403, "only an admin may declare or alter a stream: use POST /v1/sql, or `braid query create --streams`");
             List<String> names = queryNames(declarations);
+            if ("true".equals(call.parameter("dry_run"))) {
+                declare(new Draft(office.state()), basis, declarations, from);
+                explanations.explain(call, declarations);
+                return;
+            }
             office.change(
                     call,
                     draft -> declare(draft, basis, declarations, from),
@@ -59,6 +66,7 @@ final class QueryChanges {
                 call,
                 draft -> {
                     Query query = Call.query(office.state(), name);
+                    if (query.isRegionalFeed()) throw new Refusal(409, name + " is a regional feed, and goes with its query's `regional_feeds`");
                     if (query.isOpen()) office.placer().handovers().drop(office.state(), draft, query);
                     else draft.queries.set(draft.queries.indexOf(query), query.endingAt(query.endWindow(), null));
                 },
@@ -84,7 +92,7 @@ final class QueryChanges {
             if (declaration instanceof Planner.DeclaredQuery query) declareQuery(draft, query, from);
             else draft.define(declaration);
         }
-        if (draft.queries.stream().filter(Query::isOpen).count() > MOST_QUERIES)
+        if (draft.queries.stream().filter(query -> query.isOpen() && !query.isRegionalFeed()).count() > MOST_QUERIES)
             throw new Refusal(422, "a cluster runs " + MOST_QUERIES + " queries at most; drop one first");
         if (draft.queries.size() > MOST_VERSIONS || size(draft) > MOST_CATALOG_BYTES)
             throw new Refusal(
@@ -92,13 +100,13 @@ final class QueryChanges {
     }
 
     static void checkSources(Draft draft, Planner.DeclaredQuery declared) {
-        Query query = Query.of(0, declared.name(), declared.sql(), declared.plan(), 0, draft.topology);
+        Query query = Query.of(Query.NEXT_ID, declared.name(), declared.sql(), declared.plan(), 0, draft.topology);
         for (int index = 0; index < query.plan().stages().size(); index++) {
             Stage stage = query.plan().stages().get(index);
             if (stage.scope() != Stage.Scope.SITE
                     || !Zones.of(draft.topology, query, index).isEmpty()) continue;
             boolean ingested = draft.topology.sites().stream()
-                    .anyMatch(site -> site.streams().contains(stage.stream()));
+                    .anyMatch(site -> site.feeds(Objects.requireNonNull(stage.stream()), Query.NEXT_ID));
             throw new Refusal(
                     422,
                     query.name() + " reads " + stage.stream() + " from no site: "
@@ -191,8 +199,8 @@ final class QueryChanges {
     }
 
     private boolean isNewStream(Planner.Declaration declaration) {
-        return declaration instanceof Planner.DeclaredStream
-                && office.state().catalog().findStream(declaration.name()) == null;
+        return declaration instanceof Planner.DeclaredStream stream
+                && !office.state().catalog().streams().contains(stream.stream());
     }
 
     private static List<String> queryNames(List<Planner.Declaration> declarations) {
@@ -223,7 +231,7 @@ final class QueryChanges {
                         503,
                         "some gateway did not confirm the change of " + declared.name()
                                 + " in time, so it runs as before; see `braid status`, and try again");
-            queries.add(CatalogPages.describe(query));
+            queries.add(CatalogPages.describe(office.state(), query));
         }
         call.answer(page);
     }

@@ -1,4 +1,8 @@
 package dev.braid.control.api;
+import java.util.Objects;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.util.TreeMap;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.catalog.Query;
@@ -49,7 +53,7 @@ final class SiteChanges {
                                 .noneMatch(declared -> declared.name().equals(stream)))
                             throw new Refusal(422, "no stream is named " + stream + "; declare it first");
                     Site old = draft.topology.findSite(site.name());
-                    Site changed = old == null ? site : amend(old, site);
+                    Site changed = old == null ? site : amend(draft, old, site);
                     if (changed.equals(old)) return;
                     NodeChanges.setSite(draft, changed);
                     if (changed.trios().isEmpty() && !changed.streams().isEmpty()) formTrios(draft, changed, groups);
@@ -59,41 +63,67 @@ final class SiteChanges {
                                 ? "Added " + site.name()
                                         + "; start its nodes. Its rows count from a few seconds after that, plus as long as the queries look back"
                                         + forgetting()
-                                : "Updated " + site.name()));
+                                : "Updated " + site.name() + comingStreams(site.name())));
     }
 
+    /** Each query goes on without the sites as soon as it safely can. The order is refused only if none can now. */
     void suspend(Call call) {
         List<String> sites = sites(call);
+        List<String> readers = stillCounting(sites).stream().map(Query::name).toList();
         office.change(
                 call,
                 draft -> {
-                    var silent = new ArrayList<>(office.placer().handovers().silentConsoleSites(office.state()));
-                    silent.removeAll(sites);
-                    if (!silent.isEmpty())
-                        throw new Refusal(
-                                409,
-                                "the consoles at " + String.join(", ", silent)
-                                        + " can't be reached either, and may have windows that the others lack; wait, or suspend them too");
-                    String doubt = office.placer().roster().doubtAboutSuspending(office.state(), sites);
-                    if (doubt != null && !call.isForced())
-                        throw new Refusal(
-                                409,
-                                doubt
-                                        + "; wait for the site, or force it if some consoles may show other rows than the rest for the windows at the cut");
                     draft.suspendedSites.addAll(sites);
                     if (draft.topology.trios().stream().allMatch(trio -> draft.suspendedSites.contains(trio.site())))
                         throw new Refusal(409, "that would suspend every site that ingests");
+                    List<Query> hopeful = stillCounting(sites).stream()
+                            .filter(query -> !draft.triosFor(query.plan()).isEmpty())
+                            .toList();
+                    if (!hopeful.isEmpty() && hopeful.stream().allMatch(query -> obstacle(call, query) != null))
+                        throw new Refusal(409, Objects.requireNonNull(obstacle(call, hopeful.getFirst())));
                     if (call.isForced()) office.placer().handovers().force();
                 },
-                () -> office.await(call, () -> stillCounting(sites).isEmpty(), SUSPEND_SECONDS, () -> {
-                    List<String> waiting = stillCounting(sites);
-                    call.confirm("Suspended " + String.join(", ", sites)
-                            + (waiting.isEmpty()
-                                    ? "; windows from " + firstWithout(sites) + " on leave it out, and name it"
-                                    : "; " + String.join(", ", waiting)
-                                            + " will leave it out once every gateway has confirmed")
-                            + forgetting());
-                }));
+                () -> office.await(
+                        call,
+                        () -> stillCounting(sites).stream().allMatch(query -> obstacle(call, query) != null),
+                        SUSPEND_SECONDS,
+                        () -> reportSuspension(call, readers)));
+    }
+
+    private @Nullable String obstacle(Call call, Query query) {
+        if (!office.placer().holdsOffice()) return "the placer has changed";
+        return office.placer().roster().obstacle(office.state(), query, sites(call), call.isForced());
+    }
+
+    private void reportSuspension(Call call, List<String> readers) {
+        List<String> sites = sites(call);
+        List<Query> waiting = stillCounting(sites);
+        ObjectNode page = Json.object();
+        ArrayNode lines = page.putArray("queries");
+        var result = new StringBuilder("Suspended " + String.join(", ", sites));
+        for (String name : readers) {
+            Query query = office.state().newest(name);
+            if (query == null || !query.isOpen()) continue;
+            ObjectNode line = lines.addObject().put("name", name);
+            if (waiting.contains(query)) {
+                String reason = Objects.requireNonNullElse(obstacle(call, query), "not every gateway has confirmed yet");
+                line.putNull("first_window").put("waits_because", reason);
+                result.append(".\n" + name + " still waits: " + reason);
+            } else {
+                line.put("first_window", query.firstWindow()).putNull("waits_because");
+                result.append(".\n" + name + " leaves it out from window " + query.firstWindow());
+            }
+        }
+        call.answer(page.put("result", result + forgetting()));
+    }
+
+    private String comingStreams(String name) {
+        Site site = office.state().topology().site(name);
+        var coming = new TreeSet<>(site.gainedStreams().keySet());
+        site.streams().forEach(coming::remove);
+        return coming.isEmpty()
+                ? ""
+                : ". It takes " + String.join(", ", coming) + " after a few seconds, plus as long as the queries look back, and answers 503 until then";
     }
 
     void resume(Call call) {
@@ -106,13 +136,7 @@ final class SiteChanges {
                         + forgetting()));
     }
 
-    private long firstWithout(List<String> sites) {
-        return office.state().catalog().queries().stream()
-                .filter(query -> query.isOpen() && !Collections.disjoint(query.leftOutSites(), sites))
-                .mapToLong(Query::firstWindow)
-                .max()
-                .orElse(office.window());
-    }
+    
 
     private String forgetting() {
         List<String> unbounded = office.state().catalog().queries().stream()
@@ -131,41 +155,30 @@ final class SiteChanges {
                 .toList();
     }
 
-    private List<String> stillCounting(List<String> sites) {
+    private List<Query> stillCounting(List<String> sites) {
         ClusterState state = office.state();
-        var draft = new Draft(state);
         return state.catalog().queries().stream()
-                .filter(query -> query.isOpen() && !draft.triosFor(query.plan()).isEmpty())
-                .filter(query -> query.trios().stream()
-                        .anyMatch(trio ->
-                                sites.contains(state.topology().trio(trio).site())))
-                .map(Query::name)
+                .filter(query -> query.isOpen() && state.triosOf(query).stream().anyMatch(trio -> sites.contains(trio.site())))
                 .toList();
     }
 
-    private Site amend(Site old, Site wanted) {
+    /** A site that ingests already gains a stream in two steps, so that no running version's inputs change. */
+    private static Site amend(Draft draft, Site old, Site wanted) {
         if (!old.region().equals(wanted.region()) || !wanted.streams().containsAll(old.streams()))
             throw new Refusal(
                     409, old.name() + " exists, and keeps its region and streams for life; to retire it, suspend it");
-        for (Query query :
-                old.trios().isEmpty() ? List.<Query>of() : office.state().running())
-            for (Stage stage : query.plan().stages())
-                if (stage.stream() != null
-                        && wanted.streams().contains(stage.stream())
-                        && !old.streams().contains(stage.stream()))
-                    throw new Refusal(
-                            409,
-                            query.name() + " reads " + stage.stream() + ", and would miss its first rows from "
-                                    + old.name()
-                                    + "; add the stream as a site of its own, whose `ingest` may name the same nodes");
+        var gained = new TreeMap<>(old.gainedStreams());
+        for (String stream : wanted.streams())
+            if (!old.trios().isEmpty() && !old.streams().contains(stream)) gained.putIfAbsent(stream, draft.nextQueryId());
         return new Site(
                 old.name(),
                 old.region(),
                 wanted.location(),
-                wanted.streams(),
+                old.trios().isEmpty() ? wanted.streams() : old.streams(),
                 wanted.consoles(),
                 old.nodes(),
-                old.trios());
+                old.trios(),
+                gained);
     }
 
     private static void formTrios(Draft draft, Site site, List<List<NodeId>> groups) {

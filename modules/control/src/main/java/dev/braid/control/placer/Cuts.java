@@ -1,4 +1,5 @@
 package dev.braid.control.placer;
+import java.util.Set;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -48,21 +49,31 @@ final class Cuts {
         this.view = view;
     }
 
-    /** Whether all who count have reported since they heard of the hold. */
-    boolean isConfirmed(ClusterState state, List<Query> chain, Handover handover) {
+    /** Whether all who count have reported since they heard of the hold. A cut-off site counts only if it is awaited. */
+    boolean isConfirmed(ClusterState state, List<Query> chain, Handover handover, Set<String> awaitedSites) {
         boolean inThePast = handover.urgent() && handover.stoppedBecause() == null;
+        boolean consolesUntold = false;
         for (Node node : state.topology().nodes()) {
             Site site = state.topology().siteOf(node.id());
             Health health = view.health(node.id());
-            boolean excused = health == Health.DOWN
-                    || (health == Health.UNREACHABLE && state.suspendedSites().contains(site.name()));
+            boolean cutOff = health == Health.UNREACHABLE && !awaitedSites.contains(site.name());
             boolean counts = site.consoles()
-                    ? !excused
+                    ? health != Health.DOWN && !cutOff
                     : health == Health.UP && (inThePast || runsFinalStage(state, chain, node.id()));
-            NodeReport report = view.lastReport(node.id());
-            if (counts && (report == null || report.version() < handover.sinceVersion())) return false;
+            if (counts && !hasHeard(node.id(), handover)) return false;
+            consolesUntold |= site.consoles() && cutOff;
         }
-        return true;
+        // Consoles that miss a planned end must starve there, which they do once one trio of the query obeys the hold.
+        return !consolesUntold
+                || handover.urgent()
+                || state.triosOf(chain.getLast()).stream()
+                        .anyMatch(trio -> trio.members().stream()
+                                .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
+    }
+
+    private boolean hasHeard(NodeId node, Handover handover) {
+        NodeReport report = view.lastReport(node);
+        return report != null && report.version() >= handover.sinceVersion();
     }
 
     /** The first window, from {@code earliest} on, that no console can have had as far as the reports tell. A {@code broken} query finishes no more. */

@@ -1,4 +1,7 @@
 package dev.braid.control.placer;
+import dev.braid.cluster.Trio;
+import java.util.Set;
+import java.util.HashSet;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
@@ -62,14 +65,14 @@ public final class Handovers {
 
     /** Has a new text take over a running query's name a few windows from now. */
     public void replace(ClusterState state, Draft draft, Query old, String sql, QueryPlan plan) {
-        List<String> silent = silentConsoleSites(state);
+        List<String> silent = silentConsoleSites(state, old.name(), List.of());
         if (!silent.isEmpty())
             throw new Refusal(
                     503,
                     "the consoles at " + String.join(", ", silent)
                             + " can't be told of the change, and might go on with the old query; wait, or suspend the site");
         long from = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow());
-        Query successor = Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology);
+        Query successor = Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
         hold(state, draft, Handover.planned(successor, from, List.of(), draft.version));
     }
 
@@ -86,13 +89,13 @@ public final class Handovers {
 
     /** Goes on with the draft's sites from the first window that is held up, if all consoles are sure to agree. */
     void renewAtOnce(ClusterState state, Draft draft, Query query) {
-        if (mayCutShort(state, query.name()))
-            hold(state, draft, Handover.urgent(state.chain(query.name()).getFirst(), query, null, draft.version));
+        var handover = Handover.urgent(state.chain(query.name()).getFirst(), query, null, draft.version);
+        if (obstacle(state, query.name(), handover.silentSites(), isForced(handover)) == null) hold(state, draft, handover);
     }
 
-    /** False while consoles might miss a planned change, and for a while after one was given up. */
-    boolean mayPlan(ClusterState state) {
-        return loop.nanos() - retryAtNanos >= 0 && silentConsoleSites(state).isEmpty();
+    /** False while consoles might miss a planned change of this query, and for a while after one was given up. */
+    boolean mayPlan(ClusterState state, Query query) {
+        return loop.nanos() - retryAtNanos >= 0 && silentConsoleSites(state, query.name(), List.of()).isEmpty();
     }
 
     long nanosSinceLastEnd() {
@@ -124,7 +127,7 @@ public final class Handovers {
                 for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
             } else if (loop.nanos() - since > PATIENCE_NANOS) {
                 for (Handover handover : group)
-                    if (!handover.urgent() || (handover.successor() != null && !mayCutShort(state, handover.name())))
+                    if (!handover.urgent() || (handover.successor() != null && obstacle(state, handover.name(), handover.silentSites(), isForced(handover)) != null))
                         abandon(state, draft, handover);
             }
         });
@@ -144,8 +147,21 @@ public final class Handovers {
         forcedUntilNanos = loop.nanos() + FORCED_NANOS;
     }
 
-    private boolean mayCutShort(ClusterState state, String name) {
-        return silentConsoleSites(state).isEmpty() && doubt(state, name, true) == null;
+    /** Only an operator's suspension can be forced, and never a query's own choice to leave a site out. */
+    private boolean isForced(Handover handover) {
+        return loop.nanos() - forcedUntilNanos < 0 && handover.silentSites().isEmpty();
+    }
+
+    /** Why a query can't go on without these sites from the first window that it has not given, or null if it can. */
+    public @Nullable String obstacle(ClusterState state, String name, List<String> leaving, boolean forced) {
+        List<String> silent = silentConsoleSites(state, name, leaving);
+        if (!silent.isEmpty())
+            return "the consoles at " + String.join(", ", silent)
+                    + " can't be reached either, and may have windows of " + name + " that the others lack; wait, or suspend them too";
+        String doubt = forced ? null : doubt(state, name, true);
+        return doubt == null
+                ? null
+                : doubt + "; wait for the site, or force a suspension if some consoles may show other rows than the rest for the windows at the cut";
     }
 
     void stopFailures(ClusterState state, Draft draft) {
@@ -160,10 +176,21 @@ public final class Handovers {
         }
     }
 
-    /** The console sites that might not hear of a change, and that no operator has given up on. */
-    public List<String> silentConsoleSites(ClusterState state) {
+    /** The sites whose silence holds up a change of a query: those that it reads, and that nobody has given up on. */
+    private static Set<String> awaitedSites(ClusterState state, List<Query> chain, List<String> leaving) {
+        var sites = new HashSet<String>();
+        for (Query version : chain) for (Trio trio : state.triosOf(version)) sites.add(trio.site());
+        state.suspendedSites().forEach(sites::remove);
+        leaving.forEach(sites::remove);
+        if (!chain.isEmpty()) chain.getLast().leftOutSites().forEach(sites::remove);
+        return sites;
+    }
+
+    /** The awaited sites whose consoles might not hear of a change. */
+    private List<String> silentConsoleSites(ClusterState state, String name, List<String> leaving) {
+        Set<String> awaited = awaitedSites(state, state.chain(name), leaving);
         return state.topology().sites().stream()
-                .filter(site -> site.consoles() && !state.suspendedSites().contains(site.name()))
+                .filter(site -> site.consoles() && awaited.contains(site.name()))
                 .filter(site -> site.nodes().stream()
                         .anyMatch(node -> view.health(node.id()) != Health.DOWN && view.isOverdue(node.id())))
                 .map(Site::name)
@@ -186,8 +213,8 @@ public final class Handovers {
 
     private OptionalLong agreedEnd(ClusterState state, Handover handover) {
         List<Query> chain = state.chain(handover.name());
-        if (!cuts.isConfirmed(state, chain, handover)) return OptionalLong.empty();
-        boolean doubted = handover.urgent() && doubt(state, handover.name(), handover.successor() != null) != null;
+        if (!cuts.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites()))) return OptionalLong.empty();
+        boolean doubted = handover.urgent() && !isForced(handover) && doubt(state, handover.name(), handover.successor() != null) != null;
         if (doubted && handover.successor() != null) return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
@@ -196,9 +223,7 @@ public final class Handovers {
     }
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
-    @Nullable
-    String doubt(ClusterState state, String name, boolean byTestimony) {
-        if (loop.nanos() - forcedUntilNanos < 0) return null;
+    private @Nullable String doubt(ClusterState state, String name, boolean byTestimony) {
         List<Query> chain = state.chain(name);
         return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow(), false), byTestimony);
     }
@@ -233,7 +258,8 @@ public final class Handovers {
                 inputFrom = Math.min(end, Math.max(inputFrom, kept));
                 needsFrom = inputFrom;
             }
-            draft.queries.add(draft.newVersion(handover.name(), successor.sql(), successor.plan(), end, inputFrom)
+            List<String> silent = draft.triosFor(successor.plan(), handover.silentSites()).isEmpty() ? List.of() : handover.silentSites();
+            draft.queries.add(draft.newVersion(handover.name(), successor.sql(), successor.plan(), end, inputFrom, silent)
                     .following(earlier, oldestInput));
             draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, needsFrom);
         }

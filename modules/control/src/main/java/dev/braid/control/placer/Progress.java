@@ -1,4 +1,6 @@
 package dev.braid.control.placer;
+import dev.braid.wire.Windows;
+import dev.braid.control.report.NodeReport;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
@@ -32,6 +34,27 @@ public final class Progress {
             if (sealedBefore != null && sealedBefore > 0) behind.add(view.windowsBehind(member, sealedBefore));
         }
         return behind.build().min();
+    }
+
+    public static boolean sealsOnTime(ClusterView view, Trio trio) {
+        return !trio.members().stream().allMatch(view::isOverdue)
+                && sealsBehind(view, trio).orElse(Long.MAX_VALUE) <= ON_TIME_WINDOWS;
+    }
+
+    /** For how long the trio is not known to have sealed a window, or 0 while it seals on time. */
+    static long silentMillis(ClusterView view, Trio trio) {
+        if (sealsOnTime(view, trio)) return 0;
+        long sealedBefore = sealedBefore(view, trio);
+        return sealedBefore == 0 ? Seconds.toMillis(view.watchedNanos()) : view.millis() - Windows.endMillis(sealedBefore);
+    }
+
+    /** The first window that no member has reported as sealed, or 0. */
+    static long sealedBefore(ClusterView view, Trio trio) {
+        long window = 0;
+        for (NodeId member : trio.members())
+            if (view.lastReport(member) instanceof NodeReport report)
+                window = Math.max(window, report.sealedBefore().getOrDefault(trio.name(), 0L));
+        return window;
     }
 
     /** How many ended windows of a version the site's foremost gateway lacks. */

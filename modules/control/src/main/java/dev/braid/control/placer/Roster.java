@@ -1,4 +1,7 @@
 package dev.braid.control.placer;
+import java.util.ArrayList;
+import dev.braid.operators.plan.QueryOptions;
+import dev.braid.catalog.Zones;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
@@ -12,7 +15,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a site that was added, suspended or resumed begins or ceases to count in each query. */
+/** Decides, for each query by itself, when a site or one of its streams begins or ceases to count. */
 public final class Roster {
     private static final long STUCK_NANOS = Seconds.nanos(10);
 
@@ -24,29 +27,73 @@ public final class Roster {
         this.handovers = handovers;
     }
 
-    /** Why the queries can't all go on without these sites with the certainty that consoles agree, if they can't. */
-    public @Nullable String doubtAboutSuspending(ClusterState state, List<String> sites) {
-        for (Query version : state.running()) {
-            if (!version.isOpen() || !waitsFor(state, version, sites)) continue;
-            String doubt = handovers.doubt(state, version.name(), true);
-            if (doubt != null) return doubt;
-        }
-        return null;
+    /** Why a query can't go on without these sites with the certainty that consoles agree, or null if it can. */
+    public @Nullable String obstacle(ClusterState state, Query query, List<String> sites, boolean forced) {
+        var leaving = new ArrayList<>(sites);
+        leaving.addAll(silentSites(state, query));
+        if (new Draft(state).triosFor(query.plan(), leaving).isEmpty()) return "it reads no other site";
+        return handovers.obstacle(state, query.name(), leaving, forced || !waitsFor(state, query, leaving));
     }
 
-    /** Starts a new version of each query whose sites have been suspended or resumed. */
-    void followSuspensions(ClusterState state, Draft draft) {
+    /** Starts a new version of each query whose sites or streams should change. */
+    void renewVersions(ClusterState state, Draft draft) {
         for (Query query : state.catalog().queries()) {
             if (!query.isOpen()
                     || Handovers.isUnderWay(draft, query.name())
                     || state.findHandover(query.name()) != null) continue;
-            List<String> wanted = draft.triosFor(query.plan());
+            List<String> silent = silentSites(state, query);
+            List<String> wanted = draft.triosFor(query.plan(), silent);
             if (wanted.isEmpty()) continue;
-            if (!wanted.equals(query.trios()) && handovers.mayPlan(state) && keepUp(state, wanted, query))
-                handovers.renewAhead(state, draft, query, List.of());
+            boolean outdated = !wanted.equals(query.trios()) || missesAStream(state, query, wanted);
+            if (outdated && handovers.mayPlan(state, query) && keepUp(state, wanted, query))
+                handovers.renewAhead(state, draft, query.leavingOut(silent), List.of());
             else if (!wanted.containsAll(query.trios()) || isStuckOnSuspendedSite(state, query.name()))
-                handovers.renewAtOnce(state, draft, query);
+                handovers.renewAtOnce(state, draft, query.leavingOut(silent));
         }
+    }
+
+    /** The sites that a query leaves out by its own option: from when they have been silent too long until they seal on time. */
+    public List<String> silentSites(ClusterState state, Query query) {
+        QueryOptions options = query.plan().options();
+        if (!options.leavesSitesOut()) return List.of();
+        return Zones.trios(state.topology(), query.plan()).stream()
+                .map(state.topology()::trio)
+                .filter(trio -> !state.suspendedSites().contains(trio.site()))
+                .filter(trio -> query.leftOutSites().contains(trio.site())
+                        ? !sealsOnTime(trio)
+                        : query.trios().contains(trio.name()) && Progress.silentMillis(view, trio) >= options.leaveOutAfterMillis())
+                .map(Trio::site)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static boolean missesAStream(ClusterState state, Query query, List<String> trios) {
+        for (String trio : trios) {
+            Site site = state.topology().site(state.topology().trio(trio).site());
+            for (String stream : site.gainedStreams().keySet()) if (Zones.misses(query, site, stream)) return true;
+        }
+        return false;
+    }
+
+    /** A site takes a gained stream's batches once it has sealed the last window of every version that would miss them. */
+    void openGainedStreams(ClusterState state, Draft draft) {
+        for (Site site : state.topology().sites())
+            for (String stream : site.gainedStreams().keySet()) {
+                if (site.streams().contains(stream) || !site.trios().stream().allMatch(this::sealsOnTime)) continue;
+                if (state.running().stream()
+                        .anyMatch(version -> Zones.misses(version, site, stream)
+                                && !version.leftOutSites().contains(site.name())
+                                && !hasSealedBefore(site, version.endWindow()))) continue;
+                Site edited = draft.topology.site(site.name());
+                var streams = new ArrayList<>(edited.streams());
+                streams.add(stream);
+                draft.topology = draft.topology.with(edited.withStreams(streams, edited.gainedStreams()));
+            }
+    }
+
+    private boolean hasSealedBefore(Site site, long window) {
+        return site.trios().stream().allMatch(trio -> Progress.sealedBefore(view, trio) >= window);
     }
 
     /**
@@ -60,10 +107,10 @@ public final class Roster {
                         && trio.members().stream().allMatch(member -> view.report(member) != null))
                 .map(Trio::name)
                 .toList();
-        if (newcomers.isEmpty() || !handovers.mayPlan(state)) return;
         List<Query> readers = draft.readersOf(newcomers);
+        if (!readers.stream().allMatch(query -> handovers.mayPlan(state, query))) return;
         if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()));
-        for (Query query : readers) handovers.renewAhead(state, draft, query, newcomers);
+        for (Query query : readers) handovers.renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
     }
 
     /** Whether a version whose end was planned ahead can't get there, because a site that it counts has failed since its suspension. */
@@ -94,7 +141,6 @@ public final class Roster {
     }
 
     private boolean sealsOnTime(Trio trio) {
-        return !trio.members().stream().allMatch(view::isOverdue)
-                && Progress.sealsBehind(view, trio).orElse(Long.MAX_VALUE) <= Progress.ON_TIME_WINDOWS;
+        return Progress.sealsOnTime(view, trio);
     }
 }

@@ -1,4 +1,5 @@
 package dev.braid.control.placer;
+import dev.braid.cluster.Trio;
 
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -104,6 +105,11 @@ final class Trouble {
         return site.trios().stream()
                 .anyMatch(trio -> Progress.sealsBehind(view, trio).orElse(0) > Progress.ON_TIME_WINDOWS
                         && trio.members().stream().anyMatch(this::isBusy));
+    }
+
+    /** Whether more work would make this trio later. */
+    boolean isOverloaded(Trio trio) {
+        return isStrained() || trio.members().stream().anyMatch(this::isBusy);
     }
 
     private boolean isBusy(NodeId node) {

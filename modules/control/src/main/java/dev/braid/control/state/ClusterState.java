@@ -1,4 +1,6 @@
 package dev.braid.control.state;
+import dev.braid.catalog.Zones;
+import dev.braid.operators.plan.QueryOptions;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
@@ -131,5 +133,19 @@ public record ClusterState(
 
     public List<String> definitionTexts() {
         return definitions.stream().map(Definition::sql).toList();
+    }
+
+/** The regions that a query gives a feed for, sorted. */
+    public List<String> feedRegions(Query query) {
+        if (query.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.OFF) return List.of();
+        return Zones.trios(topology(), query.plan()).stream()
+                .map(trio -> topology().site(topology().trio(trio).site()).region())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    public List<Trio> triosOf(Query query) {
+        return query.trios().stream().map(topology()::trio).toList();
     }
 }

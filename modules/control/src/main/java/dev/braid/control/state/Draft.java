@@ -79,16 +79,25 @@ public final class Draft {
         return draft;
     }
 
+    public long nextQueryId() {
+        return nextQueryId;
+    }
+
     public long takeQueryId() {
         return nextQueryId++;
     }
 
     /** A new version of a query, over the sites that count now. */
     public Query newVersion(String name, String sql, QueryPlan plan, long firstWindow, long inputFromWindow) {
+        return newVersion(name, sql, plan, firstWindow, inputFromWindow, List.of());
+    }
+
+    /** The same, but also without the sites that this query has given up on. */
+    public Query newVersion(String name, String sql, QueryPlan plan, long firstWindow, long inputFromWindow, List<String> silentSites) {
         var leftOut = new TreeSet<String>();
         for (String trio : Zones.trios(topology, plan))
             leftOut.add(topology.trio(trio).site());
-        leftOut.retainAll(suspendedSites);
+        leftOut.removeIf(site -> !suspendedSites.contains(site) && !silentSites.contains(site));
         return new Query(
                 takeQueryId(),
                 name,
@@ -99,8 +108,7 @@ public final class Draft {
                 null,
                 Query.OPEN,
                 inputFromWindow,
-                triosFor(plan),
-                List.copyOf(leftOut));
+                triosFor(plan, silentSites), List.copyOf(leftOut));
     }
 
     /** Adds a stream, view, table or function, unless it stands so already. A later text shadows an earlier one. */
@@ -111,17 +119,23 @@ public final class Draft {
                 .findFirst();
         if (declaration instanceof Planner.DeclaredStream stream) {
             if (streams.contains(stream.stream())) return;
-            streams.add(stream.stream());
+            int index = streams.stream().map(StreamDefinition::name).toList().indexOf(stream.name());
+            if (index < 0) streams.add(stream.stream());
+            else streams.set(index, stream.stream());
         }
         if (!newest.equals(Optional.of(definition))) definitions.add(definition);
     }
 
     /** The trios that a new version of a query would count. */
     public List<String> triosFor(QueryPlan plan) {
+        return triosFor(plan, List.of());
+    }
+
+    public List<String> triosFor(QueryPlan plan, List<String> silentSites) {
         Set<String> opened = feeds.stream().map(Feed::trio).collect(Collectors.toSet());
         return Zones.trios(topology, plan).stream()
                 .filter(trio -> opened.contains(trio)
-                        && !suspendedSites.contains(topology.trio(trio).site()))
+                        && !suspendedSites.contains(topology.trio(trio).site()) && !silentSites.contains(topology.trio(trio).site()))
                 .toList();
     }
 

@@ -1,4 +1,6 @@
 package dev.braid.control.state;
+import java.util.ArrayList;
+import dev.braid.operators.plan.QueryOptions;
 
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
@@ -17,7 +19,11 @@ import java.util.TreeMap;
 
 /** Encodes streams, plans and queries. */
 public final class QueryCodec {
-    private QueryCodec() {}
+    private static final int REQUIRED = 0;
+private static final int NULLABLE = 1;
+private static final int ADDED = 2;
+
+private QueryCodec() {}
 
     /** A plan's own {@code equals} compares its programs by identity. */
     public static boolean isSamePlan(QueryPlan one, QueryPlan other) {
@@ -81,11 +87,23 @@ public final class QueryCodec {
     static void writePlan(WireWriter out, QueryPlan plan) {
         writeSchema(out.varint(plan.encodingVersion()), plan.output());
         out.list(plan.stages(), QueryCodec::writeStage);
+        out.varint(plan.options().regionalFeeds().ordinal()).varint(plan.options().leaveOutAfterMillis());
+        for (Stage stage : plan.stages()) {
+            Fields.writeTexts(out, stage.reach().exceptRegions());
+            Fields.writeTexts(out, stage.reach().exceptSites());
+        }
     }
 
     /** The reader must end where the plan does. Fields added since 0.2 follow the base, while bytes remain. */
     static QueryPlan readPlan(WireReader in) {
-        return readBasePlan(in);
+        QueryPlan base = readBasePlan(in);
+        if (in.remaining() == 0) return base;
+        var options = new QueryOptions(in.oneOf(QueryOptions.RegionalFeeds.values()), in.varint());
+        var stages = new ArrayList<Stage>();
+        for (Stage stage : base.stages())
+            stages.add(stage.with(new Stage.Reach(
+                    stage.reach().regions(), stage.reach().sites(), Fields.readTexts(in), Fields.readTexts(in))));
+        return new QueryPlan(base.encodingVersion(), base.output(), List.copyOf(stages), options);
     }
 
     /** The fields that 0.2 wrote. */
@@ -129,11 +147,15 @@ public final class QueryCodec {
                 (_, field) -> out.text(field.name())
                         .varint(field.type().kind().ordinal())
                         .varint(field.type().scale())
-                        .bool(field.nullable()));
+                        .u8(field.added() ? ADDED : field.nullable() ? NULLABLE : REQUIRED));
     }
 
     private static Schema readSchema(WireReader in) {
-        return new Schema(Fields.readList(
-                in, _ -> new Field(in.text(), new Type(in.oneOf(Type.Kind.values()), Fields.readInt(in)), in.bool())));
+        return new Schema(Fields.readList(in, _ -> {
+            String name = in.text();
+            var type = new Type(in.oneOf(Type.Kind.values()), Fields.readInt(in));
+            int presence = in.u8();
+            return new Field(name, type, presence != REQUIRED, presence == ADDED);
+        }));
     }
 }

@@ -1,4 +1,8 @@
 package dev.braid.control.state;
+import java.util.SortedMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.TreeMap;
 
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
@@ -15,11 +19,15 @@ final class TopologyCodec {
 
     static void write(WireWriter out, Topology topology) {
         out.list(topology.sites(), TopologyCodec::writeSite);
+        for (Site site : topology.sites())
+            out.list(site.gainedStreams().entrySet(), (_, gained) -> out.text(gained.getKey()).varint(gained.getValue()));
     }
 
     static Topology read(WireReader in) {
         try {
-            return new Topology(in.list(TopologyCodec::readSite));
+            var sites = new ArrayList<>(in.list(TopologyCodec::readSite));
+            if (in.remaining() > 0) sites.replaceAll(site -> site.withStreams(site.streams(), readGainedStreams(in)));
+            return new Topology(sites);
         } catch (IllegalArgumentException clash) {
             throw new MalformedException(String.valueOf(clash.getMessage()));
         }
@@ -49,5 +57,11 @@ final class TopologyCodec {
                 in.bool(),
                 Fields.readList(in, _ -> new Node(Fields.readNode(in), name, in.text(), in.text())),
                 Fields.readList(in, _ -> new Trio(in.text(), name, Fields.readList(in, Fields::readNode))));
+    }
+
+private static SortedMap<String, Long> readGainedStreams(WireReader in) {
+        var gained = new TreeMap<String, Long>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) gained.put(in.text(), in.varint());
+        return Collections.unmodifiableSortedMap(gained);
     }
 }

@@ -1,4 +1,6 @@
 package dev.braid.operators.plan;
+import dev.braid.frame.Field;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.wire.MalformedException;
@@ -40,6 +42,8 @@ public record Program(List<Operator> operators, List<Integer> sliceKeys, List<So
         var mapper = new ObjectMapper();
         mapper.registerSubtypes(Operator.class.getPermittedSubclasses());
         mapper.registerSubtypes(Expr.class.getPermittedSubclasses());
+        // How a column came to its stream changes nothing that a program computes.
+        mapper.configOverride(Field.class).setIgnorals(JsonIgnoreProperties.Value.forIgnoredProperties("added"));
         return mapper;
     }
 }

@@ -4,4 +4,23 @@ import dev.braid.frame.Schema;
 import java.util.List;
 
 /** A query as stages, producers first. The last is the final stage. Jackson can write and read it. */
-public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages) {}
+public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, QueryOptions options) {
+    public QueryPlan(int encodingVersion, Schema output, List<Stage> stages) {
+        this(encodingVersion, output, stages, QueryOptions.DEFAULT);
+    }
+
+    public QueryPlan with(QueryOptions changed) {
+        return new QueryPlan(encodingVersion, output, stages, changed);
+    }
+
+    /** The plan of a regional feed: the same stages, over the rows of one region's sites. */
+    public QueryPlan within(String region) {
+        List<Stage> narrowed = stages.stream()
+                .map(stage -> stage.scope() == Stage.Scope.SITE || stage.scope() == Stage.Scope.REGION
+                        ? stage.with(stage.reach().within(region))
+                        : stage)
+                .toList();
+        return new QueryPlan(
+                encodingVersion, output, narrowed, new QueryOptions(QueryOptions.RegionalFeeds.OFF, options.leaveOutAfterMillis()));
+    }
+}

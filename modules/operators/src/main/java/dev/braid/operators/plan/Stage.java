@@ -35,13 +35,29 @@ public record Stage(
         FINAL
     }
 
-    /** The regions and sites whose rows can matter. Null means all. */
+    public Stage with(Reach changed) {
+        return new Stage(scope, stream, changed, inputs, historyWindows, splittable, program);
+    }
+
+    /** The regions and sites whose rows can matter: those listed, or all if the list is null, less the exceptions. */
     public record Reach(
-            @Nullable List<String> regions, @Nullable List<String> sites) {
+            @Nullable List<String> regions, @Nullable List<String> sites, List<String> exceptRegions, List<String> exceptSites) {
         public static final Reach EVERYWHERE = new Reach(null, null);
 
+        public Reach(@Nullable List<String> regions, @Nullable List<String> sites) {
+            this(regions, sites, List.of(), List.of());
+        }
+
         public boolean includes(String region, String site) {
-            return (regions == null || regions.contains(region)) && (sites == null || sites.contains(site));
+            return (regions == null || regions.contains(region))
+                    && (sites == null || sites.contains(site))
+                    && !exceptRegions.contains(region)
+                    && !exceptSites.contains(site);
+        }
+
+        Reach within(String region) {
+            return new Reach(
+                    regions == null || regions.contains(region) ? List.of(region) : List.of(), sites, exceptRegions, exceptSites);
         }
     }
 

@@ -78,7 +78,7 @@ public final class TableHost {
             for (Query query : catalog.queries())
                 for (LatestTable table : keeps(flow, query) ? code.apply(query).tables() : List.<LatestTable>of()) {
                     Stage stage = query.plan().stages().get(table.siteStage());
-                    if (!Zones.reads(stage, site)) continue;
+                    if (!Zones.reads(query.id(), stage, site)) continue;
                     var name = TableName.of(query, table, trio.name());
                     long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()));
                     var source = new TableSource(

@@ -53,7 +53,8 @@ public final class Script {
     private Statement statement() {
         if (in.peek().is("SELECT") || in.peek().is("WITH"))
             throw in.peek().at().refuse("a query needs a name: write CREATE QUERY name AS before it");
-        in.expect("CREATE");
+        if (in.skip("ALTER")) return alteration();
+ in.expect("CREATE");
         boolean replace = in.skip("OR");
         if (replace) in.expect("REPLACE");
         if (Stream.of("STREAM", "QUERY", "VIEW", "TABLE", "FUNCTION").noneMatch(in.peek()::is))
@@ -65,12 +66,21 @@ public final class Script {
             throw name.at().refuse("a name is up to 63 letters, digits and underscores, and starts with no digit");
         Statement.Body body = switch (kind.text().toUpperCase(Locale.ROOT)) {
             case "STREAM" -> new Statement.Stream(StreamSyntax.stream(name.text(), in));
-            case "QUERY" -> new Statement.Query(select(MAX_SELECT_TOKENS));
+            case "QUERY" -> new Statement.Query(QuerySyntax.options(in), select(MAX_SELECT_TOKENS));
             case "VIEW" -> new Statement.View(select(MAX_SELECT_TOKENS));
             case "TABLE" -> new Statement.Table(StreamSyntax.tableColumns(in), select(MAX_TABLE_TOKENS));
             default -> function();
         };
         return new Statement(name.text(), name.at(), textFrom(all.getFirst()), replace, body);
+    }
+
+    private Statement alteration() {
+        in.expect("STREAM");
+        Token name = in.name("a stream's name");
+        in.expect("ADD");
+        in.skip("COLUMN");
+        var body = new Statement.AddedColumn(StreamSyntax.addedColumn(in));
+        return new Statement(name.text(), name.at(), textFrom(all.getFirst()), false, body);
     }
 
     private Statement.Select select(int maxTokens) {

@@ -1,10 +1,12 @@
 package dev.braid.sql.script;
+import dev.braid.frame.Field;
+import dev.braid.operators.plan.QueryOptions;
 
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 
 /**
- * One {@code CREATE} statement.
+ * One {@code CREATE} or {@code ALTER} statement.
  *
  * @param at where its name is
  * @param sql its whole text
@@ -20,7 +22,10 @@ public record Statement(String name, Position at, String sql, boolean replace, B
     public record View(Select select) implements Body {}
 
     /** A {@code SELECT} that runs once a window. */
-    public record Query(Select select) implements Body {}
+    public record Query(QueryOptions options, Select select) implements Body {}
+
+ /** {@code ALTER STREAM … ADD COLUMN}. */
+ public record AddedColumn(Field field) implements Body {}
 
     /** Fixed rows. */
     public record Table(Schema schema, Select values) implements Body {}

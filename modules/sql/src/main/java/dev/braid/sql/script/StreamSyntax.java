@@ -1,4 +1,5 @@
 package dev.braid.sql.script;
+import java.util.Set;
 
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -15,7 +16,7 @@ import java.util.regex.Pattern;
 
 /** Reads lists of columns, and a stream's options. */
 public final class StreamSyntax {
-    private static final int MAX_COLUMNS = 64;
+    public static final int MAX_COLUMNS = 64;
     private static final int MAX_PRECISION = 18;
     private static final long MAX_GRACE_MILLIS = 24 * 3_600_000L;
     private static final List<String> OPTIONS = List.of("grace", "failover_grace", "outage_grace");
@@ -45,13 +46,24 @@ public final class StreamSyntax {
                 graces.getOrDefault("outage_grace", defaults.outageGraceMillis()));
     }
 
+    static Field addedColumn(Tokens in) {
+        Position at = in.peek().at();
+        Field field = column(in, true, new HashSet<>());
+        if (!field.nullable()) throw at.refuse("an added column can't be NOT NULL, since the saved rows lack it");
+        in.expectEnd();
+        return new Field(field.name(), field.type(), true, true);
+    }
+
     static Schema tableColumns(Tokens in) {
         return new Schema(List.copyOf(columns(in, false)));
     }
 
     private static List<Field> columns(Tokens in, boolean ofStream) {
         var seen = new HashSet<String>();
-        return in.list(() -> {
+return in.list(() -> column(in, ofStream, seen));
+}
+
+private static Field column(Tokens in, boolean ofStream, Set<String> seen) {
             Token name = in.name("a column's name");
             String folded = name.text().toLowerCase(Locale.ROOT);
             if (ofStream && StreamDefinition.IMPLICIT_COLUMNS.contains(folded))
@@ -67,7 +79,7 @@ public final class StreamSyntax {
             if (required) in.expect("NULL");
             else in.skip("NULL");
             return new Field(name.text(), type, !required);
-        });
+
     }
 
     private static Type type(Tokens in) {
@@ -117,14 +129,14 @@ public final class StreamSyntax {
         return name;
     }
 
-    private static long millis(Tokens in) {
+    static long millis(Tokens in) {
         Token value = in.take(Token.Kind.STRING, "a time such as '500 ms'");
         Matcher parts = DURATION.matcher(value.text().strip().toLowerCase(Locale.ROOT));
         if (!parts.matches()) throw value.at().refuse("expected a time such as '500 ms', '10 s' or '5 min'");
         int unit = 0;
         while (parts.group(unit + 2) == null) unit++;
         long millis = Long.parseLong(parts.group(1)) * UNIT_MILLIS[unit];
-        if (millis > MAX_GRACE_MILLIS) throw value.at().refuse("a grace may be at most 24 hours");
+        if (millis > MAX_GRACE_MILLIS) throw value.at().refuse("a grace or a wait may be at most 24 hours");
         return millis;
     }
 }

@@ -1,4 +1,5 @@
 package dev.braid.sql.stage;
+import java.util.Objects;
 
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
@@ -17,12 +18,44 @@ final class Reaches {
 
     static Reach of(Rel.Scan scan, List<Expr> filters) {
         Expr all = new Expr.Call(Op.AND, filters, Type.BOOLEAN);
-        return new Reach(passing(scan.regionColumn(), all), passing(scan.siteColumn(), all));
+        return new Reach(
+                passing(scan.regionColumn(), all),
+                passing(scan.siteColumn(), all),
+                failing(scan.regionColumn(), all),
+                failing(scan.siteColumn(), all));
     }
 
     /** Covers both, and perhaps more. */
     static Reach union(Reach a, Reach b) {
-        return new Reach(union(a.regions(), b.regions()), union(a.sites(), b.sites()));
+        return new Reach(
+                union(a.regions(), b.regions()),
+                union(a.sites(), b.sites()),
+                Lists.filter(a.exceptRegions(), b.exceptRegions()::contains),
+                Lists.filter(a.exceptSites(), b.exceptSites()::contains));
+    }
+
+    /** Values of the column for which the condition can't hold, sorted. */
+    private static List<String> failing(int column, Expr condition) {
+        List<Expr> args = Exprs.args(condition);
+        var names = new TreeSet<String>();
+        if (Exprs.is(condition, Op.AND)) {
+            for (Expr arg : args) names.addAll(failing(column, arg));
+        } else if (Exprs.is(condition, Op.OR) && !args.isEmpty()) {
+            names.addAll(failing(column, args.getFirst()));
+            for (Expr arg : args) names.retainAll(failing(column, arg));
+        } else if (Exprs.is(condition, Op.NOT_EQUAL)) {
+            names.addAll(holding(column, new Expr.Call(Op.EQUAL, args, Type.BOOLEAN)));
+        } else if (Exprs.is(condition, Op.NOT)) {
+            names.addAll(holding(column, args.getFirst()));
+        }
+        return List.copyOf(names);
+    }
+
+    /** Values of the column for which the condition holds in every row. */
+    private static List<String> holding(int column, Expr condition) {
+        if (Exprs.is(condition, Op.OR))
+            return Exprs.args(condition).stream().flatMap(arg -> holding(column, arg).stream()).toList();
+        return Exprs.is(condition, Op.AND) ? List.of() : Objects.requireNonNullElse(passing(column, condition), List.of());
     }
 
     /** The only values of the column for which the condition can hold, or null if there is no such list. */

@@ -1,0 +1,126 @@
+package dev.braid.control.placer;
+import dev.braid.operators.plan.QueryOptions;
+import java.util.TreeMap;
+import dev.braid.platform.Loop;
+import dev.braid.control.state.Draft;
+import dev.braid.control.post.Seconds;
+import dev.braid.control.state.ClusterState;
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
+import dev.braid.control.report.ClusterView;
+import dev.braid.catalog.Priority;
+import dev.braid.wire.Windows;
+import dev.braid.catalog.Query;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.replica.flow.Horizons;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+import dev.braid.control.state.QueryCodec;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+
+/**
+ * Starts, replaces and drops the regional feeds of the queries that declare them. A feed is an ordinary query: its
+ * parent's plan over one region's sites, so it waits for no other region. See journal/regional-feeds.md.
+ */
+final class RegionalFeeds {
+    private static final Logger LOG = LoggerFactory.getLogger(RegionalFeeds.class);
+    private static final long LOST_MILLIS = 5000;
+    /** A site that answers but seals nothing usually waits for a source's failover, which is over by then. */
+    private static final long STALLED_MILLIS = 15_000;
+    /** Standby feeds outlast the trouble, so that a flapping link doesn't have them replay their history again and again. */
+    private static final long LINGER_NANOS = Seconds.nanos(60);
+
+    private final Loop loop;
+    private final ClusterView view;
+    private final Trouble trouble;
+    private final Handovers handovers;
+    private final long startNanos;
+    private final Map<String, Long> heldUpNanos = new HashMap<>();
+
+    RegionalFeeds(Loop loop, ClusterView view, Trouble trouble, Handovers handovers) {
+        this.loop = loop;
+        this.view = view;
+        this.trouble = trouble;
+        this.handovers = handovers;
+        startNanos = loop.nanos();
+    }
+
+    void reconcile(ClusterState state, Draft draft) {
+        heldUpNanos.values().removeIf(nanos -> loop.nanos() - nanos > LINGER_NANOS);
+        var feeds = new TreeMap<String, Query>();
+        for (Query query : state.catalog().queries()) if (query.isRegionalFeed()) feeds.put(query.name(), query);
+        var kept = new HashSet<String>();
+        for (Query parent : state.catalog().queries()) {
+            List<String> regions = parent.isOpen() ? state.feedRegions(parent) : List.of();
+            if (regions.isEmpty()) continue;
+            boolean always = parent.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.ALWAYS;
+            boolean heldUp = isHeldUp(state, parent);
+            if (heldUp) heldUpNanos.put(parent.name(), loop.nanos());
+            // A new placer doesn't know when the trouble ended.
+            if (!always && !heldUpNanos.containsKey(parent.name()) && loop.nanos() - startNanos > LINGER_NANOS) continue;
+            for (String region : regions) {
+                String name = parent.feedName(region);
+                kept.add(name);
+                if (isChanging(state, draft, name)) continue;
+                Query feed = feeds.get(name);
+                QueryPlan plan = parent.plan().within(region);
+                if (feed != null && feed.isOpen()) update(state, draft, parent, feed, plan);
+                else if ((always || heldUp) && mayStart(draft, feed, plan)) start(state, draft, parent, name, plan);
+            }
+        }
+        for (Query feed : feeds.values())
+            if (!kept.contains(feed.name()) && !isChanging(state, draft, feed.name())) drop(state, draft, feed);
+    }
+
+    /** The first version of a cluster is left in peace for a while, since some of its nodes are still starting. */
+    private boolean isHeldUp(ClusterState state, Query parent) {
+        return state.triosOf(parent).stream().anyMatch(trio -> {
+            if (Progress.sealedBefore(view, trio) <= parent.inputFromWindow()
+                    && view.millis() - Windows.startMillis(parent.inputFromWindow()) < Seconds.toMillis(LINGER_NANOS)) return false;
+            long silentMillis = Progress.silentMillis(view, trio);
+            long away = trio.members().stream().filter(member -> !view.isUp(member) || view.isOverdue(member)).count();
+            return away >= 2 ? silentMillis >= LOST_MILLIS : silentMillis >= STALLED_MILLIS && !trouble.isOverloaded(trio);
+        });
+    }
+
+    /** Only a region that is whole gets a feed. One that was stopped would only stop again, unless its plan has changed. */
+    private boolean mayStart(Draft draft, @Nullable Query ended, QueryPlan plan) {
+        if (ended != null
+                && (ended.endWindow() >= Windows.of(view.millis())
+                        || (ended.stoppedBecause() != null && QueryCodec.isSamePlan(ended.plan(), plan)))) return false;
+        List<String> trios = draft.triosFor(plan);
+        return !trios.isEmpty() && trios.stream().allMatch(trio -> Progress.sealsOnTime(view, draft.topology.trio(trio)));
+    }
+
+    private void start(ClusterState state, Draft draft, Query parent, String name, QueryPlan plan) {
+        long now = Windows.of(view.millis());
+        long first = Math.max(now, parent.firstWindow());
+        long inputFrom = parent.hasUnboundedHistory()
+                ? Math.clamp(draft.safeBeforeWindow, parent.inputFromWindow(), first)
+                : parent.inputFromWindow();
+        Query feed = draft.newVersion(name, parent.sql(), plan, first, inputFrom).following(parent, state.oldestInput(now));
+        // Earlier runs of the feed can't be read once its name is used again.
+        List<Query> running = state.running();
+        draft.queries.removeIf(earlier -> earlier.name().equals(name) && !running.contains(earlier));
+        draft.queries.add(parent.priority() == Priority.PROTECTED ? feed.with(Priority.NORMAL) : feed);
+        draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, Math.max(inputFrom, first - Horizons.lookBack(plan)));
+        LOG.info("The regional feed {} starts at window {}", name, first);
+    }
+
+    private void update(ClusterState state, Draft draft, Query parent, Query feed, QueryPlan plan) {
+        if (!QueryCodec.isSamePlan(feed.plan(), plan) && !draft.triosFor(plan).isEmpty() && handovers.mayPlan(state, feed))
+            handovers.replace(state, draft, feed, parent.sql(), plan);
+    }
+
+    private void drop(ClusterState state, Draft draft, Query feed) {
+        if (feed.isOpen()) handovers.drop(state, draft, feed);
+        else if (feed.stoppedBecause() != null && draft.queries.contains(feed))
+            draft.queries.set(draft.queries.indexOf(feed), feed.endingAt(feed.endWindow(), null));
+    }
+
+    private static boolean isChanging(ClusterState state, Draft draft, String name) {
+        return state.findHandover(name) != null || Handovers.isUnderWay(draft, name);
+    }
+}

@@ -1,0 +1,22 @@
+package dev.braid.operators.plan;
+
+/**
+ * What a query's {@code WITH} clause says about sites that are lost. It changes no stage.
+ *
+ * @param leaveOutAfterMillis how long a site may be silent before the query goes on without it, or 0 to wait for ever
+ */
+public record QueryOptions(RegionalFeeds regionalFeeds, long leaveOutAfterMillis) {
+    public static final QueryOptions DEFAULT = new QueryOptions(RegionalFeeds.OFF, 0);
+
+    /** When the query also runs over each region's sites alone. Stored by ordinal: add at the end. */
+    public enum RegionalFeeds {
+        OFF,
+        /** Only while a lost site holds the query up. */
+        STANDBY,
+        ALWAYS
+    }
+
+    public boolean leavesSitesOut() {
+        return leaveOutAfterMillis > 0;
+    }
+}
