@@ -1,5 +1,6 @@
 package dev.braid.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.cluster.Location;
@@ -41,7 +42,7 @@ public final class SiteCommand extends Group {
 
     @Command(
             description =
-                    "Lets queries go on without these sites. Every window names them, and their batches stay saved.")
+                    "Lets queries go on without these sites. Every window names them, and their batches stay saved. Exits with 1 if a query still waits.")
     int suspend(
             @Mixin Connection cluster,
             @Parameters(arity = "1..*", paramLabel = "SITE") List<String> names,
@@ -50,8 +51,10 @@ public final class SiteCommand extends Group {
                             description = "Goes ahead even if consoles may disagree about the windows at the cut.")
                     boolean force)
             throws IOException {
-        return cluster.change(
+        JsonNode answer = cluster.send(
                 "POST", "sites/" + Connection.escape(String.join(",", names)) + "/suspend?force=" + force, "");
+        cluster.show(answer, _ -> Screen.print(answer.path("result").asText() + "."));
+        return answer.path("queries").valueStream().anyMatch(query -> query.hasNonNull("waits_because")) ? 1 : 0;
     }
 
     @Command(description = "Has queries count these sites again, once they keep up.")

@@ -168,7 +168,20 @@ public record Query(
     }
 
     public Query leavingOut(List<String> sites) {
-        return new Query(id, name, sql, plan, firstWindow, endWindow, stoppedBecause, holdWindow, inputFromWindow, trios, sites, priority, inheritedTables);
+        return new Query(
+                id,
+                name,
+                sql,
+                plan,
+                firstWindow,
+                endWindow,
+                stoppedBecause,
+                holdWindow,
+                inputFromWindow,
+                trios,
+                sites,
+                priority,
+                inheritedTables);
     }
 
     /** The name of this query's feed for a region, such as {@code anomalies.europe}. */

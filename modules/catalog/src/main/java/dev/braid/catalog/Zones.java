@@ -65,7 +65,8 @@ public final class Zones {
     /** Whether a version misses a stream that the site has gained, and that a new one with its plan would read. */
     public static boolean misses(Query query, Site site, String stream) {
         return !site.feeds(stream, query.id())
-                && query.plan().stages().stream().anyMatch(stage -> stream.equals(stage.stream()) && reads(Query.NEXT_ID, stage, site));
+                && query.plan().stages().stream()
+                        .anyMatch(stage -> stream.equals(stage.stream()) && reads(Query.NEXT_ID, stage, site));
     }
 
     public static boolean reads(long queryId, Stage stage, Site site) {

@@ -1,10 +1,10 @@
 package dev.braid.cluster;
-import java.util.SortedMap;
+
 import java.util.Collection;
 import java.util.Collections;
-import java.util.TreeSet;
-
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,13 @@ public record Site(
     private static final double GUESS_BETWEEN_REGIONS_KM = 9000;
 
     public Site(
-            String name, String region, @Nullable Location location, List<String> streams, boolean consoles, List<Node> nodes, List<Trio> trios) {
+            String name,
+            String region,
+            @Nullable Location location,
+            List<String> streams,
+            boolean consoles,
+            List<Node> nodes,
+            List<Trio> trios) {
         this(name, region, location, streams, consoles, nodes, trios, Collections.emptySortedMap());
     }
 

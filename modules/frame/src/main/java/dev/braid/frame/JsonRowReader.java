@@ -81,6 +81,7 @@ public final class JsonRowReader {
         rows.column(column).addNull();
         String name = schema.field(column).name();
         String suspect = name.equals("ts") ? unknownTime : unknown;
-        if (problem == null && suspect != null && !schema.field(column).added()) problem = UnknownFields.complaint(suspect, name);
+        if (problem == null && suspect != null && !schema.field(column).added())
+            problem = UnknownFields.complaint(suspect, name);
     }
 }

@@ -52,7 +52,8 @@ public record Schema(List<Field> fields) {
     }
 
     private boolean encodesLike(Schema other) {
-        return (size() == other.size() || (size() > other.size() && field(other.size()).added()))
+        return (size() == other.size()
+                        || (size() > other.size() && field(other.size()).added()))
                 && IntStream.range(0, other.size())
                         .allMatch(i -> field(i).name().equals(other.field(i).name())
                                 && field(i).type().equals(other.field(i).type()));

@@ -14,7 +14,7 @@ public record StreamDefinition(
         return new StreamDefinition(name, schema, 500, 10_000, 300_000);
     }
 
-public StreamDefinition with(Schema changed) {
+    public StreamDefinition with(Schema changed) {
         return new StreamDefinition(name, changed, graceMillis, failoverGraceMillis, outageGraceMillis);
     }
 }

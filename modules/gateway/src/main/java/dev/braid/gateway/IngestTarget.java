@@ -27,7 +27,8 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
         if (site == null) throw backend.onceReady(new Refusal(404, "there is no site named " + siteName));
         pass.requireSite(site.name());
         if (!site.streams().contains(stream.name()) && site.gainedStreams().containsKey(stream.name()))
-            throw new Refusal(503, "the site " + site.name() + " takes " + stream.name() + " once every query reads it there");
+            throw new Refusal(
+                    503, "the site " + site.name() + " takes " + stream.name() + " once every query reads it there");
         if (!site.streams().contains(stream.name()))
             throw backend.onceReady(new Refusal(404, "the site " + site.name() + " doesn't ingest " + stream.name()));
         for (Trio trio : site.trios())

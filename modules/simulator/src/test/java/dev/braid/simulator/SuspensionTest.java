@@ -206,7 +206,11 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         world.machine("s1-2").losePower();
         world.machine("s1-2").start();
         world.runFor(Duration.ofSeconds(15));
-        assertThat(suspend(false).status()).isEqualTo(409);
+        assertThat(new String(suspend(false).json(), StandardCharsets.UTF_8))
+                .contains("by_region leaves it out", "slowest still waits", "restarted since");
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(deliveries.of("slowest").values())
+                .allMatch(window -> window.leftOutSites().isEmpty());
         assertThat(suspend(true).status()).isEqualTo(200);
         assertGoesOnWithoutTheSite(heal);
     }

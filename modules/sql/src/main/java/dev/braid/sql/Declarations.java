@@ -1,5 +1,4 @@
 package dev.braid.sql;
-import dev.braid.sql.script.StreamSyntax;
 
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -19,6 +18,7 @@ import dev.braid.sql.bind.Names;
 import dev.braid.sql.bind.QueryBinder;
 import dev.braid.sql.bind.Relation;
 import dev.braid.sql.script.Statement;
+import dev.braid.sql.script.StreamSyntax;
 import dev.braid.sql.stage.Stager;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,7 @@ final class Declarations {
     private final Names names = new Names();
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, StreamDefinition> streams = new TreeMap<>();
- private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
     /** Declares something new, or the same again. */
     Planner.Declaration add(Statement statement) {
@@ -42,7 +42,8 @@ final class Declarations {
         if (statement.body() instanceof Statement.Query) {
             if (!queries.add(statement.name()))
                 throw statement.at().refuse("this script already has a query " + statement.name());
-        } else if (!(statement.body() instanceof Statement.AddedColumn) && byName.get(statement.name()) instanceof Statement old) checkReplacement(old, statement);
+        } else if (!(statement.body() instanceof Statement.AddedColumn)
+                && byName.get(statement.name()) instanceof Statement old) checkReplacement(old, statement);
         return restore(statement);
     }
 
@@ -52,7 +53,10 @@ final class Declarations {
             throw next.at().refuse("the name " + old.name() + " is taken");
         if (old.sql().equals(next.sql()) || old.body().equals(next.body())) return;
         if (old.body() instanceof Statement.Stream)
-            throw next.at().refuse("the stream " + old.name() + " exists, and its saved rows fix its definition; to add a column, write ALTER STREAM " + old.name() + " ADD COLUMN");
+            throw next.at()
+                    .refuse("the stream " + old.name()
+                            + " exists, and its saved rows fix its definition; to add a column, write ALTER STREAM "
+                            + old.name() + " ADD COLUMN");
         if (!next.replace()) throw next.at().refuse(old.name() + " exists; to change it, write CREATE OR REPLACE");
     }
 
@@ -60,7 +64,8 @@ final class Declarations {
     Planner.Declaration restore(Statement statement) {
         try {
             Planner.Declaration declaration = declare(statement);
-            if (!(declaration instanceof Planner.DeclaredQuery || statement.body() instanceof Statement.AddedColumn)) byName.put(statement.name(), statement);
+            if (!(declaration instanceof Planner.DeclaredQuery || statement.body() instanceof Statement.AddedColumn))
+                byName.put(statement.name(), statement);
             return declaration;
         } catch (SqlException e) {
             throw e.line() > 0
@@ -89,7 +94,8 @@ final class Declarations {
                 return declareStream(statement, widened(statement, field));
             }
             case Statement.Query(var options, var select) -> {
-                return new Planner.DeclaredQuery(name, statement.sql(), plan(select).with(options), statement.replace());
+                return new Planner.DeclaredQuery(
+                        name, statement.sql(), plan(select).with(options), statement.replace());
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();

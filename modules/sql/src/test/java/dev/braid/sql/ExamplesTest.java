@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 class ExamplesTest {
     private static final long FIRST = 1_800_000_000L;
     private static final Map<String, QueryPlan> PLANS =
-            Examples.plans(Stream.of("incidents", "loss-by-origin", "regional-anomalies", "silent-probes")
+            Examples.plans(Stream.of("incidents", "loss-by-origin", "silent-probes")
                     .map(Examples::script)
                     .collect(Collectors.joining()));
     private static final BatchParser MEASUREMENTS =
@@ -61,7 +61,9 @@ class ExamplesTest {
 
     @Test
     void aRegionsQueryNeedsNoOtherRegion() {
-        List<Stage> stages = PLANS.get("anomalies_europe").stages();
+        String sql =
+                "CREATE QUERY europe AS SELECT * FROM degraded WHERE region = 'europe' ORDER BY severity DESC, prefix LIMIT 20;";
+        List<Stage> stages = Examples.plans(sql).get("europe").stages();
         assertThat(stages).extracting(Stage::scope).containsExactly(SITE, REGION, FINAL);
         assertThat(stages.subList(0, 2))
                 .extracting(Stage::reach)

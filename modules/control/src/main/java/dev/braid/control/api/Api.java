@@ -127,7 +127,7 @@ public final class Api {
 
         var scripts = new Scripts(office);
         var explanations = new Explanations(office, scripts);
- var queries = new QueryChanges(office, scripts, explanations);
+        var queries = new QueryChanges(office, scripts, explanations);
         add("POST queries", Where.PLACER, call -> queries.apply(call, false));
         add("POST sql", Where.PLACER, call -> queries.apply(call, true));
         add("DELETE queries/*", Where.PLACER, queries::drop);

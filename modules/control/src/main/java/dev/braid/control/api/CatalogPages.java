@@ -43,7 +43,8 @@ final class CatalogPages {
     void queries(Call call) {
         ObjectNode page = Json.object();
         ArrayNode queries = page.putArray("queries");
-        for (Query query : existing(office.state())) if (!query.isRegionalFeed()) queries.add(describe(office.state(), query));
+        for (Query query : existing(office.state()))
+            if (!query.isRegionalFeed()) queries.add(describe(office.state(), query));
         call.answer(page);
     }
 
@@ -67,7 +68,8 @@ final class CatalogPages {
         Json.putTexts(page, "definitions", state.definitionTexts());
         ArrayNode queries = page.putArray("queries");
         for (Query query : existing(state))
-            if (query.isOpen() && !query.isRegionalFeed()) queries.addObject().put("name", query.name()).put("sql", query.sql());
+            if (query.isOpen() && !query.isRegionalFeed())
+                queries.addObject().put("name", query.name()).put("sql", query.sql());
         Json.putTexts(page, "revoked", state.catalog().revokedTokens());
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) sites.add(describe(site));
@@ -97,11 +99,15 @@ final class CatalogPages {
                 .ifPresent(window -> page.put("tables_from_window", window));
         Json.putTexts(page, "left_out_sites", query.leftOutSites());
         long leaveOutAfter = query.plan().options().leaveOutAfterMillis();
-        Json.putOptional(page, "leave_out_after_ms", leaveOutAfter == 0 ? OptionalLong.empty() : OptionalLong.of(leaveOutAfter));
+        Json.putOptional(
+                page, "leave_out_after_ms", leaveOutAfter == 0 ? OptionalLong.empty() : OptionalLong.of(leaveOutAfter));
         ArrayNode feeds = page.putArray("regional_feeds");
         for (String region : state.feedRegions(query)) {
             Query feed = state.newest(query.feedName(region));
-            feeds.addObject().put("region", region).put("query", query.feedName(region)).put("running", feed != null && feed.isOpen());
+            feeds.addObject()
+                    .put("region", region)
+                    .put("query", query.feedName(region))
+                    .put("running", feed != null && feed.isOpen());
         }
         putColumns(page, query.plan().output());
         return page.put("sql", query.sql());

@@ -42,26 +42,28 @@ final class Explanations {
     }
 
     void explain(Call call, List<Planner.Declaration> declarations) {
-            var draft = new Draft(office.state());
-            var added = new ArrayList<Query>();
-            for (Planner.Declaration declaration : declarations) {
-                if (!(declaration instanceof Planner.DeclaredQuery query)) continue;
-                QueryChanges.checkSources(draft, query);
-                added.add(draft.newVersion(query.name(), query.sql(), query.plan(), office.window(), office.window()));
-            }
-            Survey survey = office.placer().survey();
-            scripts.run(call, () -> tryOut(survey, added), trials -> {
-                ObjectNode page = Json.object();
-                ArrayNode queries = page.putArray("queries");
-                for (Trial trial : trials) queries.add(explain(survey.state(), trial));
-                Json.putTexts(
-                        page,
-                        "definitions",
-                        declarations.stream()
-                                .filter(declaration -> !(declaration instanceof Planner.DeclaredQuery))
-                                .map(Planner.Declaration::name)
-                                .toList());
-                call.answer(page); }); }
+        var draft = new Draft(office.state());
+        var added = new ArrayList<Query>();
+        for (Planner.Declaration declaration : declarations) {
+            if (!(declaration instanceof Planner.DeclaredQuery query)) continue;
+            QueryChanges.checkSources(draft, query);
+            added.add(draft.newVersion(query.name(), query.sql(), query.plan(), office.window(), office.window()));
+        }
+        Survey survey = office.placer().survey();
+        scripts.run(call, () -> tryOut(survey, added), trials -> {
+            ObjectNode page = Json.object();
+            ArrayNode queries = page.putArray("queries");
+            for (Trial trial : trials) queries.add(explain(survey.state(), trial));
+            Json.putTexts(
+                    page,
+                    "definitions",
+                    declarations.stream()
+                            .filter(declaration -> !(declaration instanceof Planner.DeclaredQuery))
+                            .map(Planner.Declaration::name)
+                            .toList());
+            call.answer(page);
+        });
+    }
 
     void ofRunning(Call call) {
         ClusterState state = office.state();

@@ -31,10 +31,10 @@ final class QueryChanges {
 
     private final Office office;
     private final Scripts scripts;
- private final Explanations explanations;
+    private final Explanations explanations;
 
     QueryChanges(Office office, Scripts scripts, Explanations explanations) {
- this.explanations = explanations;
+        this.explanations = explanations;
         this.office = office;
         this.scripts = scripts;
     }
@@ -45,7 +45,8 @@ final class QueryChanges {
         scripts.plan(call, declarations -> {
             if (!mayDeclareStreams && declarations.stream().anyMatch(this::isNewStream))
                 throw new Refusal(
-                        403, "only an admin may declare or alter a stream: use POST /v1/sql, or `braid query create --streams`");
+                        403,
+                        "only an admin may declare or alter a stream: use POST /v1/sql, or `braid query create --streams`");
             List<String> names = queryNames(declarations);
             if ("true".equals(call.parameter("dry_run"))) {
                 declare(new Draft(office.state()), basis, declarations, from);
@@ -66,7 +67,9 @@ final class QueryChanges {
                 call,
                 draft -> {
                     Query query = Call.query(office.state(), name);
-                    if (query.isRegionalFeed()) throw new Refusal(409, name + " is a regional feed, and goes with its query's `regional_feeds`");
+                    if (query.isRegionalFeed())
+                        throw new Refusal(
+                                409, name + " is a regional feed, and goes with its query's `regional_feeds`");
                     if (query.isOpen()) office.placer().handovers().drop(office.state(), draft, query);
                     else draft.queries.set(draft.queries.indexOf(query), query.endingAt(query.endWindow(), null));
                 },
@@ -92,7 +95,10 @@ final class QueryChanges {
             if (declaration instanceof Planner.DeclaredQuery query) declareQuery(draft, query, from);
             else draft.define(declaration);
         }
-        if (draft.queries.stream().filter(query -> query.isOpen() && !query.isRegionalFeed()).count() > MOST_QUERIES)
+        if (draft.queries.stream()
+                        .filter(query -> query.isOpen() && !query.isRegionalFeed())
+                        .count()
+                > MOST_QUERIES)
             throw new Refusal(422, "a cluster runs " + MOST_QUERIES + " queries at most; drop one first");
         if (draft.queries.size() > MOST_VERSIONS || size(draft) > MOST_CATALOG_BYTES)
             throw new Refusal(

@@ -1,10 +1,8 @@
 package dev.braid.control.api;
-import java.util.Objects;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.TreeMap;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Names;
@@ -15,11 +13,11 @@ import dev.braid.cluster.Trios;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
-import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -106,7 +104,8 @@ final class SiteChanges {
             if (query == null || !query.isOpen()) continue;
             ObjectNode line = lines.addObject().put("name", name);
             if (waiting.contains(query)) {
-                String reason = Objects.requireNonNullElse(obstacle(call, query), "not every gateway has confirmed yet");
+                String reason =
+                        Objects.requireNonNullElse(obstacle(call, query), "not every gateway has confirmed yet");
                 line.putNull("first_window").put("waits_because", reason);
                 result.append(".\n" + name + " still waits: " + reason);
             } else {
@@ -123,7 +122,8 @@ final class SiteChanges {
         site.streams().forEach(coming::remove);
         return coming.isEmpty()
                 ? ""
-                : ". It takes " + String.join(", ", coming) + " after a few seconds, plus as long as the queries look back, and answers 503 until then";
+                : ". It takes " + String.join(", ", coming)
+                        + " after a few seconds, plus as long as the queries look back, and answers 503 until then";
     }
 
     void resume(Call call) {
@@ -135,8 +135,6 @@ final class SiteChanges {
                         + "; each query counts it again once it seals on time and the query has gathered its history"
                         + forgetting()));
     }
-
-    
 
     private String forgetting() {
         List<String> unbounded = office.state().catalog().queries().stream()
@@ -158,7 +156,8 @@ final class SiteChanges {
     private List<Query> stillCounting(List<String> sites) {
         ClusterState state = office.state();
         return state.catalog().queries().stream()
-                .filter(query -> query.isOpen() && state.triosOf(query).stream().anyMatch(trio -> sites.contains(trio.site())))
+                .filter(query ->
+                        query.isOpen() && state.triosOf(query).stream().anyMatch(trio -> sites.contains(trio.site())))
                 .toList();
     }
 
@@ -169,7 +168,8 @@ final class SiteChanges {
                     409, old.name() + " exists, and keeps its region and streams for life; to retire it, suspend it");
         var gained = new TreeMap<>(old.gainedStreams());
         for (String stream : wanted.streams())
-            if (!old.trios().isEmpty() && !old.streams().contains(stream)) gained.putIfAbsent(stream, draft.nextQueryId());
+            if (!old.trios().isEmpty() && !old.streams().contains(stream))
+                gained.putIfAbsent(stream, draft.nextQueryId());
         return new Site(
                 old.name(),
                 old.region(),

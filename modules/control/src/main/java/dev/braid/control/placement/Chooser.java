@@ -20,6 +20,9 @@ final class Chooser {
     private static final double MEAN_HEALTHY = 0.03;
     private static final double PER_MILLI_OF_INPUT = 0.02;
     private static final double OUTSIDE_ITS_REGION = 120;
+    /** A query that avoids a site's rows should also outlive that site's loss. */
+    private static final double AT_AN_AVOIDED_SITE = 150;
+
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
 
@@ -147,6 +150,9 @@ final class Chooser {
         Stage.Scope scope = slot.stage().scope();
         if (scope == Stage.Scope.REGION
                 && !site.region().equals(slot.partition().zone())) own += OUTSIDE_ITS_REGION;
+        if (scope != Stage.Scope.FINAL
+                && !site.trios().isEmpty()
+                && !slot.query().trios().contains(site.trios().getFirst().name())) own += AT_AN_AVOIDED_SITE;
         if (scope == Stage.Scope.FINAL && !site.consoles()) own += AWAY_FROM_CONSOLES;
         return new Candidate(
                 node,

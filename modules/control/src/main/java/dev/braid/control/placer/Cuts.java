@@ -1,5 +1,4 @@
 package dev.braid.control.placer;
-import java.util.Set;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -27,6 +26,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,10 @@
 package dev.braid.control.placer;
-import dev.braid.cluster.Trio;
-import java.util.Set;
-import java.util.HashSet;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.report.ClusterView;
 import dev.braid.control.report.Health;
@@ -22,9 +20,11 @@ import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,8 @@ public final class Handovers {
                     "the consoles at " + String.join(", ", silent)
                             + " can't be told of the change, and might go on with the old query; wait, or suspend the site");
         long from = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow());
-        Query successor = Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
+        Query successor =
+                Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
         hold(state, draft, Handover.planned(successor, from, List.of(), draft.version));
     }
 
@@ -90,12 +91,14 @@ public final class Handovers {
     /** Goes on with the draft's sites from the first window that is held up, if all consoles are sure to agree. */
     void renewAtOnce(ClusterState state, Draft draft, Query query) {
         var handover = Handover.urgent(state.chain(query.name()).getFirst(), query, null, draft.version);
-        if (obstacle(state, query.name(), handover.silentSites(), isForced(handover)) == null) hold(state, draft, handover);
+        if (obstacle(state, query.name(), handover.silentSites(), isForced(handover)) == null)
+            hold(state, draft, handover);
     }
 
     /** False while consoles might miss a planned change of this query, and for a while after one was given up. */
     boolean mayPlan(ClusterState state, Query query) {
-        return loop.nanos() - retryAtNanos >= 0 && silentConsoleSites(state, query.name(), List.of()).isEmpty();
+        return loop.nanos() - retryAtNanos >= 0
+                && silentConsoleSites(state, query.name(), List.of()).isEmpty();
     }
 
     long nanosSinceLastEnd() {
@@ -127,8 +130,10 @@ public final class Handovers {
                 for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
             } else if (loop.nanos() - since > PATIENCE_NANOS) {
                 for (Handover handover : group)
-                    if (!handover.urgent() || (handover.successor() != null && obstacle(state, handover.name(), handover.silentSites(), isForced(handover)) != null))
-                        abandon(state, draft, handover);
+                    if (!handover.urgent()
+                            || (handover.successor() != null
+                                    && obstacle(state, handover.name(), handover.silentSites(), isForced(handover))
+                                            != null)) abandon(state, draft, handover);
             }
         });
     }
@@ -156,12 +161,13 @@ public final class Handovers {
     public @Nullable String obstacle(ClusterState state, String name, List<String> leaving, boolean forced) {
         List<String> silent = silentConsoleSites(state, name, leaving);
         if (!silent.isEmpty())
-            return "the consoles at " + String.join(", ", silent)
-                    + " can't be reached either, and may have windows of " + name + " that the others lack; wait, or suspend them too";
+            return "the consoles at " + String.join(", ", silent) + " can't be reached either, and may have windows of "
+                    + name + " that the others lack; wait, or suspend them too";
         String doubt = forced ? null : doubt(state, name, true);
         return doubt == null
                 ? null
-                : doubt + "; wait for the site, or force a suspension if some consoles may show other rows than the rest for the windows at the cut";
+                : doubt
+                        + "; wait for the site, or force a suspension if some consoles may show other rows than the rest for the windows at the cut";
     }
 
     void stopFailures(ClusterState state, Draft draft) {
@@ -213,8 +219,11 @@ public final class Handovers {
 
     private OptionalLong agreedEnd(ClusterState state, Handover handover) {
         List<Query> chain = state.chain(handover.name());
-        if (!cuts.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites()))) return OptionalLong.empty();
-        boolean doubted = handover.urgent() && !isForced(handover) && doubt(state, handover.name(), handover.successor() != null) != null;
+        if (!cuts.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
+            return OptionalLong.empty();
+        boolean doubted = handover.urgent()
+                && !isForced(handover)
+                && doubt(state, handover.name(), handover.successor() != null) != null;
         if (doubted && handover.successor() != null) return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
@@ -258,9 +267,13 @@ public final class Handovers {
                 inputFrom = Math.min(end, Math.max(inputFrom, kept));
                 needsFrom = inputFrom;
             }
-            List<String> silent = draft.triosFor(successor.plan(), handover.silentSites()).isEmpty() ? List.of() : handover.silentSites();
-            draft.queries.add(draft.newVersion(handover.name(), successor.sql(), successor.plan(), end, inputFrom, silent)
-                    .following(earlier, oldestInput));
+            List<String> silent =
+                    draft.triosFor(successor.plan(), handover.silentSites()).isEmpty()
+                            ? List.of()
+                            : handover.silentSites();
+            draft.queries.add(
+                    draft.newVersion(handover.name(), successor.sql(), successor.plan(), end, inputFrom, silent)
+                            .following(earlier, oldestInput));
             draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, needsFrom);
         }
         concludedNanos = loop.nanos();

@@ -30,7 +30,7 @@ public final class Placer {
         final Handovers handovers = new Handovers(loop, view);
         final Roster roster = new Roster(view, handovers);
         final RegionalFeeds regionalFeeds = new RegionalFeeds(loop, view, trouble, handovers);
- final Heat heat = new Heat(loop, view, handovers, shelf.state());
+        final Heat heat = new Heat(loop, view, handovers, shelf.state());
         final Migrations migrations = new Migrations(loop, view, fitness, gains, pacing, handovers);
         final Steering steering = new Steering(loop, view, fitness, trouble, pacing, heat, Placer.this::workSoon);
         final Rescues rescues = new Rescues(loop, view, fitness, heat, pacing, handovers, Placer.this::workSoon);
@@ -135,8 +135,8 @@ public final class Placer {
                     if (everything) {
                         now.handovers.stopFailures(state, draft);
                         now.roster.renewVersions(state, draft);
- now.roster.openGainedStreams(state, draft);
- now.regionalFeeds.reconcile(state, draft);
+                        now.roster.openGainedStreams(state, draft);
+                        now.regionalFeeds.reconcile(state, draft);
                         now.roster.admitNewSites(state, draft);
                         now.heat.measure(state, draft);
                         now.rescues.review(state, draft);

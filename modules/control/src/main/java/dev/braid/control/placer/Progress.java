@@ -1,6 +1,4 @@
 package dev.braid.control.placer;
-import dev.braid.wire.Windows;
-import dev.braid.control.report.NodeReport;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
@@ -9,9 +7,11 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.report.ClusterView;
+import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.Copy;
 import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
+import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -45,7 +45,9 @@ public final class Progress {
     static long silentMillis(ClusterView view, Trio trio) {
         if (sealsOnTime(view, trio)) return 0;
         long sealedBefore = sealedBefore(view, trio);
-        return sealedBefore == 0 ? Seconds.toMillis(view.watchedNanos()) : view.millis() - Windows.endMillis(sealedBefore);
+        return sealedBefore == 0
+                ? Seconds.toMillis(view.watchedNanos())
+                : view.millis() - Windows.endMillis(sealedBefore);
     }
 
     /** The first window that no member has reported as sealed, or 0. */

@@ -1,24 +1,25 @@
 package dev.braid.control.placer;
-import dev.braid.operators.plan.QueryOptions;
-import java.util.TreeMap;
-import dev.braid.platform.Loop;
-import dev.braid.control.state.Draft;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.state.ClusterState;
-import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
-import dev.braid.control.report.ClusterView;
+
 import dev.braid.catalog.Priority;
-import dev.braid.wire.Windows;
 import dev.braid.catalog.Query;
-import dev.braid.operators.plan.QueryPlan;
-import dev.braid.replica.flow.Horizons;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
+import dev.braid.control.post.Seconds;
+import dev.braid.control.report.ClusterView;
+import dev.braid.control.state.ClusterState;
+import dev.braid.control.state.Draft;
 import dev.braid.control.state.QueryCodec;
-import org.slf4j.LoggerFactory;
+import dev.braid.operators.plan.QueryOptions;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.platform.Loop;
+import dev.braid.replica.flow.Horizons;
+import dev.braid.wire.Windows;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts, replaces and drops the regional feeds of the queries that declare them. A feed is an ordinary query: its
@@ -59,7 +60,8 @@ final class RegionalFeeds {
             boolean heldUp = isHeldUp(state, parent);
             if (heldUp) heldUpNanos.put(parent.name(), loop.nanos());
             // A new placer doesn't know when the trouble ended.
-            if (!always && !heldUpNanos.containsKey(parent.name()) && loop.nanos() - startNanos > LINGER_NANOS) continue;
+            if (!always && !heldUpNanos.containsKey(parent.name()) && loop.nanos() - startNanos > LINGER_NANOS)
+                continue;
             for (String region : regions) {
                 String name = parent.feedName(region);
                 kept.add(name);
@@ -78,10 +80,15 @@ final class RegionalFeeds {
     private boolean isHeldUp(ClusterState state, Query parent) {
         return state.triosOf(parent).stream().anyMatch(trio -> {
             if (Progress.sealedBefore(view, trio) <= parent.inputFromWindow()
-                    && view.millis() - Windows.startMillis(parent.inputFromWindow()) < Seconds.toMillis(LINGER_NANOS)) return false;
+                    && view.millis() - Windows.startMillis(parent.inputFromWindow()) < Seconds.toMillis(LINGER_NANOS))
+                return false;
             long silentMillis = Progress.silentMillis(view, trio);
-            long away = trio.members().stream().filter(member -> !view.isUp(member) || view.isOverdue(member)).count();
-            return away >= 2 ? silentMillis >= LOST_MILLIS : silentMillis >= STALLED_MILLIS && !trouble.isOverloaded(trio);
+            long away = trio.members().stream()
+                    .filter(member -> !view.isUp(member) || view.isOverdue(member))
+                    .count();
+            return away >= 2
+                    ? silentMillis >= LOST_MILLIS
+                    : silentMillis >= STALLED_MILLIS && !trouble.isOverloaded(trio);
         });
     }
 
@@ -91,7 +98,8 @@ final class RegionalFeeds {
                 && (ended.endWindow() >= Windows.of(view.millis())
                         || (ended.stoppedBecause() != null && QueryCodec.isSamePlan(ended.plan(), plan)))) return false;
         List<String> trios = draft.triosFor(plan);
-        return !trios.isEmpty() && trios.stream().allMatch(trio -> Progress.sealsOnTime(view, draft.topology.trio(trio)));
+        return !trios.isEmpty()
+                && trios.stream().allMatch(trio -> Progress.sealsOnTime(view, draft.topology.trio(trio)));
     }
 
     private void start(ClusterState state, Draft draft, Query parent, String name, QueryPlan plan) {
@@ -100,7 +108,8 @@ final class RegionalFeeds {
         long inputFrom = parent.hasUnboundedHistory()
                 ? Math.clamp(draft.safeBeforeWindow, parent.inputFromWindow(), first)
                 : parent.inputFromWindow();
-        Query feed = draft.newVersion(name, parent.sql(), plan, first, inputFrom).following(parent, state.oldestInput(now));
+        Query feed =
+                draft.newVersion(name, parent.sql(), plan, first, inputFrom).following(parent, state.oldestInput(now));
         // Earlier runs of the feed can't be read once its name is used again.
         List<Query> running = state.running();
         draft.queries.removeIf(earlier -> earlier.name().equals(name) && !running.contains(earlier));
@@ -110,8 +119,9 @@ final class RegionalFeeds {
     }
 
     private void update(ClusterState state, Draft draft, Query parent, Query feed, QueryPlan plan) {
-        if (!QueryCodec.isSamePlan(feed.plan(), plan) && !draft.triosFor(plan).isEmpty() && handovers.mayPlan(state, feed))
-            handovers.replace(state, draft, feed, parent.sql(), plan);
+        if (!QueryCodec.isSamePlan(feed.plan(), plan)
+                && !draft.triosFor(plan).isEmpty()
+                && handovers.mayPlan(state, feed)) handovers.replace(state, draft, feed, parent.sql(), plan);
     }
 
     private void drop(ClusterState state, Draft draft, Query feed) {

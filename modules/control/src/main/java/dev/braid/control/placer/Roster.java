@@ -1,16 +1,16 @@
 package dev.braid.control.placer;
-import java.util.ArrayList;
-import dev.braid.operators.plan.QueryOptions;
-import dev.braid.catalog.Zones;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.report.ClusterView;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
+import dev.braid.operators.plan.QueryOptions;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,8 @@ public final class Roster {
                 .filter(trio -> !state.suspendedSites().contains(trio.site()))
                 .filter(trio -> query.leftOutSites().contains(trio.site())
                         ? !sealsOnTime(trio)
-                        : query.trios().contains(trio.name()) && Progress.silentMillis(view, trio) >= options.leaveOutAfterMillis())
+                        : query.trios().contains(trio.name())
+                                && Progress.silentMillis(view, trio) >= options.leaveOutAfterMillis())
                 .map(Trio::site)
                 .distinct()
                 .sorted()
@@ -110,7 +111,8 @@ public final class Roster {
         List<Query> readers = draft.readersOf(newcomers);
         if (!readers.stream().allMatch(query -> handovers.mayPlan(state, query))) return;
         if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()));
-        for (Query query : readers) handovers.renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
+        for (Query query : readers)
+            handovers.renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
     }
 
     /** Whether a version whose end was planned ahead can't get there, because a site that it counts has failed since its suspension. */

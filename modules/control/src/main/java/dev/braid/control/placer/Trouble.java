@@ -1,10 +1,10 @@
 package dev.braid.control.placer;
-import dev.braid.cluster.Trio;
 
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
 import dev.braid.control.post.Seconds;
 import dev.braid.control.post.Shelf;
 import dev.braid.control.report.ClusterView;

@@ -1,15 +1,15 @@
 package dev.braid.control.state;
-import dev.braid.catalog.Zones;
-import dev.braid.operators.plan.QueryOptions;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.operators.plan.QueryOptions;
 import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -135,7 +135,7 @@ public record ClusterState(
         return definitions.stream().map(Definition::sql).toList();
     }
 
-/** The regions that a query gives a feed for, sorted. */
+    /** The regions that a query gives a feed for, sorted. */
     public List<String> feedRegions(Query query) {
         if (query.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.OFF) return List.of();
         return Zones.trios(topology(), query.plan()).stream()

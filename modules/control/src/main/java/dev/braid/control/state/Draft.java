@@ -93,7 +93,8 @@ public final class Draft {
     }
 
     /** The same, but also without the sites that this query has given up on. */
-    public Query newVersion(String name, String sql, QueryPlan plan, long firstWindow, long inputFromWindow, List<String> silentSites) {
+    public Query newVersion(
+            String name, String sql, QueryPlan plan, long firstWindow, long inputFromWindow, List<String> silentSites) {
         var leftOut = new TreeSet<String>();
         for (String trio : Zones.trios(topology, plan))
             leftOut.add(topology.trio(trio).site());
@@ -108,7 +109,8 @@ public final class Draft {
                 null,
                 Query.OPEN,
                 inputFromWindow,
-                triosFor(plan, silentSites), List.copyOf(leftOut));
+                triosFor(plan, silentSites),
+                List.copyOf(leftOut));
     }
 
     /** Adds a stream, view, table or function, unless it stands so already. A later text shadows an earlier one. */
@@ -135,7 +137,8 @@ public final class Draft {
         Set<String> opened = feeds.stream().map(Feed::trio).collect(Collectors.toSet());
         return Zones.trios(topology, plan).stream()
                 .filter(trio -> opened.contains(trio)
-                        && !suspendedSites.contains(topology.trio(trio).site()) && !silentSites.contains(topology.trio(trio).site()))
+                        && !suspendedSites.contains(topology.trio(trio).site())
+                        && !silentSites.contains(topology.trio(trio).site()))
                 .toList();
     }
 

@@ -33,7 +33,7 @@ public record Handover(
         return new Handover(oldest.name(), oldest.firstWindow(), successor, List.of(), stoppedBecause, true, version);
     }
 
-/** The sites that the successor leaves out by its own option, whether or not they are suspended. */
+    /** The sites that the successor leaves out by its own option, whether or not they are suspended. */
     public List<String> silentSites() {
         return successor != null && successor.plan().options().leavesSitesOut() ? successor.leftOutSites() : List.of();
     }

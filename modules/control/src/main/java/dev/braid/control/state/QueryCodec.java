@@ -1,6 +1,4 @@
 package dev.braid.control.state;
-import java.util.ArrayList;
-import dev.braid.operators.plan.QueryOptions;
 
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
@@ -8,11 +6,13 @@ import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
+import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
@@ -20,10 +20,10 @@ import java.util.TreeMap;
 /** Encodes streams, plans and queries. */
 public final class QueryCodec {
     private static final int REQUIRED = 0;
-private static final int NULLABLE = 1;
-private static final int ADDED = 2;
+    private static final int NULLABLE = 1;
+    private static final int ADDED = 2;
 
-private QueryCodec() {}
+    private QueryCodec() {}
 
     /** A plan's own {@code equals} compares its programs by identity. */
     public static boolean isSamePlan(QueryPlan one, QueryPlan other) {
@@ -87,7 +87,8 @@ private QueryCodec() {}
     static void writePlan(WireWriter out, QueryPlan plan) {
         writeSchema(out.varint(plan.encodingVersion()), plan.output());
         out.list(plan.stages(), QueryCodec::writeStage);
-        out.varint(plan.options().regionalFeeds().ordinal()).varint(plan.options().leaveOutAfterMillis());
+        out.varint(plan.options().regionalFeeds().ordinal())
+                .varint(plan.options().leaveOutAfterMillis());
         for (Stage stage : plan.stages()) {
             Fields.writeTexts(out, stage.reach().exceptRegions());
             Fields.writeTexts(out, stage.reach().exceptSites());

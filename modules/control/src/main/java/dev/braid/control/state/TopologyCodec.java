@@ -1,8 +1,4 @@
 package dev.braid.control.state;
-import java.util.SortedMap;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.TreeMap;
 
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
@@ -12,6 +8,10 @@ import dev.braid.cluster.Trio;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Encodes sites, nodes and trios. */
 final class TopologyCodec {
@@ -20,7 +20,9 @@ final class TopologyCodec {
     static void write(WireWriter out, Topology topology) {
         out.list(topology.sites(), TopologyCodec::writeSite);
         for (Site site : topology.sites())
-            out.list(site.gainedStreams().entrySet(), (_, gained) -> out.text(gained.getKey()).varint(gained.getValue()));
+            out.list(
+                    site.gainedStreams().entrySet(),
+                    (_, gained) -> out.text(gained.getKey()).varint(gained.getValue()));
     }
 
     static Topology read(WireReader in) {
@@ -59,7 +61,7 @@ final class TopologyCodec {
                 Fields.readList(in, _ -> new Trio(in.text(), name, Fields.readList(in, Fields::readNode))));
     }
 
-private static SortedMap<String, Long> readGainedStreams(WireReader in) {
+    private static SortedMap<String, Long> readGainedStreams(WireReader in) {
         var gained = new TreeMap<String, Long>();
         for (int left = in.bounded(in.remaining()); left > 0; left--) gained.put(in.text(), in.varint());
         return Collections.unmodifiableSortedMap(gained);

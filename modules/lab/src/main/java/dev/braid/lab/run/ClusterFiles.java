@@ -56,7 +56,7 @@ public final class ClusterFiles {
         String sql = Files.readString(launcher.home().resolve("examples/lanternet.sql"));
         for (String name : Query.LANTERNET)
             if (!scenario.queries().lanternet().contains(name))
-                sql = Pattern.compile("(?s)CREATE QUERY " + name + " AS.*?;\n")
+                sql = Pattern.compile("(?s)CREATE QUERY " + name + " (AS|WITH).*?;\n")
                         .matcher(sql)
                         .replaceFirst("");
         var script = new StringBuilder(sql);

@@ -34,8 +34,10 @@ public final class PlanText {
         if (stage.reach().regions() != null)
             notes.add("regions " + stage.reach().regions());
         if (stage.reach().sites() != null) notes.add("sites " + stage.reach().sites());
-        if (!stage.reach().exceptRegions().isEmpty()) notes.add("not regions " + stage.reach().exceptRegions());
-        if (!stage.reach().exceptSites().isEmpty()) notes.add("not sites " + stage.reach().exceptSites());
+        if (!stage.reach().exceptRegions().isEmpty())
+            notes.add("not regions " + stage.reach().exceptRegions());
+        if (!stage.reach().exceptSites().isEmpty())
+            notes.add("not sites " + stage.reach().exceptSites());
         if (stage.historyWindows() == Stage.UNBOUNDED) notes.add("unbounded history");
         else if (stage.historyWindows() > 0) notes.add(stage.historyWindows() + " s of history");
         if (stage.splittable()) notes.add("splittable");

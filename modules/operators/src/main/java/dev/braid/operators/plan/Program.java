@@ -1,8 +1,8 @@
 package dev.braid.operators.plan;
-import dev.braid.frame.Field;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.frame.Field;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

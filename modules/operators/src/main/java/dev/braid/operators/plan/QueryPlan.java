@@ -21,6 +21,9 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
                         : stage)
                 .toList();
         return new QueryPlan(
-                encodingVersion, output, narrowed, new QueryOptions(QueryOptions.RegionalFeeds.OFF, options.leaveOutAfterMillis()));
+                encodingVersion,
+                output,
+                narrowed,
+                new QueryOptions(QueryOptions.RegionalFeeds.OFF, options.leaveOutAfterMillis()));
     }
 }

@@ -41,7 +41,10 @@ public record Stage(
 
     /** The regions and sites whose rows can matter: those listed, or all if the list is null, less the exceptions. */
     public record Reach(
-            @Nullable List<String> regions, @Nullable List<String> sites, List<String> exceptRegions, List<String> exceptSites) {
+            @Nullable List<String> regions,
+            @Nullable List<String> sites,
+            List<String> exceptRegions,
+            List<String> exceptSites) {
         public static final Reach EVERYWHERE = new Reach(null, null);
 
         public Reach(@Nullable List<String> regions, @Nullable List<String> sites) {
@@ -57,7 +60,10 @@ public record Stage(
 
         Reach within(String region) {
             return new Reach(
-                    regions == null || regions.contains(region) ? List.of(region) : List.of(), sites, exceptRegions, exceptSites);
+                    regions == null || regions.contains(region) ? List.of(region) : List.of(),
+                    sites,
+                    exceptRegions,
+                    exceptSites);
         }
     }
 

@@ -85,6 +85,10 @@ public final class Source {
         stopping = true;
     }
 
+    public boolean isStopping() {
+        return stopping;
+    }
+
     public boolean finished() {
         return stopped && inFlight == 0 && backlog.isEmpty();
     }

@@ -3,7 +3,6 @@ package dev.braid.simulator.client;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
-import dev.braid.simulator.cluster.Geography;
 import dev.braid.wire.Windows;
 import java.util.random.RandomGenerator;
 
@@ -29,12 +28,14 @@ public record Traffic(long batchMillis, int mostRows, int prefixes) {
 
     Rows rows(StreamDefinition stream, long from, long until, RandomGenerator random) {
         var rows = new Rows(stream.schema());
-        boolean measurements = stream.name().equals(Geography.MEASUREMENTS);
+        boolean measurements = stream.schema().indexOf("rtt_us") >= 0;
         for (int left = measurements ? random.nextInt(mostRows + 1) : random.nextInt(30) / 29; left > 0; left--) {
             rows.longs(0).add(random.nextLong(from, until));
             int prefix = Math.min(random.nextInt(prefixes), random.nextInt(prefixes));
             if (measurements) addMeasurement(rows, prefix, Windows.of(from), random);
             else addRouteChange(rows, prefix, random);
+            for (int column = 0; column < stream.schema().size(); column++)
+                if (stream.schema().field(column).added()) rows.longs(column).add(random.nextInt(30));
         }
         return rows;
     }

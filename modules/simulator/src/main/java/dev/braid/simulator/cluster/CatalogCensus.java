@@ -31,10 +31,14 @@ public record CatalogCensus(Census census) {
                 .filter(version -> version.name().equals(query.name()))
                 .max(Comparator.comparingLong(Query::id))
                 .orElse(null);
+        if (query.isRegionalFeed() && (old == null || !old.isOpen())) return "regional feed started";
         if (old == null) return "query created";
         if (!old.isOpen()) return "query restored";
         if (!old.sql().equals(query.sql())) return "query replaced";
-        if (!old.leftOutSites().containsAll(query.leftOutSites())) return "query leaves a suspended site out";
+        if (!old.leftOutSites().containsAll(query.leftOutSites()))
+            return query.plan().options().leavesSitesOut()
+                    ? "impatient query leaves a site out"
+                    : "query leaves a suspended site out";
         return query.leftOutSites().containsAll(old.leftOutSites())
                 ? "query counts a new site"
                 : "query counts a resumed site";

@@ -72,26 +72,26 @@ final class MachineOperations {
         if (growing) return;
         growing = true;
         Site site = Geography.newSite(cluster.topology, client.random);
-        Location location = Objects.requireNonNull(site.location());
         cluster.startMachines(site);
-        String body =
-                "{\"name\": \"%s\", \"region\": \"%s\", \"location\": [%s, %s], \"streams\": [\"%s\"], \"consoles\": %s, \"nodes\": [%s]}"
-                        .formatted(
-                                site.name(),
-                                site.region(),
-                                location.latitude(),
-                                location.longitude(),
-                                String.join("\", \"", site.streams()),
-                                site.consoles(),
-                                site.nodes().stream()
-                                        .map(MachineOperations::json)
-                                        .collect(Collectors.joining(", ")));
         client.insist(
                 "add site",
                 "POST sites",
-                body,
+                json(site),
                 () -> cluster.topology.findSite(site.name()) != null,
                 () -> growing = false);
+    }
+
+    static String json(Site site) {
+        Location location = Objects.requireNonNull(site.location());
+        return "{\"name\": \"%s\", \"region\": \"%s\", \"location\": [%s, %s], \"streams\": [\"%s\"], \"consoles\": %s, \"nodes\": [%s]}"
+                .formatted(
+                        site.name(),
+                        site.region(),
+                        location.latitude(),
+                        location.longitude(),
+                        String.join("\", \"", site.streams()),
+                        site.consoles(),
+                        site.nodes().stream().map(MachineOperations::json).collect(Collectors.joining(", ")));
     }
 
     private static String json(Node node) {

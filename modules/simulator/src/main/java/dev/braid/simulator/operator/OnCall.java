@@ -24,6 +24,7 @@ public final class OnCall {
         operations.addAll(machines.all());
         operations.addAll(new QueryOperations(client).all());
         operations.addAll(new SiteOperations(client, sources).all());
+        operations.addAll(new StreamOperations(client, sources).all());
         operations.add(this::roll);
     }
 

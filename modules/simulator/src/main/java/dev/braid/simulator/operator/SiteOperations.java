@@ -30,7 +30,11 @@ final class SiteOperations {
     }
 
     List<Runnable> all() {
-        return List.of(() -> suspend(anySite()), this::isolateAndSuspend, this::loseProbesAndRelease);
+        return List.of(
+                () -> suspend(anySite()),
+                this::isolateAndSuspend,
+                this::isolateBesideImpatientQueries,
+                this::loseProbesAndRelease);
     }
 
     private Site anySite() {
@@ -51,6 +55,32 @@ final class SiteOperations {
         client.within(Duration.ofSeconds(4), () -> {
             suspend(site);
             client.within(Duration.ofSeconds(8), () -> {
+                LOG.info("undo isolate {}", site.name());
+                heal.run();
+            });
+        });
+    }
+
+    /** One query leaves the site out by itself, and another never reads it and is replaced during the cut. */
+    private void isolateBesideImpatientQueries() {
+        Site site = anySite();
+        String others = "CREATE OR REPLACE QUERY others AS SELECT region, %s AS n FROM pings WHERE site <> '"
+                + site.name() + "' GROUP BY region";
+        String impatient = """
+                CREATE OR REPLACE QUERY impatient WITH (leave_out_after = '5 s') AS
+                SELECT site, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '2' SECOND) GROUP BY site;
+                """;
+        client.request("create impatient queries", "POST queries", impatient + others.formatted("COUNT(*)"), _ -> {
+            Predicate<Machine> inside =
+                    machine -> cluster.siteOf(machine).name().equals(site.name());
+            LOG.info("isolate {}, to be left out", site.name());
+            Runnable heal = client.random.nextInt(4) == 0
+                    ? cluster.world.network().cutOneWay(inside, inside.negate())
+                    : cluster.world.network().cut(inside, inside.negate());
+            client.within(
+                    LONGEST_SUSPENSION,
+                    () -> client.request("replace query", "POST queries", others.formatted("MAX(rtt_us)")));
+            cluster.world.after(Duration.ofMillis(client.random.nextLong(5000, 16_000)), () -> {
                 LOG.info("undo isolate {}", site.name());
                 heal.run();
             });

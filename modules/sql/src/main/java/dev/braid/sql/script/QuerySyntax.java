@@ -1,9 +1,10 @@
 package dev.braid.sql.script;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Locale;
+
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryOptions.RegionalFeeds;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
 
 /** Reads the options between a query's name and its {@code AS}. */
 final class QuerySyntax {
@@ -36,7 +37,9 @@ final class QuerySyntax {
                 leaveOutAfterMillis = StreamSyntax.millis(in);
                 if (leaveOutAfterMillis < LEAST_SILENCE_MILLIS) throw key.at().refuse(name + " must be at least '5 s'");
             }
-            default -> throw key.at().refuse("unknown option " + key.describe() + "; there are regional_feeds and leave_out_after");
+            default ->
+                throw key.at()
+                        .refuse("unknown option " + key.describe() + "; there are regional_feeds and leave_out_after");
         }
         return name;
     }

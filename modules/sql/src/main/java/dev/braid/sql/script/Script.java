@@ -54,7 +54,7 @@ public final class Script {
         if (in.peek().is("SELECT") || in.peek().is("WITH"))
             throw in.peek().at().refuse("a query needs a name: write CREATE QUERY name AS before it");
         if (in.skip("ALTER")) return alteration();
- in.expect("CREATE");
+        in.expect("CREATE");
         boolean replace = in.skip("OR");
         if (replace) in.expect("REPLACE");
         if (Stream.of("STREAM", "QUERY", "VIEW", "TABLE", "FUNCTION").noneMatch(in.peek()::is))

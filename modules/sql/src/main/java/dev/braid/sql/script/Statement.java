@@ -1,9 +1,9 @@
 package dev.braid.sql.script;
-import dev.braid.frame.Field;
-import dev.braid.operators.plan.QueryOptions;
 
+import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.QueryOptions;
 
 /**
  * One {@code CREATE} or {@code ALTER} statement.
@@ -24,8 +24,8 @@ public record Statement(String name, Position at, String sql, boolean replace, B
     /** A {@code SELECT} that runs once a window. */
     public record Query(QueryOptions options, Select select) implements Body {}
 
- /** {@code ALTER STREAM … ADD COLUMN}. */
- public record AddedColumn(Field field) implements Body {}
+    /** {@code ALTER STREAM … ADD COLUMN}. */
+    public record AddedColumn(Field field) implements Body {}
 
     /** Fixed rows. */
     public record Table(Schema schema, Select values) implements Body {}

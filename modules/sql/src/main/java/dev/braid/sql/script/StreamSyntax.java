@@ -1,5 +1,4 @@
 package dev.braid.sql.script;
-import java.util.Set;
 
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
@@ -11,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -60,26 +60,25 @@ public final class StreamSyntax {
 
     private static List<Field> columns(Tokens in, boolean ofStream) {
         var seen = new HashSet<String>();
-return in.list(() -> column(in, ofStream, seen));
-}
+        return in.list(() -> column(in, ofStream, seen));
+    }
 
-private static Field column(Tokens in, boolean ofStream, Set<String> seen) {
-            Token name = in.name("a column's name");
-            String folded = name.text().toLowerCase(Locale.ROOT);
-            if (ofStream && StreamDefinition.IMPLICIT_COLUMNS.contains(folded))
-                throw name.at().refuse("every stream already has the columns source, site and region");
-            if (ofStream && (folded.equals("window_start") || folded.equals("window_end")))
-                throw name.at().refuse("the name " + folded + " is kept for windows");
-            if (folded.isEmpty() || folded.length() > 128)
-                throw name.at().refuse("a column's name has 1 to 128 characters");
-            if (!seen.add(folded)) throw name.at().refuse("there is already a column " + name.text());
-            if (seen.size() > MAX_COLUMNS) throw name.at().refuse("at most " + MAX_COLUMNS + " columns are allowed");
-            Type type = type(in);
-            boolean required = in.skip("NOT");
-            if (required) in.expect("NULL");
-            else in.skip("NULL");
-            return new Field(name.text(), type, !required);
-
+    private static Field column(Tokens in, boolean ofStream, Set<String> seen) {
+        Token name = in.name("a column's name");
+        String folded = name.text().toLowerCase(Locale.ROOT);
+        if (ofStream && StreamDefinition.IMPLICIT_COLUMNS.contains(folded))
+            throw name.at().refuse("every stream already has the columns source, site and region");
+        if (ofStream && (folded.equals("window_start") || folded.equals("window_end")))
+            throw name.at().refuse("the name " + folded + " is kept for windows");
+        if (folded.isEmpty() || folded.length() > 128)
+            throw name.at().refuse("a column's name has 1 to 128 characters");
+        if (!seen.add(folded)) throw name.at().refuse("there is already a column " + name.text());
+        if (seen.size() > MAX_COLUMNS) throw name.at().refuse("at most " + MAX_COLUMNS + " columns are allowed");
+        Type type = type(in);
+        boolean required = in.skip("NOT");
+        if (required) in.expect("NULL");
+        else in.skip("NULL");
+        return new Field(name.text(), type, !required);
     }
 
     private static Type type(Tokens in) {

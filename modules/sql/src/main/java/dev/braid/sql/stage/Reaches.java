@@ -1,5 +1,4 @@
 package dev.braid.sql.stage;
-import java.util.Objects;
 
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
@@ -9,6 +8,7 @@ import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +54,12 @@ final class Reaches {
     /** Values of the column for which the condition holds in every row. */
     private static List<String> holding(int column, Expr condition) {
         if (Exprs.is(condition, Op.OR))
-            return Exprs.args(condition).stream().flatMap(arg -> holding(column, arg).stream()).toList();
-        return Exprs.is(condition, Op.AND) ? List.of() : Objects.requireNonNullElse(passing(column, condition), List.of());
+            return Exprs.args(condition).stream()
+                    .flatMap(arg -> holding(column, arg).stream())
+                    .toList();
+        return Exprs.is(condition, Op.AND)
+                ? List.of()
+                : Objects.requireNonNullElse(passing(column, condition), List.of());
     }
 
     /** The only values of the column for which the condition can hold, or null if there is no such list. */
