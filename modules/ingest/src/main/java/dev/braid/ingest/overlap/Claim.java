@@ -12,7 +12,7 @@ public enum Claim {
     MERGED,
     /** It held the batch first, and has restarted since, so it can't tell whether it confirmed it. */
     FORGOTTEN,
-    /** Like {@link #MERGED}, by a member that started on an empty log, and so may well have lost a disk. */
+    /** Like {@link #MERGED}, by a member that started on an empty or damaged log, and so may well have lost a disk. */
     WIPED,
     /** It has voted for a seal with the batch, or has lost track of it without a restart. */
     SUSPECTED,

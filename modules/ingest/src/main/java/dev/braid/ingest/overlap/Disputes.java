@@ -351,7 +351,7 @@ public final class Disputes {
     }
 
     private Claim merged() {
-        return store.startedEmpty() ? Claim.WIPED : Claim.MERGED;
+        return store.startedWithLoss() ? Claim.WIPED : Claim.MERGED;
     }
 
     private boolean hasLost(Label batch) {

@@ -23,18 +23,10 @@ public enum Verdict {
             low = mayHaveCounted(onLow);
             high = mayHaveCounted(onHigh);
         }
-        if (low
-                && high
-                && onLow.size() == MEMBERS
-                && !onLow.contains(Claim.CONFIRMED)
-                && !onLow.contains(Claim.WIPED)
-                && !onHigh.contains(Claim.WIPED)) {
-            // It takes a lost disk for both to be possible. With no sign of one, the batch that two held first wins.
-            boolean lowFirst = Collections.frequency(onLow, Claim.FORGOTTEN) >= 2;
-            boolean highFirst = Collections.frequency(onHigh, Claim.FORGOTTEN) >= 2;
-            if (lowFirst != highFirst) return lowFirst ? HIGH_LOSES : LOW_LOSES;
-            if (!onLow.contains(Claim.SUSPECTED) && !onHigh.contains(Claim.SUSPECTED)) return HIGH_LOSES;
-        }
+        // It takes a lost disk for both to be possible. With no sign of one, only a batch that two held first can
+        // count.
+        if (low && high && onLow.size() == MEMBERS && isAtMostForgotten(onLow) && isAtMostForgotten(onHigh))
+            return unsure(onHigh) >= 2 ? LOW_LOSES : HIGH_LOSES;
         return !high ? HIGH_LOSES : low ? NEITHER_LOSES : LOW_LOSES;
     }
 
@@ -44,6 +36,10 @@ public enum Verdict {
         int merged = Collections.frequency(claims, Claim.MERGED) + Collections.frequency(claims, Claim.WIPED);
         // Only one disk may have been lost.
         return unheard + unsure(claims) + Math.min(merged, 1) >= 2 || (merged <= 1 && !claims.contains(Claim.NONE));
+    }
+
+    private static boolean isAtMostForgotten(List<Claim> claims) {
+        return Collections.max(claims).compareTo(Claim.FORGOTTEN) <= 0;
     }
 
     private static int unsure(List<Claim> claims) {

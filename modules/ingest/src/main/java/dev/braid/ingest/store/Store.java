@@ -53,7 +53,7 @@ public final class Store {
     private final Metrics.Counter damage;
     private final long firstSegmentOfRun;
     private final int firstPositionOfRun;
-    private final boolean startedEmpty;
+    private final boolean startedWithLoss;
     private Progress progress = Progress.NONE;
     private long cachedBytes;
     private long liveFromWindow;
@@ -69,7 +69,7 @@ public final class Store {
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
         String directory = "ingest/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
         for (String name : disk.list(directory)) segments.add(Segment.load(disk, name));
-        startedEmpty = segments.isEmpty();
+        startedWithLoss = segments.isEmpty() || segments.stream().anyMatch(segment -> segment.damagedSpans > 0);
         if (segments.isEmpty() || segments.getLast().finished) {
             long number = segments.isEmpty() ? 0 : segments.getLast().number + 1;
             segments.add(Segment.create(
@@ -92,8 +92,9 @@ public final class Store {
         return unsyncedAtStart == 0 && log.reached(1);
     }
 
-    public boolean startedEmpty() {
-        return startedEmpty;
+    /** Whether the log was found empty or damaged. An old one looks sound. */
+    public boolean startedWithLoss() {
+        return startedWithLoss;
     }
 
     public boolean isFromThisRun(Entry entry) {
