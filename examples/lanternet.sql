@@ -13,7 +13,8 @@ CREATE STREAM route_changes (
   prefix     CIDR NOT NULL,
   kind       VARCHAR NOT NULL,  -- 'announce' or 'withdraw'
   origin_as  BIGINT,
-  as_path    VARCHAR
+  as_path    VARCHAR,
+  peer       VARCHAR            -- the session that told of it; may be left out
 );
 
 -- The plausible measurements, each with its target's /24 (IPv4) or /48 (IPv6).

@@ -1,13 +1,19 @@
 -- Needs lanternet.sql. The networks that lose the most packets.
 
--- The routing table: each prefix whose newest change since the query was first created is an announcement.
+-- The routing table: each prefix that some peer announces, with the origin that most of them name.
+-- It knows the changes since the query was first created.
 CREATE VIEW routes AS
 WITH changes AS (
-  SELECT ts, prefix, kind, origin_as FROM route_changes
+  SELECT ts, prefix, peer, kind, origin_as FROM route_changes
+), origins AS (
+  SELECT prefix, origin_as, COUNT(*) AS peers
+  FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix, peer))
+  WHERE kind = 'announce'
+  GROUP BY prefix, origin_as
 )
-SELECT prefix, origin_as
-FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix))
-WHERE kind = 'announce';
+SELECT prefix, ARG_MAX(origin_as, peers) AS origin_as
+FROM origins
+GROUP BY prefix;
 
 -- Routes longer than /24 or /48 are hardly ever accepted, so the sites can count by prefix before the lookup.
 CREATE QUERY loss_by_origin AS

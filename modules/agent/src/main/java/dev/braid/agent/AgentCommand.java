@@ -1,17 +1,18 @@
 package dev.braid.agent;
 
 import dev.braid.agent.formats.Format;
+import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextInput;
 import dev.braid.client.BatchSender;
 import dev.braid.client.Nodes;
 import dev.braid.client.RowValues;
+import dev.braid.client.SendSchedule;
 import dev.braid.client.StreamWriter;
-import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -43,7 +44,7 @@ public final class AgentCommand implements Tool {
             paramLabel = "INPUT",
             defaultValue = STANDARD_INPUT,
             description =
-                    "Files, which are replayed; - for standard input (the default); or a RIS Live wss:// address.")
+                    "Files, which are replayed; - for standard input (the default); or the wss:// address of RIS Live or RIPE Atlas.")
     List<String> inputs;
 
     @Option(names = "--print", description = "Print the rows, one JSON object a line, instead of sending them.")
@@ -80,67 +81,91 @@ public final class AgentCommand implements Tool {
             description = "How many times faster than recorded files are replayed.")
     double speed;
 
-    @Option(names = "--subscribe", defaultValue = "{\"type\": \"UPDATE\"}", description = "RIS Live's filter, as JSON.")
-    String risFilter;
+    @Option(
+            names = "--failover-ms",
+            defaultValue = "" + BatchSender.DEFAULT_FAILOVER_MILLIS,
+            description = "Within this time a second node gets a batch that has no receipt. Default: ${DEFAULT-VALUE}.")
+    int failoverMillis;
 
     private final Progress progress = new Progress(this::log);
 
+    /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (!(speed > 0)) throw new MalformedException("--speed must be above 0");
+        if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
+            throw new MalformedException("--failover-ms must be from 1 to 5000");
         if (print) print();
         else send();
-        return 0;
+        return progress.everyRowCounts() ? 0 : 1;
     }
 
     private void print() throws IOException, InterruptedException {
-        var rows = new Rows(input.schema());
-        PrintWriter out = spec.commandLine().getOut();
-        for (String name : inputs)
-            read(name, values -> {
-                RowValues.append(rows, stamped(values));
-                out.println(new String(JsonRows.object(rows, 0), StandardCharsets.UTF_8));
-                rows.truncate(0);
-            });
+        Schema schema = input.schema();
+        var printer = new RowPrinter(new RowLayout(schema, input.key), spec.commandLine().getOut());
+        var changes = new RouteChanges(schema.equals(RouteChanges.SCHEMA));
+        for (String name : inputs) read(name, input.newFormat(schema, changes, true), printer, _ -> {});
     }
 
     private void send() throws IOException, InterruptedException {
         String name = source != null ? source : InetAddress.getLocalHost().getHostName() + "-" + input.format;
-        var sender = new BatchSender(nodes(), site, input.stream(), input.schema());
+        Nodes reached = nodes();
+        Schema schema = input.schema();
+        // A stream's columns never change, so one that was made without a peer stays so.
+        if (schema.equals(RouteChanges.SCHEMA) && !sender(reached, schema).columnsMatch(name, progress::delayed))
+            schema = RouteChanges.WITHOUT_PEER;
+        var layout = new RowLayout(schema, input.key);
+        var changes = new RouteChanges(schema.equals(RouteChanges.SCHEMA));
         Path directory = spool.resolve(URLEncoder.encode(
                 input.stream() + " " + name + " " + nodes.getFirst().getAuthority(), StandardCharsets.UTF_8));
-        try (var writer = new StreamWriter(sender, name, input.schema(), directory, progress)) {
+        try (var writer =
+                new StreamWriter(sender(reached, schema), name, schema, directory, progress.listener(schema))) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
-            for (String each : inputs) send(each, writer);
+            for (String each : inputs) send(each, input.newFormat(schema, changes, false), layout, writer);
         } finally {
             log(progress.summary());
         }
     }
 
-    private void send(String name, StreamWriter writer) throws IOException, InterruptedException {
-        Format.Sink live = values -> {
-            writer.add(values.subList(1, values.size()).toArray());
+    private BatchSender sender(Nodes reached, Schema schema) {
+        return new BatchSender(reached, site, input.stream(), schema, failoverMillis);
+    }
+
+    private void send(String name, Format format, RowLayout layout, StreamWriter writer)
+            throws IOException, InterruptedException {
+        Format.Sink now = values -> {
+            writer.addRow(values.subList(1, layout.schema().size()), layout.source(values), layout.key(values));
             progress.rowSent();
         };
-        if (name.equals(STANDARD_INPUT) || isSocket(name) || !Files.isRegularFile(Path.of(name))) {
-            read(name, live);
+        if (isLive(name)) {
+            read(name, format, now, connected -> {
+                if (connected) writer.resume();
+                else writer.pause();
+            });
             return;
         }
-        var replay = new Replay(live, speed);
-        var checked = new Rows(input.schema());
-        read(name, values -> {
+        var replay = new Replay(now, speed);
+        var checked = new Rows(layout.schema());
+        Format.Sink checking = values -> {
             // Checked before it is held back, while its line is still known.
-            RowValues.append(checked, stamped(values));
+            if (values.getFirst() == null) values.set(0, System.currentTimeMillis());
+            RowValues.append(checked, layout.columns(values));
             checked.truncate(0);
             replay.row(values);
-        });
+        };
+        read(name, format, checking, _ -> {});
         replay.finish();
     }
 
-    private void read(String name, Format.Sink sink) throws IOException, InterruptedException {
-        if (isSocket(name)) new RisSocket(URI.create(name), risFilter, this::log).follow(input.newFormat(print), sink);
-        else if (name.equals(STANDARD_INPUT)) TextInput.read("standard input", System.in, input.newFormat(print), sink);
-        else TextInput.read(name, progress.watch(Path.of(name)), input.newFormat(print), sink);
+    private void read(String name, Format format, Format.Sink rows, LiveSocket.Coverage coverage)
+            throws IOException, InterruptedException {
+        String shown = name.equals(STANDARD_INPUT) ? "standard input" : isSocket(name) ? "a message" : name;
+        Format.Sink sink = progress.reporting(shown, isLive(name), rows);
+        if (isSocket(name))
+            new LiveSocket(URI.create(name), input.dialect(), LiveSocket.PING_INTERVAL, this::log)
+                    .follow(format, sink, coverage);
+        else
+            TextInput.read(shown, name.equals(STANDARD_INPUT) ? System.in : progress.watch(Path.of(name)), format, sink);
     }
 
     private Nodes nodes() throws IOException {
@@ -156,16 +181,16 @@ public final class AgentCommand implements Tool {
         }
     }
 
-    private static List<@Nullable Object> stamped(List<@Nullable Object> values) {
-        if (values.getFirst() == null) values.set(0, System.currentTimeMillis());
-        return values;
+    private static boolean isLive(String name) {
+        return name.equals(STANDARD_INPUT) || isSocket(name) || !Files.isRegularFile(Path.of(name));
     }
 
     private static boolean isSocket(String name) {
         return name.startsWith("ws://") || name.startsWith("wss://");
     }
 
+    /** Messages quote the input, whose control characters could forge a line. */
     private void log(String message) {
-        spec.commandLine().getErr().println("braid agent: " + message);
+        spec.commandLine().getErr().println("braid agent: " + message.replaceAll("\\p{Cc}", " "));
     }
 }

@@ -14,6 +14,8 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -51,11 +53,24 @@ final class InputOptions {
     @Option(names = "--with-table", description = "Announce the routes of a bgpdump table snapshot.")
     boolean withTable;
 
+    @Option(
+            names = "--key",
+            split = ",",
+            paramLabel = "COLUMN",
+            description = "Keeps the order of rows that agree in these columns. Default: prefix and peer, if there are such.")
+    List<String> key = new ArrayList<>();
+
+    @Option(names = "--subscribe", description = "The filter of a live feed, as JSON. Default: everything.")
+    @Nullable
+    String filter;
+
     String stream() {
         return stream != null ? stream : isRouting() ? RouteChanges.STREAM : Measurements.STREAM;
     }
 
     Schema schema() {
+        if (isRouting() && columns != null && RouteChanges.WITHOUT_PEER.encodesLike(columns))
+            return RouteChanges.WITHOUT_PEER;
         if (!format.equals("jsonl") && !format.equals("csv"))
             return isRouting() ? RouteChanges.SCHEMA : Measurements.SCHEMA;
         if (columns == null && stream().equals(Measurements.STREAM)) return Measurements.SCHEMA;
@@ -67,18 +82,26 @@ final class InputOptions {
         return schema;
     }
 
-    Format newFormat(boolean keepsTimes) {
+    Format newFormat(Schema schema, RouteChanges changes, boolean keepsTimes) {
         var values = new TextValues(timePattern, zone, keepsTimes);
         return switch (format) {
             case "atlas" -> new AtlasPings(values);
-            case "ris-live" -> new RisLive(values);
-            case "bgpdump" -> new BgpDump(values, withTable);
+            case "ris-live" -> new RisLive(values, changes);
+            case "bgpdump" -> new BgpDump(values, changes, withTable);
             case "fping" -> new Fping(values);
-            case "jsonl" -> new JsonLines(schema(), values);
-            case "csv" -> new Csv(schema(), values);
+            case "jsonl" -> new JsonLines(RowPrinter.withSource(schema), values);
+            case "csv" -> new Csv(RowPrinter.withSource(schema), values);
             default ->
                 throw new MalformedException(
                         "--format must be atlas, ris-live, bgpdump, fping, jsonl or csv, not " + format);
+        };
+    }
+
+    LiveSocket.Dialect dialect() {
+        return switch (format) {
+            case "ris-live" -> LiveSocket.Dialect.ris(filter);
+            case "atlas" -> LiveSocket.Dialect.atlas(filter);
+            default -> throw new MalformedException("only ris-live and atlas can be read from a WebSocket");
         };
     }
 

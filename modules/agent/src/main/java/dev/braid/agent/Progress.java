@@ -1,27 +1,39 @@
 package dev.braid.agent;
 
+import dev.braid.agent.formats.Format;
 import dev.braid.client.Receipt;
 import dev.braid.client.StreamWriter;
 import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the user how sending goes: every five seconds, and at the end. */
-final class Progress implements StreamWriter.Listener {
+final class Progress {
     private static final long EVERY_NANOS = 5_000_000_000L;
+    private static final int MOST_UNPACED_NOTICES = 20;
 
     private final Consumer<String> log;
     private final AtomicLong read = new AtomicLong();
     private long saved;
-    private long lateBatches;
+    private long late;
+    private long skipped;
+    private long notices;
+    private long noticedAt;
     private long rejected;
     private long reportedAt = System.nanoTime();
     private volatile Supplier<String> place = () -> "";
@@ -49,18 +61,82 @@ final class Progress implements StreamWriter.Listener {
         read.incrementAndGet();
     }
 
-    @Override
-    public synchronized void saved(Batch batch, Receipt receipt) {
+    /** Passes rows on, and reports what else a format finds. */
+    Format.Sink reporting(String input, boolean live, Format.Sink rows) {
+        return new Format.Sink() {
+            @Override
+            public void row(List<@Nullable Object> values) throws IOException {
+                rows.row(values);
+            }
+
+            @Override
+            public boolean isLive() {
+                return live;
+            }
+
+            @Override
+            public void bad(MalformedException cause) {
+                if (!live) throw cause;
+                skip(input + ": " + cause.getMessage());
+            }
+
+            @Override
+            public void remark(String message) {
+                notice(message);
+            }
+        };
+    }
+
+    StreamWriter.Listener listener(Schema schema) {
+        return new StreamWriter.Listener() {
+            @Override
+            public void saved(Batch batch, Receipt receipt) {
+                count(receipt, lateRows(batch, schema, receipt));
+            }
+
+            @Override
+            public void delayed(IOException cause) {
+                Progress.this.delayed(cause);
+            }
+        };
+    }
+
+    synchronized boolean everyRowCounts() {
+        return skipped == 0 && rejected == 0 && late == 0;
+    }
+
+    private synchronized void skip(String cause) {
+        skipped++;
+        notice("skipped " + cause);
+    }
+
+    /** An input in the wrong format must not flood the log. */
+    private synchronized void notice(String message) {
+        if (++notices > MOST_UNPACED_NOTICES && System.nanoTime() - noticedAt < EVERY_NANOS) return;
+        noticedAt = System.nanoTime();
+        log.accept(message);
+    }
+
+    private static long lateRows(Batch batch, Schema schema, Receipt receipt) {
+        if (receipt.lateWindows().isEmpty()) return 0;
+        var rows = new Rows(schema);
+        batch.appendTo(rows);
+        return IntStream.range(0, rows.size())
+                .filter(row ->
+                        receipt.lateWindows().contains(Windows.of(rows.longs(0).get(row))))
+                .count();
+    }
+
+    private synchronized void count(Receipt receipt, long lateRows) {
         saved += receipt.saved();
-        if (batch.rowCount() > 0 && !receipt.lateWindows().isEmpty()) lateBatches++;
+        late += lateRows;
         if (rejected == 0 && !receipt.rejected().isEmpty())
             log.accept("a row was rejected: " + receipt.rejected().getFirst());
         rejected += receipt.rejected().size();
         reportIfDue(this::summary);
     }
 
-    @Override
-    public synchronized void delayed(IOException cause) {
+    synchronized void delayed(IOException cause) {
         String reason = cause instanceof SSLHandshakeException && cause.getCause() instanceof CertificateException
                 ? "a node's certificate is not trusted; it must be current, name that host, and be signed by one in --ca"
                 : cause.getMessage();
@@ -69,7 +145,7 @@ final class Progress implements StreamWriter.Listener {
 
     synchronized String summary() {
         return read + " rows sent, " + saved + " saved" + (rejected == 0 ? "" : ", " + rejected + " rejected")
-                + (lateBatches == 0 ? "" : ", " + lateBatches + " batches late") + place.get();
+                + (late == 0 ? "" : ", " + late + " late") + (skipped == 0 ? "" : ", " + skipped + " records skipped") + place.get();
     }
 
     private void reportIfDue(Supplier<String> report) {

@@ -34,8 +34,9 @@ public final class BatchSender {
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
             throw new IllegalArgumentException("the failover time must be from 1 to 5,000 ms");
         this.schema = schema;
-        endpoint = new IngestEndpoint(nodes, site, stream, schema, failoverMillis);
-        relayed = new SourceQueue(endpoint, MOST_RELAYED_IN_FLIGHT, false);
+        endpoint = new IngestEndpoint(nodes, site, stream, schema, failoverMillis, false);
+        relayed = new SourceQueue(
+                new IngestEndpoint(nodes, site, stream, schema, failoverMillis, true), MOST_RELAYED_IN_FLIGHT);
     }
 
     /**
@@ -53,7 +54,7 @@ public final class BatchSender {
     public boolean columnsMatch(String source, Consumer<IOException> trouble)
             throws RefusedException, InterruptedException {
         try {
-            relay(Batch.of(source, 0, 1, true, new Rows(schema)), trouble);
+            send(Batch.of(source, 0, 1, true, new Rows(schema)), trouble);
             return true;
         } catch (RefusedException refusal) {
             if (!refusal.blamesContent()) throw refusal;
@@ -61,14 +62,14 @@ public final class BatchSender {
         }
     }
 
-    /** For sources that send too seldom to learn by themselves which node is well. */
+    /** Sends a batch's rows as a one-off, which overlaps nothing and whose source is never awaited. All share one queue. */
     Receipt relay(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
         return relayed.send(batch, trouble);
     }
 
     private synchronized SourceQueue queueOf(String source) {
         SourceQueue queue =
-                bySource.computeIfAbsent(source, _ -> new SourceQueue(endpoint, SendSchedule.MOST_IN_FLIGHT, true));
+                bySource.computeIfAbsent(source, _ -> new SourceQueue(endpoint, SendSchedule.MOST_IN_FLIGHT));
         if (bySource.size() > MOST_REMEMBERED_SOURCES)
             bySource.remove(bySource.keySet().iterator().next());
         return queue;

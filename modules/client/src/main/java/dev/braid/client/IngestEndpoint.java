@@ -1,7 +1,10 @@
 package dev.braid.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.braid.frame.Batch;
+import dev.braid.frame.JsonRows;
+import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,11 +26,15 @@ final class IngestEndpoint {
 
     final Nodes nodes;
     final int failoverMillis;
+    final boolean oneOffs;
+    private final Schema schema;
     private final String path;
     private final String columns;
 
-    IngestEndpoint(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis) {
+    IngestEndpoint(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis, boolean oneOffs) {
         this.nodes = nodes;
+        this.schema = schema;
+        this.oneOffs = oneOffs;
         this.failoverMillis = failoverMillis;
         path = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/batches"
                 + (site == null ? "" : "?site=" + URLEncoder.encode(site, StandardCharsets.UTF_8));
@@ -39,12 +46,12 @@ final class IngestEndpoint {
         long retryAfterMillis = 0;
         try {
             HttpURLConnection connection = nodes.open(node, path);
-            connection.setRequestProperty("Content-Type", "application/vnd.braid.batch");
+            connection.setRequestProperty("Content-Type", oneOffs ? "application/json" : "application/vnd.braid.batch");
             connection.setRequestProperty("Braid-Columns", columns);
             // With one address there is no second node to promise.
             if (nodes.count() > 1) connection.setRequestProperty("Braid-Failover-Ms", String.valueOf(failoverMillis));
             connection.setDoOutput(true);
-            connection.getOutputStream().write(batch.bytes());
+            connection.getOutputStream().write(oneOffs ? asOneOff(batch) : batch.bytes());
             overloaded = connection.getResponseCode() == 429;
             retryAfterMillis = RetryAfter.millis(connection.getHeaderField("Retry-After"));
             try (InputStream body = Replies.bodyOf(connection)) {
@@ -70,6 +77,15 @@ final class IngestEndpoint {
         } catch (IOException | IllegalArgumentException _) {
             return false;
         }
+    }
+
+    private byte[] asOneOff(Batch batch) throws IOException {
+        var rows = new Rows(schema);
+        batch.appendTo(rows);
+        return Replies.JSON.writeValueAsBytes(Replies.JSON
+                .createObjectNode()
+                .put("source", batch.source())
+                .putRawValue("rows", new RawValue(new String(JsonRows.array(rows), StandardCharsets.UTF_8))));
     }
 
     private static Outcome saved(JsonNode reply) throws IOException {

@@ -23,6 +23,7 @@ final class OpenBatches {
 
     private final String source;
     private final Schema schema;
+    private final int jsonBytesPerRow;
     private final Rows own;
     private final Map<String, Rows> relayed = new LinkedHashMap<>();
     private final Map<Object, Long> newestOfKey = new HashMap<>();
@@ -35,6 +36,7 @@ final class OpenBatches {
         this.source = source;
         this.schema = schema;
         own = new Rows(schema);
+        jsonBytesPerRow = schema.describe().length();
     }
 
     long from() {
@@ -59,18 +61,17 @@ final class OpenBatches {
         from = present = needed = millis;
     }
 
-    /** A relayed source's rows share one millisecond, which leaves the rest of its time to other writers. */
     void add(
             long nowMillis, List<? extends @Nullable Object> values, @Nullable String rowSource, @Nullable Object key) {
         boolean isOwn = rowSource == null || rowSource.equals(source);
         if (rowSource != null && (rowSource.isEmpty() || rowSource.length() > MOST_SOURCE_LENGTH))
             throw new MalformedException("source must have from 1 to " + MOST_SOURCE_LENGTH + " characters");
-        if (rowSource != null && rowSource.chars().anyMatch(Character::isISOControl))
-            throw new MalformedException("source has a control character");
+        if (rowSource != null && rowSource.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE))
+            throw new MalformedException("source has a control character, or is not valid Unicode");
         Rows known = isOwn ? own : relayed.get(rowSource);
         Rows rows = known != null ? known : new Rows(schema);
         present = Math.clamp(nowMillis, present, Math.max(present, from + 60_000));
-        long stamp = isOwn || known == null ? present : rows.longs(0).get(0);
+        long stamp = present;
         if (key != null && newestOfKey.get(key) instanceof Long before) stamp = Math.max(stamp, before + 1);
         var row = new ArrayList<@Nullable Object>(values.size() + 1);
         row.add(stamp);
@@ -79,19 +80,14 @@ final class OpenBatches {
         if (known == null && rowSource != null) relayed.put(rowSource, rows);
         if (key != null) newestOfKey.put(key, stamp);
         needed = Math.max(needed, stamp + 1);
+        if (!isOwn) bytes += jsonBytesPerRow;
         for (Object value : row) bytes += value instanceof CharSequence text ? 17 + 3L * text.length() : 17;
     }
 
-    /** The writer's own batch comes last. A relayed one is its source's last, so that the site waits only for the writer. */
+    /** The writer's own batch comes last. */
     List<Batch> cut(long until, boolean last) {
         var batches = new ArrayList<Batch>();
-        relayed.forEach((name, rows) -> {
-            long first = rows.longs(0).get(0);
-            long newest = first;
-            for (int row = 1; row < rows.size(); row++)
-                newest = Math.max(newest, rows.longs(0).get(row));
-            batches.add(Batch.of(name, first, newest + 1, true, rows));
-        });
+        relayed.forEach((name, rows) -> batches.add(Batch.of(name, from, until, true, rows)));
         batches.add(Batch.of(source, from, until, last, own));
         own.truncate(0);
         relayed.clear();

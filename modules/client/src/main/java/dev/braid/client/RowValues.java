@@ -79,7 +79,7 @@ public final class RowValues {
         if (text.length() > RowRules.MAX_TEXT_LENGTH)
             throw new MalformedException("the text is longer than " + RowRules.MAX_TEXT_LENGTH + " characters");
         if (!StandardCharsets.UTF_8.newEncoder().canEncode(text))
-            throw new MalformedException("the text has half of a surrogate pair");
+            throw new MalformedException("the text is not valid Unicode: it has bad bytes or half of a surrogate pair");
         return text;
     }
 

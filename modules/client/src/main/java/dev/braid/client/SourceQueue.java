@@ -41,7 +41,6 @@ final class SourceQueue {
     }
 
     private final IngestEndpoint endpoint;
-    private final boolean followsReceipts;
     private final ReentrantLock lock = new ReentrantLock();
     private final SendSchedule<URI, Delivery> schedule;
 
@@ -50,9 +49,8 @@ final class SourceQueue {
 
     private long nextTrioCheckMillis = Long.MIN_VALUE;
 
-    SourceQueue(IngestEndpoint endpoint, int mostInFlight, boolean followsReceipts) {
+    SourceQueue(IngestEndpoint endpoint, int mostInFlight) {
         this.endpoint = endpoint;
-        this.followsReceipts = followsReceipts;
         schedule = new SendSchedule<>(
                 endpoint.nodes.addresses(),
                 mostInFlight,
@@ -110,7 +108,7 @@ final class SourceQueue {
                 case Outcome.Saved(Receipt receipt, List<String> trio) -> {
                     schedule.saved(offer, nowMillis());
                     if (delivery.receipt == null) delivery.receipt = receipt;
-                    if (followsReceipts && !trio.isEmpty() && nowMillis() >= nextTrioCheckMillis) {
+                    if (!endpoint.oneOffs && !trio.isEmpty() && nowMillis() >= nextTrioCheckMillis) {
                         nextTrioCheckMillis = nowMillis() + TRIO_CHECK_MILLIS;
                         Thread.startVirtualThread(() -> moveTo(trio));
                     }

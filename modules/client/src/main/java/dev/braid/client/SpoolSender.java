@@ -1,8 +1,6 @@
 package dev.braid.client;
 
 import dev.braid.frame.Batch;
-import dev.braid.frame.Rows;
-import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,10 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a spool's files, the oldest first and a few at a time, and takes each out once it is saved or can never be. */
 final class SpoolSender implements AutoCloseable {
-    private static final int MOST_SHIFTS = 20;
-
     private final Spool spool;
-    private final Schema schema;
     private final BatchSender sender;
     private final StreamWriter.Listener listener;
     private final Runnable onChange;
@@ -28,9 +23,8 @@ final class SpoolSender implements AutoCloseable {
     private volatile @Nullable IOException failure;
 
     /** @param onChange runs whenever a file is settled or sending stops */
-    SpoolSender(Spool spool, Schema schema, BatchSender sender, StreamWriter.Listener listener, Runnable onChange) {
+    SpoolSender(Spool spool, BatchSender sender, StreamWriter.Listener listener, Runnable onChange) {
         this.spool = spool;
-        this.schema = schema;
         this.sender = sender;
         this.listener = listener;
         this.onChange = onChange;
@@ -133,28 +127,14 @@ final class SpoolSender implements AutoCloseable {
         return worst;
     }
 
-    /**
-     * Another writer may relay the same source in the same millisecond, and then this batch moves on by one. A later run
-     * takes the same steps, so it can't save the rows twice.
-     */
-    private @Nullable RefusedException relay(Batch first) throws InterruptedException {
-        for (int shift = 0; ; shift++) {
-            Batch batch = shift == 0 ? first : shifted(first, shift);
-            try {
-                Receipt receipt = sender.relay(batch, this::delayed);
-                tell(() -> listener.saved(batch, receipt));
-                return null;
-            } catch (RefusedException refusal) {
-                if (refusal.status() != 409 || shift == MOST_SHIFTS) return refusal;
-            }
+    private @Nullable RefusedException relay(Batch batch) throws InterruptedException {
+        try {
+            Receipt receipt = sender.relay(batch, this::delayed);
+            tell(() -> listener.saved(batch, receipt));
+            return null;
+        } catch (RefusedException refusal) {
+            return refusal;
         }
-    }
-
-    private Batch shifted(Batch batch, int millis) {
-        var rows = new Rows(schema);
-        batch.appendTo(rows);
-        for (int row = 0; row < rows.size(); row++) rows.longs(0).values()[row] += millis;
-        return Batch.of(batch.source(), batch.from() + millis, batch.until() + millis, true, rows);
     }
 
     private void delayed(IOException cause) {

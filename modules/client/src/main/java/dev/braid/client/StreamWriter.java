@@ -69,7 +69,7 @@ public final class StreamWriter implements AutoCloseable {
         this.clock = clock;
         spool = new Spool(spoolDirectory, schema);
         open = new OpenBatches(source, schema);
-        spoolSender = new SpoolSender(spool, schema, sender, listener, this::wake);
+        spoolSender = new SpoolSender(spool, sender, listener, this::wake);
         try {
             long covered = spool.coveredUntil();
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);

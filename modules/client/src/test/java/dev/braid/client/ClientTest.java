@@ -71,9 +71,9 @@ class ClientTest {
     }
 
     private void save(HttpExchange exchange) throws IOException {
-        Batch batch = new BatchParser(SCHEMA)
-                .binary(exchange.getRequestBody().readAllBytes())
-                .batch();
+        byte[] body = exchange.getRequestBody().readAllBytes();
+        var parser = new BatchParser(SCHEMA);
+        Batch batch = (body[0] == '{' ? parser.json(body, 0, body.length, -1) : parser.binary(body)).batch();
         remember(batch);
         reply(exchange, 200, "{\"saved\": " + batch.rowCount() + ", \"late_windows\": []}");
     }
@@ -199,14 +199,7 @@ class ClientTest {
 
     @Test
     void relayedRowsKeepTheirSourcesAndAreSavedBeforeTheirTimeIsCovered() throws Exception {
-        var taken = new AtomicLong();
-        try (var writer = writer(node(exchange -> {
-            Batch batch = Batch.decode(exchange.getRequestBody().readAllBytes());
-            if (batch.source().equals("p7")) taken.compareAndSet(0, batch.from());
-            boolean overlaps = batch.source().equals("p7") && batch.from() == taken.get();
-            if (!overlaps) remember(batch);
-            reply(exchange, overlaps ? 409 : 200, "{\"saved\": 0}");
-        }))) {
+        try (var writer = writer(node(this::save))) {
             for (int i = 0; i < 100; i++) writer.addRow(List.of("192.0.2.7", i), "p" + i, null);
         }
         List<Batch> relayed = arrivals.stream()
@@ -214,8 +207,7 @@ class ClientTest {
                 .toList();
         assertThat(relayed.stream().map(Batch::source).distinct()).hasSize(100);
         for (Batch batch : relayed) {
-            long stamped = batch.source().equals("p7") ? batch.from() - 1 : batch.from();
-            Batch cover = saved.get(saved.headMap(stamped + 1).lastKey());
+            Batch cover = saved.get(saved.headMap(batch.from() + 1).lastKey());
             assertThat(batch.last()).isTrue();
             assertThat(arrivals.indexOf(batch)).isLessThan(arrivals.indexOf(cover));
         }

@@ -6,10 +6,12 @@ import dev.braid.frame.NetText;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** RIPE Atlas ping results of any firmware: a row for each packet that was sent. */
+/** RIPE Atlas ping results of any firmware, from a file or the live feed: a row for each packet that was sent. */
 public final class AtlasPings implements Format {
     private static final int MOST_PACKETS = 1000;
 
@@ -21,7 +23,22 @@ public final class AtlasPings implements Format {
 
     @Override
     public void read(BufferedReader text, Sink sink) throws IOException {
-        Records.objects(text, result -> read(result, sink));
+        Records.labelledObjects(text, sink, message -> {
+            String label = message.label();
+            if (label == null || label.equals("atlas_result")) read(message.value(), withProbe(message.value(), sink));
+            else if (label.equals("atlas_error")) sink.remark("RIPE Atlas says " + message.value());
+            else if (!label.startsWith("atlas_")) throw new MalformedException("this is not a RIPE Atlas message");
+        });
+    }
+
+    private static Sink withProbe(JsonNode result, Sink sink) {
+        if (!result.hasNonNull("prb_id")) return sink;
+        String probe = "atlas-" + result.path("prb_id").asText();
+        return values -> {
+            var row = new ArrayList<@Nullable Object>(values);
+            row.add(probe);
+            sink.row(row);
+        };
     }
 
     private void read(JsonNode result, Sink sink) throws IOException {

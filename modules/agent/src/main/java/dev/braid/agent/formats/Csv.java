@@ -9,6 +9,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,11 +18,16 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table with a header that names the columns, in any order. The header shows the separator, and may follow a title. */
 public final class Csv implements Format {
     private static final int MOST_TITLE_LINES = 20;
+
+    /** A quote that is never closed holds up this many lines at most. */
+    private static final int MOST_LINES_OF_LIVE_ROW = 50;
+
     private static final CsvMapper CSV =
             CsvMapper.builder().enable(CsvParser.Feature.WRAP_AS_ARRAY).build();
 
@@ -31,7 +37,6 @@ public final class Csv implements Format {
     private final Schema schema;
     private final TextValues values;
 
-    /** The header may leave out only {@code source}, {@code site} and {@code region}, if the schema has them. */
     public Csv(Schema schema, TextValues values) {
         this.schema = schema;
         this.values = values;
@@ -45,15 +50,45 @@ public final class Csv implements Format {
                 .toArray();
         ObjectReader reader = reader(header.separator());
         if (header.spaced()) reader = reader.with(CsvParser.Feature.TRIM_SPACES);
+        Records.Handler<List<String>> handler = cells -> readRow(cells, header, positions, sink);
+        if (sink.isLive()) {
+            readLive(new Lines(text, header.line()), reader, sink, handler);
+            return;
+        }
         try (MappingIterator<String[]> rows = reader.readValues(text)) {
             while (rows.hasNextValue()) {
                 long line = header.line() + (long) rows.getCurrentLocation().getLineNr();
-                Records.handle(line, List.of(rows.nextValue()), cells -> readRow(cells, header, positions, sink));
+                Records.handle(line, List.of(rows.nextValue()), sink, handler);
             }
         } catch (JsonProcessingException e) {
             throw new MalformedException(
                     "line " + (header.line() + e.getLocation().getLineNr()) + ": " + e.getOriginalMessage());
         }
+    }
+
+    /** Each row gets a parser of its own, since a parser looks ahead, and can't go on after an error. */
+    private static void readLive(Lines lines, ObjectReader reader, Sink sink, Records.Handler<List<String>> handler)
+            throws IOException {
+        for (; lines.next() instanceof String first; lines.startRecord(false))
+            try {
+                handler.handle(cellsOfRow(first, lines, reader));
+            } catch (MalformedException e) {
+                sink.bad(new MalformedException("line " + lines.firstLineOfRecord() + ": " + e.getMessage()));
+                lines.skipRecord(_ -> true);
+            }
+    }
+
+    private static List<String> cellsOfRow(String first, Lines lines, ObjectReader reader) throws IOException {
+        var row = new StringBuilder(first);
+        for (int count = 1; ; count++)
+            try (MappingIterator<String[]> rows = reader.readValues(row.toString())) {
+                return rows.hasNextValue() ? List.of(rows.nextValue()) : List.of();
+            } catch (JsonProcessingException e) {
+                boolean inQuotes = row.chars().filter(c -> c == '"').count() % 2 == 1;
+                String next = inQuotes && count < MOST_LINES_OF_LIVE_ROW ? lines.next() : null;
+                if (next == null) throw new MalformedException(String.valueOf(e.getOriginalMessage()));
+                row.append(next);
+            }
     }
 
     private void readRow(List<String> cells, Header header, int[] positions, Sink sink) throws IOException {
@@ -84,15 +119,27 @@ public final class Csv implements Format {
                         .filter(name -> !names.contains(plain(name)))
                         .toList();
                 if (absent.size() < missing.size()) missing = absent;
-                if (!absent.isEmpty()) continue;
-                for (String name : needed)
-                    if (Collections.frequency(names, plain(name)) > 1)
-                        throw new MalformedException("line " + number + ": two columns are named " + name);
+                if (!absent.isEmpty() && !mayLeaveOut(absent, names)) continue;
+                for (Field field : schema.fields())
+                    if (Collections.frequency(names, plain(field.name())) > 1)
+                        throw new MalformedException("line " + number + ": two columns are named " + field.name());
                 boolean spaced = cells.size() > 1 && cells.stream().skip(1).allMatch(cell -> cell.startsWith(" "));
                 return new Header(separator, spaced, names, number);
             }
         throw new MalformedException("no header line names the columns " + String.join(", ", needed) + "; "
                 + String.join(", ", missing) + " not found");
+    }
+
+    /** Optional text may be left out, unless the header has some other name, which could be a misspelling of it. */
+    private boolean mayLeaveOut(List<String> absent, List<String> names) {
+        List<String> known = Stream.concat(
+                        schema.fields().stream().map(Field::name), StreamDefinition.IMPLICIT_COLUMNS.stream())
+                .map(Csv::plain)
+                .toList();
+        return names.stream().allMatch(name -> name.isEmpty() || known.contains(name))
+                && absent.stream()
+                        .map(name -> schema.field(schema.indexOf(name)))
+                        .allMatch(field -> field.nullable() && field.type().equals(Type.VARCHAR));
     }
 
     /** None if the line is no row with this separator, as a title may not be. */

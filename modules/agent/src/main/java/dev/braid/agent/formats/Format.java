@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;
@@ -7,9 +8,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A kind of input. It throws {@link MalformedException}, naming the line and the cause, for what it can't read rightly. */
 public interface Format {
-    /** Takes one row: a value for each column. A row whose input gives no time has a null there. */
     interface Sink {
+        /**
+         * Takes one row: a value for each column, and then perhaps its own source. A row whose input gives no time has a
+         * null there.
+         */
         void row(List<@Nullable Object> values) throws IOException;
+
+        /** A file can be mended and read again, and a live input can't, so there a bad record is skipped. */
+        default boolean isLive() {
+            return false;
+        }
+
+        /** Takes what is wrong with one record. */
+        default void bad(MalformedException cause) {
+            throw cause;
+        }
+
+        /** Takes a message from the tool that wrote the input. */
+        default void remark(String message) {}
     }
 
     void read(BufferedReader text, Sink sink) throws IOException;

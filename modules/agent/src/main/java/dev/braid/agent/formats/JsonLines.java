@@ -24,7 +24,7 @@ public final class JsonLines implements Format {
 
     @Override
     public void read(BufferedReader text, Sink sink) throws IOException {
-        Records.objects(text, object -> {
+        Records.objects(text, sink, object -> {
             var row = new ArrayList<@Nullable Object>();
             for (Field field : schema.fields()) row.add(value(object, field));
             sink.row(row);

@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -12,6 +13,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Splits text into records, and adds the line number to what a handler complains of. */
 public final class Records {
@@ -26,36 +28,69 @@ public final class Records {
         void handle(T record) throws IOException;
     }
 
+    record Labelled(@Nullable String label, JsonNode value) {}
+
     private Records() {}
 
-    /** The lines that aren't blank, stripped. */
+    /** The lines that aren't blank, stripped. The first bad one ends the reading. */
     public static void lines(BufferedReader text, Handler<String> handler) throws IOException {
+        lines(text, _ -> {}, handler);
+    }
+
+    static void lines(BufferedReader text, Format.Sink sink, Handler<String> handler) throws IOException {
         long number = 1;
         for (String line = text.readLine(); line != null; line = text.readLine(), number++)
-            if (!line.isBlank()) handle(number, line.strip(), handler);
+            if (!line.isBlank()) handle(number, line.strip(), sink, handler);
     }
 
     /** JSON objects, one after another or in an array. */
-    static void objects(BufferedReader text, Handler<JsonNode> handler) throws IOException {
-        try (JsonParser json = JSON.createParser(text)) {
-            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-                int line = json.currentTokenLocation().getLineNr();
-                if (token == JsonToken.START_OBJECT) handle(line, JSON.<JsonNode>readTree(json), handler);
-                else if (token.isScalarValue())
-                    throw new MalformedException("line " + line + ": a JSON object was expected");
+    static void objects(BufferedReader text, Format.Sink sink, Handler<JsonNode> handler) throws IOException {
+        labelledObjects(text, sink, each -> {
+            if (each.label() != null) throw new MalformedException("a JSON object was expected");
+            handler.handle(each.value());
+        });
+    }
+
+    /** The same, and values in the form {@code ["label", value]}. */
+    static void labelledObjects(BufferedReader text, Format.Sink sink, Handler<Labelled> handler) throws IOException {
+        Lines lines = sink.isLive() ? new Lines(text, 0) : null;
+        while (true)
+            try (JsonParser json = JSON.createParser(lines == null ? text : lines)) {
+                readAll(json, lines, sink, handler);
+                return;
+            } catch (JsonProcessingException e) {
+                long line = lines != null
+                        ? lines.firstLineOfRecord()
+                        : e.getLocation() == null ? 1 : e.getLocation().getLineNr();
+                sink.bad(new MalformedException("line " + line + ": not valid JSON: " + e.getOriginalMessage()));
+                if (lines == null) return;
+                lines.skipRecord(next -> next.startsWith("{") || next.startsWith("["));
             }
-        } catch (JsonProcessingException e) {
-            throw new MalformedException(
-                    (e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ") + "not valid JSON: "
-                            + e.getOriginalMessage());
+    }
+
+    private static void readAll(JsonParser json, @Nullable Lines lines, Format.Sink sink, Handler<Labelled> handler)
+            throws IOException {
+        JsonToken before = null;
+        for (JsonToken token = json.nextToken(); token != null; before = token, token = json.nextToken()) {
+            if (lines != null) lines.startRecord(true);
+            long line = lines != null
+                    ? lines.firstLineOfRecord()
+                    : json.currentTokenLocation().getLineNr();
+            if (token == JsonToken.START_OBJECT) handle(line, new Labelled(null, JSON.readTree(json)), sink, handler);
+            else if (token == JsonToken.VALUE_STRING && before == JsonToken.START_ARRAY) {
+                String label = json.getText();
+                JsonNode value = json.nextToken() == JsonToken.END_ARRAY ? JSON.nullNode() : JSON.readTree(json);
+                handle(line, new Labelled(label, value), sink, handler);
+            } else if (token.isScalarValue()) throw new JsonParseException(json, "an object was expected");
+            if (lines != null && json.getParsingContext().inRoot()) lines.startRecord(false);
         }
     }
 
-    static <T> void handle(long line, T record, Handler<T> handler) throws IOException {
+    static <T> void handle(long line, T record, Format.Sink sink, Handler<T> handler) throws IOException {
         try {
             handler.handle(record);
         } catch (MalformedException e) {
-            throw new MalformedException("line " + line + ": " + e.getMessage());
+            sink.bad(new MalformedException("line " + line + ": " + e.getMessage()));
         }
     }
 }

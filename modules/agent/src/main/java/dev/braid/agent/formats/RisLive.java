@@ -14,31 +14,52 @@ public final class RisLive implements Format {
     private static final String END_OF_TABLE = "eor";
 
     private final TextValues values;
+    private final RouteChanges changes;
 
-    public RisLive(TextValues values) {
+    public RisLive(TextValues values, RouteChanges changes) {
+        this.changes = changes;
         this.values = values;
     }
 
     @Override
     public void read(BufferedReader text, Sink sink) throws IOException {
-        Records.objects(text, message -> {
+        Records.objects(text, sink, message -> {
             JsonNode data = message.path("data");
             String type = message.path("type").asText();
             if (!type.startsWith("ris_") && !type.equals("pong"))
                 throw new MalformedException("this is not a RIS Live message");
-            if (type.equals("ris_message") && data.path("type").asText().equals("UPDATE")) readUpdate(data, sink);
+            if (type.equals("ris_error")) sink.remark("RIS Live says " + data);
+            if (!type.equals("ris_message")) return;
+            switch (data.path("type").asText()) {
+                case "UPDATE" -> readUpdate(data, sink);
+                case "STATE", "RIS_PEER_STATE" -> {
+                    if (data.path("state").asText().equals("down")) changes.sessionDown(millis(data), peer(data), sink);
+                }
+                default -> {}
+            }
         });
     }
 
     private void readUpdate(JsonNode update, Sink sink) throws IOException {
-        long millis = values.millis(update.path("timestamp").asText());
+        long millis = millis(update);
+        String peer = peer(update);
         String path = update.path("path").valueStream().map(RisLive::hop).collect(Collectors.joining(" "));
         for (Net prefix : prefixes(update.path("withdrawals").valueStream()))
-            sink.row(RouteChanges.withdrawal(millis, prefix));
+            changes.withdraw(millis, peer, new RouteChanges.Route(prefix, ""), sink);
         for (Net prefix : prefixes(update.path("announcements")
                 .valueStream()
                 .flatMap(nextHop -> nextHop.path("prefixes").valueStream())))
-            sink.row(RouteChanges.announcement(millis, prefix, path));
+            changes.announce(millis, peer, new RouteChanges.Route(prefix, ""), path, sink);
+    }
+
+    private long millis(JsonNode message) {
+        return values.millis(message.path("timestamp").asText());
+    }
+
+    /** One address may have sessions with several collectors. */
+    private static String peer(JsonNode message) {
+        String collector = message.path("host").asText().replace(".ripe.net", "");
+        return (collector.isEmpty() ? "" : collector + "/") + message.path("peer").asText();
     }
 
     /** Older messages repeat an IPv6 prefix under each of its next hops. */

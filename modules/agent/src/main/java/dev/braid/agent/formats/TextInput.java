@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.GZIPInputStream;
 
@@ -17,8 +19,13 @@ public final class TextInput {
 
     /** A name that ends in {@code .gz} is unpacked. Complaints start with the name. */
     public static void read(String name, InputStream bytes, Format format, Format.Sink sink) throws IOException {
+        // On a live input, bad bytes become a character that no value may hold, and cost only their own record.
+        CharsetDecoder decoder = StandardCharsets.UTF_8
+                .newDecoder()
+                .onMalformedInput(sink.isLive() ? CodingErrorAction.REPLACE : CodingErrorAction.REPORT)
+                .replaceWith("\uDC80");
         try (var text = new BufferedReader(new InputStreamReader(
-                name.endsWith(".gz") ? new GZIPInputStream(bytes) : bytes, StandardCharsets.UTF_8.newDecoder()))) {
+                name.endsWith(".gz") ? new GZIPInputStream(bytes) : bytes, decoder))) {
             text.mark(1);
             if (text.read() != BYTE_ORDER_MARK) text.reset();
             format.read(text, sink);

@@ -1,0 +1,153 @@
+#!/usr/bin/env python3
+"""A reference probe for Braid, with only Python's standard library. docs/sending.md explains its rules.
+
+As a program it reads one JSON row a line, without "ts", and sends each as it comes:
+
+    BRAID_TOKEN=... probe.py SOURCE STREAM URL URL URL <rows.jsonl
+
+It keeps unsent batches in memory only, so a probe that is killed loses them.
+"""
+import http.client
+import json
+import os
+import queue
+import random
+import sys
+import threading
+import time
+import urllib.parse
+
+BATCH_MS = 250
+FAILOVER_MS = 500
+MOST_IN_FLIGHT = 4
+MOST_WAITING = 14_400  # an hour of batches
+
+
+def now_ms():
+    return time.time_ns() // 1_000_000
+
+
+class Node:
+    def __init__(self, url):
+        self.url = urllib.parse.urlsplit(url)
+        self.idle = queue.SimpleQueue()
+        self.not_before = 0.0
+
+    def post(self, path, body, headers):
+        """Returns the status, or 0 for no reply, and the reply. After a failure the node is left alone for a while."""
+        secure = self.url.scheme == "https"
+        try:
+            connection = self.idle.get_nowait()
+        except queue.Empty:
+            connection = (http.client.HTTPSConnection if secure else http.client.HTTPConnection)(self.url.netloc, timeout=3)
+        pause = 0.2
+        try:
+            connection.request("POST", self.url.path.rstrip("/") + path, body, headers)
+            response = connection.getresponse()
+            pause = float(response.getheader("Retry-After", pause))
+            status, reply = response.status, json.load(response)
+            self.idle.put(connection)
+        except (OSError, ValueError, http.client.HTTPException) as error:
+            connection.close()
+            status, reply = 0, {"error": str(error)}
+        if status != 200:
+            self.not_before = time.monotonic() + pause + random.uniform(0, 0.1)
+        return status, reply
+
+
+class Probe:
+    def __init__(self, source, stream, urls, token):
+        self.source, self.path = source, f"/v1/streams/{urllib.parse.quote(stream)}/batches"
+        self.headers = {"Authorization": f"Bearer {token}", "Braid-Failover-Ms": str(FAILOVER_MS)}
+        self.nodes = [Node(url) for url in random.sample(urls, len(urls))]  # the preferred one first
+        self.receipt_seconds = FAILOVER_MS / 1000
+        self.failures = 0
+        self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
+        self.rows, self.start, self.newest = [], now_ms() - 1, 0
+        self.waiting = queue.Queue(MOST_WAITING)
+        self.cut()
+        for work in [self.keep_cutting] + [self.keep_sending] * MOST_IN_FLIGHT:
+            threading.Thread(target=work, daemon=True).start()
+        self.joined.wait(5)  # until then the site doesn't wait for this source, and its rows could be late
+
+    def add(self, row):
+        with self.lock:
+            self.newest = max(now_ms(), self.start, self.newest)
+            self.rows.append({**row, "ts": self.newest})
+
+    def close(self):
+        """Tells the site not to wait, and returns once every batch is saved or refused."""
+        self.cut(last=True)
+        self.waiting.join()
+
+    def keep_cutting(self):
+        while not self.stopping.wait((BATCH_MS - now_ms() % BATCH_MS) / 1000):
+            self.cut()
+
+    def cut(self, last=False):
+        """Batches cover time without gaps, even when they are empty."""
+        with self.lock:
+            if self.stopping.is_set():
+                return
+            if last:
+                self.stopping.set()
+            until = max(now_ms(), self.newest + 1, self.start + 1)
+            self.waiting.put({"source": self.source, "from": self.start, "until": until, "last": last, "rows": self.rows})
+            self.rows, self.start = [], until
+
+    def keep_sending(self):
+        while True:
+            batch = self.waiting.get()
+            status, reply = self.deliver(json.dumps(batch).encode())
+            if status == 200 and reply["open_from"] <= batch["until"]:
+                self.joined.set()
+            late = any(row["ts"] // 1000 in reply.get("late_windows", []) for row in batch["rows"])
+            if status != 200 or late or reply.get("rejected"):
+                self.failures += 1
+                print(f"probe: some rows count in no result: {status} {reply}", file=sys.stderr)
+            self.waiting.task_done()
+
+    def deliver(self, body):
+        """Asks one node, a second if that is slower than usual or fails, and never more than two at once."""
+        replies, asked, refusing, hedge_at = queue.SimpleQueue(), {}, set(), 0.0
+        while True:
+            now = time.monotonic()
+            free = [node for node in self.nodes if node not in asked and node.not_before <= now]
+            if free and (not asked or (len(asked) == 1 and now >= hedge_at)):
+                asked[free[0]] = now
+                hedge_at = now + min(max(0.05, 3 * self.receipt_seconds), 0.8 * FAILOVER_MS / 1000)
+                threading.Thread(target=self.ask, args=(free[0], body, replies), daemon=True).start()
+            try:
+                node, status, reply = replies.get(timeout=0.02)
+            except queue.Empty:
+                continue
+            took = time.monotonic() - asked.pop(node)
+            if status == 200:
+                self.receipt_seconds += (took - self.receipt_seconds) / 4
+                self.nodes = sorted(self.nodes, key=lambda other: other is not node)
+                if reply.get("ingest") and all(url.startswith(node.url.scheme + ":") for url in reply["ingest"]):
+                    self.nodes = [Node(url) for url in random.sample(reply["ingest"], len(reply["ingest"]))]
+                return status, reply
+            if 400 <= status < 500 and status not in (408, 429):
+                refusing.add(node)
+                if status in (400, 409, 413, 422) or refusing.issuperset(self.nodes):
+                    return status, reply
+
+    def ask(self, node, body, replies):
+        replies.put((node, *node.post(self.path, body, self.headers)))
+
+
+def main():
+    if len(sys.argv) < 4 or "BRAID_TOKEN" not in os.environ:
+        sys.exit(__doc__)
+    probe = Probe(sys.argv[1], sys.argv[2], sys.argv[3:], os.environ["BRAID_TOKEN"].strip())
+    try:
+        for line in filter(str.strip, sys.stdin):
+            probe.add(json.loads(line))
+    finally:
+        probe.close()
+    sys.exit(1 if probe.failures else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,193 @@
+package dev.braid.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpServer;
+import dev.braid.agent.formats.RouteChanges;
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** The agent on a live pipe. In the texts, a tilde ends a line. */
+@Timeout(60)
+class FeedsTest {
+    private record Run(int status, List<JsonNode> rows, String log) {
+        List<String> each(String... fields) {
+            return rows.stream()
+                    .map(row -> String.join(
+                            " ",
+                            Stream.of(fields).map(name -> row.path(name).asText()).toList()))
+                    .toList();
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    private static Run pipe(String text, String... arguments) throws Exception {
+        var out = new StringWriter();
+        var log = new StringWriter();
+        InputStream original = System.in;
+        System.setIn(new ByteArrayInputStream(text.replace('~', '\n').getBytes(StandardCharsets.ISO_8859_1)));
+        try {
+            int status = new CommandLine(new AgentCommand())
+                    .setOut(new PrintWriter(out))
+                    .setErr(new PrintWriter(log))
+                    .execute(arguments);
+            var rows = new ObjectMapper().readerFor(JsonNode.class).<JsonNode>readValues(out.toString());
+            return new Run(status, rows.readAll(), log.toString());
+        } finally {
+            System.setIn(original);
+        }
+    }
+
+    private static Run print(String format, String text) throws Exception {
+        return pipe(text, "--print", "--format=" + format);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            jsonl | {"target":"::1","rtt_us":1000}~{"target":"::1","rtt_us":4x00}~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000} | 2
+            jsonl | {"target":"::1","rtt_us":1000}~{"target":~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000} | 2
+            jsonl | {"target":"::1","rtt_us":1000}~~garbage~{"target":"::1","rtt_us":2000}~{~"target":"::1",~"rtt_us":3000}~ | 3
+            jsonl | {"target":"::1","rtt_us":1000}~{"target":"\u00ff::1"}~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000} | 2
+            jsonl | {"target":"::1","rtt_us":1000}~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000}~{"target":"::1 | 4
+            csv   | ts,target,rtt_us~,::1,1000~,"::1,7~,::1,2000~,::1,3000 | 3
+            csv   | ts,target,rtt_us~,::1,1000~,::1~,::1,2000~,"::1",3000 | 3
+            fping | ::1 : [0], 64 bytes, 1.0 ms~::1 : [1], 6~::1 : [2], 64 bytes, 2.0 ms~::1 : [3], 64 bytes, 3.0 ms | 2
+            """)
+    void aGarbledLineCostsOnlyItself(String format, String text, int line) throws Exception {
+        Run run = print(format, text);
+        assertThat(run.each("rtt_us")).containsExactly("1000", "2000", "3000");
+        assertThat(run.log().lines()).singleElement().asString().contains("line " + line + ":");
+        assertThat(run.status()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ` [<- ::9]::1 : [0], 64 bytes, 1.0 ms~ [<- ::9][1799145601.01000] ::1 : [1], 64 bytes, 2.0 ms [<- ::9]~ [<- ::9]` | 1000 2000
+            ::1 : [0], 64 bytes, 1.0 ms~::1 : [0], 64 bytes, 2.0 ms~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 1.0/1.0/1.0~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 2.0/2.0/2.0 | 1000 2000
+            ::1 : [0], 64 bytes, 1.0 ms~::1 : [0], timed out~::1 : 1.0~::1 : - | 1000 null
+            [10:00:01]~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 1.0/1.0/1.0~::1 : xmt/rcv/%loss = 1/1/0%, min/avg/max = 2.0/2.0/2.0~[10:00:02]~::1 : xmt/rcv/%loss = 1/0/100%~::1 : xmt/rcv/%loss = 1/0/100%~::1 : xmt/rcv/%loss = 2/1/50%, min/avg/max = 1.0/1.0/1.0~::1 : xmt/rcv/%loss = 2/1/50%, min/avg/max = 2.0/2.0/2.0 | 1000 2000 null null
+            [Tue Jan  5 10:40:00 2027] ::1 : [0], 64 bytes, 1.0 ms~[2027-01-05T11:40:01+0100] ::1 : [1], timed out~[2027-01-05 10:40:02] fe80::1%eth0 : [0], 64 bytes, 2.0 ms (2.0 avg, 0% loss) (TTL 64) | 1000 null 2000
+            nowhere.invalid: No address associated with hostname~ICMP Host Unreachable from ::9 for ICMP Echo sent to ::1~received packet too short for ICMP (4 bytes from ::9)~::1 : [0], timed out~Not enough hosts reachable (required: 1, reachable: 0)~ 1 targets~ 0.000 ms (min round trip time) | null
+            """)
+    void everyLineThatFpingPrintsIsUnderstood(String text, String roundTrips) throws Exception {
+        Run run = print("fping", text);
+        assertThat(String.join(" ", run.each("rtt_us"))).isEqualTo(roundTrips);
+        assertThat(run.status()).as(run.log()).isZero();
+    }
+
+    @Test
+    void aRowKeepsItsOwnProbe() throws Exception {
+        assertThat(print("csv", "ts,source,target,rtt_us~,a,::1,1~,,::1,2").each("source"))
+                .containsExactly("a", "");
+        assertThat(print("atlas", """
+                ["atlas_subscribed",{"streamType":"result"}]
+                ["atlas_result",{"type":"ping","prb_id":7,"timestamp":1799145600,"dst_addr":"::1","result":[{"x":"*"}]}]
+                """).each("source")).containsExactly("atlas-7");
+    }
+
+    @Test
+    void changesKeepTheirOrderAndASessionTakesOnlyItsOwnRoutesDown() throws Exception {
+        Run run = print("bgpdump", """
+                BGP4MP|1171158060|A|192.0.2.1|1|10.0.0.0/8|1 9|IGP
+                BGP4MP|7|1171158060|A|192.0.2.2|2|10.0.0.0/8|2 9|IGP
+                BGP|02/11/07 01:41:00|A|192.0.2.1|1|11.0.0.0/8|1 9|IGP
+                BGP4MP_LOCAL|1171158060|W|192.0.2.1|1|10.0.0.0/8
+                BGP4MP|1171158060|W|192.0.2.1|1|11.0.0.0/8
+                BGP4MP|1171158060|STATE|192.0.2.2|2|3|1
+                BGP4MP|1171158060|STATE|192.0.2.1|1|6|1
+                """);
+        assertThat(run.each("ts", "kind", "prefix", "peer"))
+                .containsExactly(
+                        "1171158060000 announce 10.0.0.0/8 192.0.2.1",
+                        "1171158060000 announce 10.0.0.0/8 192.0.2.2",
+                        "1171158060000 announce 11.0.0.0/8 192.0.2.1",
+                        "1171158060001 withdraw 11.0.0.0/8 192.0.2.1",
+                        "1171158060001 withdraw 10.0.0.0/8 192.0.2.1");
+        String ris = "{\"type\":\"ris_message\",\"data\":{\"timestamp\":1799145600,\"host\":\"%s\",\"peer\":\"::1\",%s}}~";
+        String update = "\"type\":\"UPDATE\",\"path\":[1],\"announcements\":[{\"prefixes\":[\"10.0.0.0/8\"]}]";
+        String text = ris.formatted("rrc00", update)
+                + ris.formatted("rrc01", update)
+                + ris.formatted("rrc01.ripe.net", "\"type\":\"STATE\",\"state\":\"down\"");
+        assertThat(print("ris-live", text).each("kind", "peer"))
+                .containsExactly("announce rrc00/::1", "announce rrc01/::1", "withdraw rrc01/::1");
+    }
+
+    @Test
+    void aTableOfRoutesNeedsNoPeer() throws Exception {
+        Run run = pipe(
+                "ts,prefix,kind,origin_as,as_path~,10.0.0.0/8,announce,1,1",
+                "--print",
+                "--format=csv",
+                "--stream=route_changes");
+        assertThat(run.each("prefix", "peer")).containsExactly("10.0.0.0/8 null");
+    }
+
+    /** The node's stream has no peer column, and its receipts are those of the function. */
+    private Run sendRoutes(Function<Batch, String> receipts) throws Exception {
+        var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            boolean matches = RouteChanges.WITHOUT_PEER.encodesLike(exchange.getRequestHeaders().getFirst("Braid-Columns"));
+            String body = matches ? receipts.apply(Batch.decode(exchange.getRequestBody().readAllBytes())) : "{}";
+            exchange.sendResponseHeaders(matches ? 200 : 400, 0);
+            exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+        });
+        node.start();
+        try {
+            return pipe(
+                    "BGP4MP|1171158060|A|192.0.2.1|1|10.0.0.0/8|1 9|IGP~BGP4MP|1171158060|W|192.0.2.2|2|10.0.0.0/8",
+                    "--format=bgpdump",
+                    "--to=http://127.0.0.1:" + node.getAddress().getPort(),
+                    "--spool=" + directory,
+                    "--token-file=" + Files.writeString(directory.resolve("token"), "t"));
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    @Test
+    void aStreamWithoutPeersStillGetsItsChangesInOrder() throws Exception {
+        Set<Long> stamps = ConcurrentHashMap.newKeySet();
+        Run run = sendRoutes(batch -> {
+            var rows = new Rows(RouteChanges.WITHOUT_PEER);
+            batch.appendTo(rows);
+            for (int row = 0; row < rows.size(); row++) stamps.add(rows.longs(0).get(row));
+            return "{\"saved\": " + rows.size() + "}";
+        });
+        assertThat(run.status()).as(run.log()).isZero();
+        assertThat(stamps).hasSize(2);
+    }
+
+    @Test
+    void lateOrRejectedRowsFailTheRun() throws Exception {
+        var runs = new ArrayList<Run>();
+        runs.add(sendRoutes(batch -> "{\"saved\": 0, \"late_windows\": [" + batch.from() / 1000 + ", " + batch.until() / 1000 + "]}"));
+        runs.add(sendRoutes(_ -> "{\"saved\": 0, \"rejected\": [{\"error\": \"no\"}]}"));
+        assertThat(runs).extracting(Run::status).containsExactly(1, 1);
+        assertThat(runs.getFirst().log()).contains("2 late");
+    }
+}
