@@ -71,6 +71,11 @@ class RealInputTest {
         Path measurements = export("measurements", first, last);
         Path changes = export("route_changes", first, last);
         assertThat(rowsIn(measurements)).isEqualTo(2989 + 2999);
+        assertThat(parse(Files.readString(measurements)).stream()
+                        .filter(batch -> !batch.get("rows").isEmpty())
+                        .map(batch -> batch.get("source").asText()))
+                .allMatch(source -> source.startsWith("atlas-"))
+                .hasSizeGreaterThan(999);
         assertThat(rowsIn(changes)).isEqualTo(787 + 2394);
         for (String query : QUERIES) {
             String printed = execute(
@@ -90,7 +95,35 @@ class RealInputTest {
         }
     }
 
-    private void startCluster() throws Exception {
+    /** The file announces 1,712 prefixes, and by its end 26 of them are withdrawn by every peer that announced them. */
+    @Test
+    void theExamplesTableHasEveryPrefixThatSomePeerAnnounces() throws Exception {
+        Assumptions.assumeTrue(Files.exists(SAMPLES));
+        OneSite site = startCluster();
+        Path script = Files.writeString(
+                directory.resolve("table.sql"),
+                Files.readString(SQL.resolveSibling("loss-by-origin.sql"))
+                        + "CREATE QUERY table_size AS SELECT COUNT(*) AS prefixes FROM routes;");
+        Process creation = site.braid("query", "create", script.toString(), "--cluster=cluster.yaml")
+                .inheritIO()
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        assertThat(creation.waitFor()).isZero();
+        try (var reader = new WindowReader(readers(), "table_size", WindowReader.NEWEST)) {
+            reader.take();
+        }
+
+        replay("bgpdump", "bgpdump/updates.20160811.1600.txt.gz", 100).get();
+
+        long after = Windows.of(System.currentTimeMillis()) + 2;
+        assertThat(windows("table_size", after, after).getFirst()).hasToString("[{\"prefixes\":1686}]");
+    }
+
+    private Nodes readers() {
+        return Nodes.of(readToken, addresses.toArray(String[]::new));
+    }
+
+    private OneSite startCluster() throws Exception {
         var site = new OneSite(directory, "");
         Files.writeString(directory.resolve("token"), site.token("ingest"));
         readToken = site.token("read");
@@ -105,6 +138,7 @@ class RealInputTest {
                     "--data=" + home.resolve("data")));
         }
         for (String address : addresses) get(address + "/ready");
+        return site;
     }
 
     private CompletableFuture<String> replay(String format, String sample, double speed) {
@@ -123,7 +157,7 @@ class RealInputTest {
 
     private List<JsonNode> windows(String query, long first, long last) throws Exception {
         var rows = new ArrayList<JsonNode>();
-        try (var reader = new WindowReader(Nodes.of(readToken, addresses.toArray(String[]::new)), query, first)) {
+        try (var reader = new WindowReader(readers(), query, first)) {
             while (rows.size() <= last - first) rows.add(reader.take().rows());
         }
         return rows;
