@@ -102,7 +102,8 @@ public final class AgentCommand implements Tool {
 
     private void print() throws IOException, InterruptedException {
         Schema schema = input.schema();
-        var printer = new RowPrinter(new RowLayout(schema, input.key), spec.commandLine().getOut());
+        var printer = new RowPrinter(
+                new RowLayout(schema, input.key), spec.commandLine().getOut());
         var changes = new RouteChanges(schema.equals(RouteChanges.SCHEMA));
         for (String name : inputs) read(name, input.newFormat(schema, changes, true), printer, _ -> {});
     }
@@ -165,7 +166,8 @@ public final class AgentCommand implements Tool {
             new LiveSocket(URI.create(name), input.dialect(), LiveSocket.PING_INTERVAL, this::log)
                     .follow(format, sink, coverage);
         else
-            TextInput.read(shown, name.equals(STANDARD_INPUT) ? System.in : progress.watch(Path.of(name)), format, sink);
+            TextInput.read(
+                    shown, name.equals(STANDARD_INPUT) ? System.in : progress.watch(Path.of(name)), format, sink);
     }
 
     private Nodes nodes() throws IOException {

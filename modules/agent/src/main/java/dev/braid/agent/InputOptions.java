@@ -57,7 +57,8 @@ final class InputOptions {
             names = "--key",
             split = ",",
             paramLabel = "COLUMN",
-            description = "Keeps the order of rows that agree in these columns. Default: prefix and peer, if there are such.")
+            description =
+                    "Keeps the order of rows that agree in these columns. Default: prefix and peer, if there are such.")
     List<String> key = new ArrayList<>();
 
     @Option(names = "--subscribe", description = "The filter of a live feed, as JSON. Default: everything.")

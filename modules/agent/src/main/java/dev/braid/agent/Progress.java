@@ -145,7 +145,8 @@ final class Progress {
 
     synchronized String summary() {
         return read + " rows sent, " + saved + " saved" + (rejected == 0 ? "" : ", " + rejected + " rejected")
-                + (late == 0 ? "" : ", " + late + " late") + (skipped == 0 ? "" : ", " + skipped + " records skipped") + place.get();
+                + (late == 0 ? "" : ", " + late + " late") + (skipped == 0 ? "" : ", " + skipped + " records skipped")
+                + place.get();
     }
 
     private void reportIfDue(Supplier<String> report) {

@@ -20,7 +20,8 @@ final class RowLayout {
         this.schema = schema;
         for (String name : key)
             if (schema.indexOf(name) < 1) throw new MalformedException("--key: the stream has no column " + name);
-        Stream<String> names = key.isEmpty() && schema.indexOf("prefix") > 0 ? Stream.of("prefix", "peer") : key.stream();
+        Stream<String> names =
+                key.isEmpty() && schema.indexOf("prefix") > 0 ? Stream.of("prefix", "peer") : key.stream();
         keyColumns = names.map(schema::indexOf).filter(column -> column > 0).toList();
     }
 

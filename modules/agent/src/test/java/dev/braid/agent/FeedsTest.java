@@ -38,7 +38,9 @@ class FeedsTest {
             return rows.stream()
                     .map(row -> String.join(
                             " ",
-                            Stream.of(fields).map(name -> row.path(name).asText()).toList()))
+                            Stream.of(fields)
+                                    .map(name -> row.path(name).asText())
+                                    .toList()))
                     .toList();
         }
     }
@@ -128,7 +130,8 @@ class FeedsTest {
                         "1171158060000 announce 11.0.0.0/8 192.0.2.1",
                         "1171158060001 withdraw 11.0.0.0/8 192.0.2.1",
                         "1171158060001 withdraw 10.0.0.0/8 192.0.2.1");
-        String ris = "{\"type\":\"ris_message\",\"data\":{\"timestamp\":1799145600,\"host\":\"%s\",\"peer\":\"::1\",%s}}~";
+        String ris =
+                "{\"type\":\"ris_message\",\"data\":{\"timestamp\":1799145600,\"host\":\"%s\",\"peer\":\"::1\",%s}}~";
         String update = "\"type\":\"UPDATE\",\"path\":[1],\"announcements\":[{\"prefixes\":[\"10.0.0.0/8\"]}]";
         String text = ris.formatted("rrc00", update)
                 + ris.formatted("rrc01", update)
@@ -150,8 +153,11 @@ class FeedsTest {
     /** The node's stream has no peer column, and its receipts are those of the function. */
     private Run sendRoutes(Function<Batch, String> receipts) throws Exception {
         var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            boolean matches = RouteChanges.WITHOUT_PEER.encodesLike(exchange.getRequestHeaders().getFirst("Braid-Columns"));
-            String body = matches ? receipts.apply(Batch.decode(exchange.getRequestBody().readAllBytes())) : "{}";
+            boolean matches = RouteChanges.WITHOUT_PEER.encodesLike(
+                    exchange.getRequestHeaders().getFirst("Braid-Columns"));
+            String body = matches
+                    ? receipts.apply(Batch.decode(exchange.getRequestBody().readAllBytes()))
+                    : "{}";
             exchange.sendResponseHeaders(matches ? 200 : 400, 0);
             exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
             exchange.close();
@@ -185,7 +191,8 @@ class FeedsTest {
     @Test
     void lateOrRejectedRowsFailTheRun() throws Exception {
         var runs = new ArrayList<Run>();
-        runs.add(sendRoutes(batch -> "{\"saved\": 0, \"late_windows\": [" + batch.from() / 1000 + ", " + batch.until() / 1000 + "]}"));
+        runs.add(sendRoutes(batch ->
+                "{\"saved\": 0, \"late_windows\": [" + batch.from() / 1000 + ", " + batch.until() / 1000 + "]}"));
         runs.add(sendRoutes(_ -> "{\"saved\": 0, \"rejected\": [{\"error\": \"no\"}]}"));
         assertThat(runs).extracting(Run::status).containsExactly(1, 1);
         assertThat(runs.getFirst().log()).contains("2 late");

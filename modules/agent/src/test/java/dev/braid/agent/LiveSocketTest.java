@@ -44,7 +44,8 @@ class LiveSocketTest {
 
     private void follow(LiveSocket.Dialect dialect, Duration pingInterval, Format format) throws IOException {
         server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-        var socket = new LiveSocket(URI.create("ws://127.0.0.1:" + server.getLocalPort()), dialect, pingInterval, log::add);
+        var socket =
+                new LiveSocket(URI.create("ws://127.0.0.1:" + server.getLocalPort()), dialect, pingInterval, log::add);
         Format.Sink sink = new Progress(log::add).reporting("a message", true, rows::add);
         follower = Thread.startVirtualThread(() -> assertThatThrownBy(() -> socket.follow(format, sink, connected::add))
                 .isInstanceOf(InterruptedException.class));
@@ -99,7 +100,10 @@ class LiveSocketTest {
         try (Socket client = server.accept()) {
             assertThat(greet(client)).startsWith("[\"atlas_subscribe\", {");
             send(client, 0x81, "[\"atlas_subscribed\",{}]");
-            send(client, 0x81, "[\"atlas_result\",{\"type\":\"ping\",\"prb_id\":7,\"timestamp\":1799145600,\"dst_addr\":\"::1\",\"result\":[{\"rtt\":4.1}]}]");
+            send(
+                    client,
+                    0x81,
+                    "[\"atlas_result\",{\"type\":\"ping\",\"prb_id\":7,\"timestamp\":1799145600,\"dst_addr\":\"::1\",\"result\":[{\"rtt\":4.1}]}]");
             assertThat(rows.take().subList(2, 4)).isEqualTo(List.of(4100L, "atlas-7"));
         }
     }

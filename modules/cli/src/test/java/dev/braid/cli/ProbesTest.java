@@ -69,7 +69,8 @@ class ProbesTest {
 
     @Test
     void thePythonProbesRowsCountOnceWhileEachNodeFreezesInTurn() throws Exception {
-        Assumptions.assumeTrue(new ProcessBuilder("sh", "-c", "command -v python3").start().waitFor() == 0);
+        Assumptions.assumeTrue(
+                new ProcessBuilder("sh", "-c", "command -v python3").start().waitFor() == 0);
         var command = new ArrayList<>(List.of(
                 "python3", Installation.ROOT.resolve("examples/probe.py").toString(), "p", "measurements"));
         command.addAll(urls);

@@ -57,7 +57,7 @@ class RealInputTest {
     @Test
     void theConsolesWindowsEqualTheReference() throws Exception {
         Assumptions.assumeTrue(Files.exists(SAMPLES));
-        startCluster();
+        startCluster("");
         long first = Windows.of(System.currentTimeMillis());
         CompletableFuture.allOf(
                         replay("atlas", "atlas/k-root-2020.json", 3),
@@ -99,19 +99,8 @@ class RealInputTest {
     @Test
     void theExamplesTableHasEveryPrefixThatSomePeerAnnounces() throws Exception {
         Assumptions.assumeTrue(Files.exists(SAMPLES));
-        OneSite site = startCluster();
-        Path script = Files.writeString(
-                directory.resolve("table.sql"),
-                Files.readString(SQL.resolveSibling("loss-by-origin.sql"))
-                        + "CREATE QUERY table_size AS SELECT COUNT(*) AS prefixes FROM routes;");
-        Process creation = site.braid("query", "create", script.toString(), "--cluster=cluster.yaml")
-                .inheritIO()
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        assertThat(creation.waitFor()).isZero();
-        try (var reader = new WindowReader(readers(), "table_size", WindowReader.NEWEST)) {
-            reader.take();
-        }
+        startCluster(Files.readString(SQL.resolveSibling("loss-by-origin.sql"))
+                + "CREATE QUERY table_size AS SELECT COUNT(*) AS prefixes FROM routes;");
 
         replay("bgpdump", "bgpdump/updates.20160811.1600.txt.gz", 100).get();
 
@@ -123,8 +112,11 @@ class RealInputTest {
         return Nodes.of(readToken, addresses.toArray(String[]::new));
     }
 
-    private OneSite startCluster() throws Exception {
+    private void startCluster(String moreSql) throws Exception {
         var site = new OneSite(directory, "");
+        Path script = Files.writeString(directory.resolve("all.sql"), Files.readString(SQL) + moreSql);
+        Path cluster = directory.resolve("cluster.yaml");
+        Files.writeString(cluster, Files.readString(cluster).replace(SQL.toString(), script.toString()));
         Files.writeString(directory.resolve("token"), site.token("ingest"));
         readToken = site.token("read");
         for (int n = 0; n < OneSite.NODES; n++) {
@@ -138,7 +130,6 @@ class RealInputTest {
                     "--data=" + home.resolve("data")));
         }
         for (String address : addresses) get(address + "/ready");
-        return site;
     }
 
     private CompletableFuture<String> replay(String format, String sample, double speed) {

@@ -31,7 +31,8 @@ final class IngestEndpoint {
     private final String path;
     private final String columns;
 
-    IngestEndpoint(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis, boolean oneOffs) {
+    IngestEndpoint(
+            Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis, boolean oneOffs) {
         this.nodes = nodes;
         this.schema = schema;
         this.oneOffs = oneOffs;

@@ -66,7 +66,10 @@ final class OpenBatches {
         boolean isOwn = rowSource == null || rowSource.equals(source);
         if (rowSource != null && (rowSource.isEmpty() || rowSource.length() > MOST_SOURCE_LENGTH))
             throw new MalformedException("source must have from 1 to " + MOST_SOURCE_LENGTH + " characters");
-        if (rowSource != null && rowSource.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE))
+        if (rowSource != null
+                && rowSource
+                        .codePoints()
+                        .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE))
             throw new MalformedException("source has a control character, or is not valid Unicode");
         Rows known = isOwn ? own : relayed.get(rowSource);
         Rows rows = known != null ? known : new Rows(schema);

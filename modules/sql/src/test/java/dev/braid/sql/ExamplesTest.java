@@ -37,8 +37,9 @@ class ExamplesTest {
                     .collect(Collectors.joining()));
     private static final BatchParser MEASUREMENTS =
             new BatchParser(Schema.parse("ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT"));
-    private static final BatchParser ROUTES = new BatchParser(Schema.parse(
-            "ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR, peer VARCHAR"));
+    private static final BatchParser ROUTES = new BatchParser(
+            Schema.parse(
+                    "ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR, peer VARCHAR"));
 
     @Test
     void anomaliesSendsMeasurementsOnceAndDoesNotWaitForRoutes() {

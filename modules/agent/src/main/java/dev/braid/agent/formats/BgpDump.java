@@ -42,7 +42,8 @@ public final class BgpDump implements Format {
         if (fields.size() < 6 || !RECORD_TYPE.matcher(fields.getFirst()).matches())
             throw new MalformedException("this is not the output of bgpdump -m");
         String kind = fields.get(2);
-        if (!KINDS.contains(kind)) throw new MalformedException("the third field must be A, W, B or STATE, not " + kind);
+        if (!KINDS.contains(kind))
+            throw new MalformedException("the third field must be A, W, B or STATE, not " + kind);
         if (kind.equals("B") && !withTable)
             throw new MalformedException(
                     "this is a table snapshot, which holds no changes; --with-table announces its routes");
@@ -51,11 +52,12 @@ public final class BgpDump implements Format {
         long millis = (fields.get(1).contains("/") ? READABLE_TIMES : values).millis(fields.get(1));
         String peer = fields.get(3);
         boolean hasPathId = fields.getFirst().endsWith("_AP") && !kind.equals("STATE");
-        int needed = (hasPathId ? 1 : 0) + switch (kind) {
-            case "W" -> 6;
-            case "STATE" -> 7;
-            default -> 8;
-        };
+        int needed = (hasPathId ? 1 : 0)
+                + switch (kind) {
+                    case "W" -> 6;
+                    case "STATE" -> 7;
+                    default -> 8;
+                };
         if (fields.size() < needed) throw new MalformedException("the line is cut short");
         if (kind.equals("STATE")) {
             if (fields.get(5).equals(ESTABLISHED) && !fields.get(6).equals(ESTABLISHED))

@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Fping implements Format {
     private static final String TIME = "(?:[\\d.]++(?:e[+-]\\d++)?)";
     private static final Pattern LINE = Pattern.compile("(?:\\[([^]]+)] +)?(\\S+)(?: +\\((\\S+)\\))? +: +(.*)");
-    private static final Pattern PING =
-            Pattern.compile("\\[\\d+], (?:timed out|\\d+ bytes, (-?" + TIME + ") ms).*");
+    private static final Pattern PING = Pattern.compile("\\[\\d+], (?:timed out|\\d+ bytes, (-?" + TIME + ") ms).*");
     private static final Pattern SUMMARY =
             Pattern.compile("xmt/rcv/%\\w+ = (\\d{1,7})/(\\d{1,7})/\\d+%(?:, outage\\(ms\\) = -?\\d+)?"
                     + "(?:, min/avg/max = (-?#)/(-?#)/(-?#))?".replace("#", TIME));
@@ -83,7 +82,8 @@ public final class Fping implements Format {
             } else if (NO_PING.matcher(line).matches()) return;
             else if (parts.matches()) read(parts, sink);
             else if (COMPLAINT.matcher(line).matches()) sink.remark(line);
-            else throw new MalformedException("this is not the output of fping with -c, -C or -l, and without -J or -N");
+            else
+                throw new MalformedException("this is not the output of fping with -c, -C or -l, and without -J or -N");
         });
     }
 
@@ -152,7 +152,8 @@ public final class Fping implements Format {
     }
 
     private void noteGrowth(Summary first) {
-        int before = previousInterval.isEmpty() ? 0 : previousInterval.getFirst().sent();
+        int before =
+                previousInterval.isEmpty() ? 0 : previousInterval.getFirst().sent();
         growingIntervals = first.sent() > before ? growingIntervals + 1 : 0;
     }
 

@@ -59,7 +59,8 @@ public final class RisLive implements Format {
     /** One address may have sessions with several collectors. */
     private static String peer(JsonNode message) {
         String collector = message.path("host").asText().replace(".ripe.net", "");
-        return (collector.isEmpty() ? "" : collector + "/") + message.path("peer").asText();
+        return (collector.isEmpty() ? "" : collector + "/")
+                + message.path("peer").asText();
     }
 
     /** Older messages repeat an IPv6 prefix under each of its next hops. */

@@ -24,8 +24,8 @@ public final class TextInput {
                 .newDecoder()
                 .onMalformedInput(sink.isLive() ? CodingErrorAction.REPLACE : CodingErrorAction.REPORT)
                 .replaceWith("\uDC80");
-        try (var text = new BufferedReader(new InputStreamReader(
-                name.endsWith(".gz") ? new GZIPInputStream(bytes) : bytes, decoder))) {
+        try (var text = new BufferedReader(
+                new InputStreamReader(name.endsWith(".gz") ? new GZIPInputStream(bytes) : bytes, decoder))) {
             text.mark(1);
             if (text.read() != BYTE_ORDER_MARK) text.reset();
             format.read(text, sink);

@@ -53,7 +53,8 @@ public record Traffic(long batchMillis, int mostRows, int prefixes) {
         rows.nets(1).add(address.truncate((address.isV6() ? 48 : 24) - random.nextInt(3)));
         rows.texts(2).add("announce");
         rows.longs(3).add(64_500 + prefix);
-        rows.column(4).addNull();
+        for (int optional = 4; optional < rows.schema().size(); optional++)
+            rows.column(optional).addNull();
     }
 
     private static Net address(int prefix, RandomGenerator random) {
