@@ -194,7 +194,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, Consumer<SaveOutcome> reply) {
+    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
         throw new UnsupportedOperationException();
     }
 

@@ -8,6 +8,7 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.Request;
+import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
@@ -38,7 +39,8 @@ final class BatchIntake {
         loop = backend.loop();
         decoder = new BatchDecoder(backend);
         Runtime runtime = Runtime.getRuntime();
-        queue = new BatchQueue(loop, runtime.availableProcessors(), runtime.maxMemory(), backend.ingest()::heldUp);
+        queue = new BatchQueue(loop, runtime.availableProcessors(), runtime.maxMemory());
+        backend.ingest().parsesFrom(queue::oldestNanos);
         receiptTiming = metrics.timing("braid_http_receipt_seconds", "From a batch's last byte to its receipt");
         savedRows = metrics.counter("braid_http_saved_rows_total", "Rows in receipts, repeats included");
         rejectedRows = metrics.counter("braid_http_rejected_rows_total", "Bad rows that receipts listed");
@@ -54,10 +56,24 @@ final class BatchIntake {
         if (encoding != null && !encoding.equalsIgnoreCase("identity"))
             throw new Refusal(415, "compressed bodies are not read; the binary format is the compact one");
         if (binary) checkColumns(request.header("braid-columns"), stream);
+        int failoverMillis = failoverMillis(request.header("braid-failover-ms"));
         String siteInAddress = request.parameters().get("site");
         exchange.readBody(
                 MOST_BODY_BYTES,
-                body -> queue.add(body.length, new Upload(exchange, pass, stream, siteInAddress, binary, body)));
+                body -> queue.add(
+                        body.length, new Upload(exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
+    }
+
+    /** Returns 0 without the header. A source that declares 0 offers each batch to two nodes at once. */
+    private static int failoverMillis(@Nullable String header) {
+        if (header == null) return 0;
+        try {
+            int millis = Integer.parseInt(header);
+            if (millis >= 0 && millis <= Ingest.MOST_FAILOVER_MILLIS) return Math.max(1, millis);
+        } catch (NumberFormatException _) {
+            // It gets the same refusal as a number out of range.
+        }
+        throw new Refusal(400, "Braid-Failover-Ms must be a whole number from 0 to " + Ingest.MOST_FAILOVER_MILLIS);
     }
 
     /** A binary batch names no columns, so a client with another idea of them could be misread without any error. */
@@ -77,6 +93,7 @@ final class BatchIntake {
         private final Doorkeeper.Pass pass;
         private final StreamDefinition stream;
         private final @Nullable String siteInAddress;
+        private final int failoverMillis;
         private final boolean binary;
         private final byte[] body;
         private final long startNanos = loop.nanos();
@@ -86,12 +103,14 @@ final class BatchIntake {
                 Doorkeeper.Pass pass,
                 StreamDefinition stream,
                 @Nullable String siteInAddress,
+                int failoverMillis,
                 boolean binary,
                 byte[] body) {
             this.exchange = exchange;
             this.pass = pass;
             this.stream = stream;
             this.siteInAddress = siteInAddress;
+            this.failoverMillis = failoverMillis;
             this.binary = binary;
             this.body = body;
         }
@@ -121,7 +140,7 @@ final class BatchIntake {
                         IngestTarget.find(backend, pass, stream, parsed.site() == null ? siteInAddress : parsed.site());
                 List<String> ownTrio =
                         target.otherTrioOf(backend, parsed.batch().source(), exchange.secure());
-                saveParts(target, parsed, answerer(exchange, parsed, ownTrio, startNanos));
+                saveParts(target, parsed, failoverMillis, answerer(exchange, parsed, ownTrio, startNanos));
             } catch (Refusal refusal) {
                 exchange.refuse(refusal);
             }
@@ -129,10 +148,10 @@ final class BatchIntake {
     }
 
     /** The rows with times go first, since only they can be refused for good. */
-    private void saveParts(IngestTarget target, ParsedBatch parsed, Consumer<SaveOutcome> reply) {
+    private void saveParts(IngestTarget target, ParsedBatch parsed, int failoverMillis, Consumer<SaveOutcome> reply) {
         String stream = target.stream().name();
         Batch untimed = parsed.untimed();
-        backend.ingest().save(target.site(), stream, parsed.batch(), first -> {
+        backend.ingest().save(target.site(), stream, parsed.batch(), failoverMillis, first -> {
             if (untimed == null || !(first instanceof SaveOutcome.Saved)) reply.accept(first);
             else
                 loop.defer(() -> backend.ingest()

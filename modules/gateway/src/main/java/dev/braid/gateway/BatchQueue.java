@@ -24,9 +24,6 @@ final class BatchQueue {
     private static final long LEAST_SLICE_NANOS = 4_000_000, MOST_SLICE_NANOS = 40_000_000;
     private static final long MOST_WAIT_NANOS = 1_000_000_000;
 
-    /** Well within the default grace, after which a source would be given up on. */
-    private static final long SLOW_NANOS = 100_000_000;
-
     /** One request. Exactly one of its methods is called. */
     interface Job {
         /** Parses the body, hands it to ingest and calls {@code done}: before returning, unless {@code offLoop}. */
@@ -48,19 +45,16 @@ final class BatchQueue {
     }
 
     private final Loop loop;
-    private final Runnable heldUp;
     private final Lane small = new Lane(1);
     private final Lane medium;
     private final Lane large;
     private final List<Lane> lanes;
     private boolean draining;
-    private long deferredNanos;
     private boolean watching;
+    private long deferredNanos;
 
-    /** {@code heldUp} is called while a batch is slow to reach ingest, which must not blame its source. */
-    BatchQueue(Loop loop, int processors, long heapBytes, Runnable heldUp) {
+    BatchQueue(Loop loop, int processors, long heapBytes) {
         this.loop = loop;
-        this.heldUp = heldUp;
         medium = new Lane((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
         large = new Lane(Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_PARSE));
         lanes = List.of(large, medium, small);
@@ -70,6 +64,16 @@ final class BatchQueue {
         Lane lane = bodyBytes <= MOST_BYTES_ON_LOOP ? small : bodyBytes <= LARGE_BYTES ? medium : large;
         lane.waiting.add(new Waiting(job, loop.nanos()));
         drainSoon();
+    }
+
+    /** When the oldest body that has yet to reach ingest was read, or the present if there is none. */
+    long oldestNanos() {
+        long oldest = loop.nanos();
+        for (Lane lane : lanes) {
+            Waiting first = lane.running.isEmpty() ? lane.waiting.peek() : lane.running.peek();
+            if (first != null && first.sinceNanos() - oldest < 0) oldest = first.sinceNanos();
+        }
+        return oldest;
     }
 
     private void drainSoon() {
@@ -93,7 +97,6 @@ final class BatchQueue {
         Waiting next = lane.waiting.peek();
         if (next == null) return false;
         long waitedNanos = loop.nanos() - next.sinceNanos();
-        if (waitedNanos >= SLOW_NANOS) heldUp.run();
         if (waitedNanos >= MOST_WAIT_NANOS) {
             lane.waiting.remove().job().refuse();
             return true;
@@ -107,19 +110,13 @@ final class BatchQueue {
         return true;
     }
 
-    /** Nothing else happens while a batch is stuck behind other work in the pool. */
+    /** Nothing else refuses the bodies that wait behind a long parse. */
     private void watch() {
-        if (watching || (medium.running.isEmpty() && large.running.isEmpty())) return;
+        if (watching || (medium.waiting.isEmpty() && large.waiting.isEmpty())) return;
         watching = true;
-        loop.schedule(SLOW_NANOS, () -> {
+        loop.schedule(MOST_WAIT_NANOS / 10, () -> {
             watching = false;
-            if (isSlow(medium) || isSlow(large)) heldUp.run();
             drainSoon();
         });
-    }
-
-    private boolean isSlow(Lane lane) {
-        Waiting oldest = lane.running.peek();
-        return oldest != null && loop.nanos() - oldest.sinceNanos() >= SLOW_NANOS;
     }
 }

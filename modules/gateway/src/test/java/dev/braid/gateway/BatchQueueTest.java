@@ -64,10 +64,9 @@ class BatchQueueTest {
 
     private final HandLoop loop = new HandLoop();
     private final Queue<Runnable> offLoop = new ArrayDeque<>();
-    private int heldUp;
     private int saved;
     private int refused;
-    private final BatchQueue queue = new BatchQueue(loop, 2, 384 << 20, () -> heldUp++);
+    private final BatchQueue queue = new BatchQueue(loop, 2, 384 << 20);
 
     @Test
     void aBurstIsServedAFewMillisecondsAtATimeAndNoneIsRefused() {
@@ -75,16 +74,16 @@ class BatchQueueTest {
         loop.pass();
         assertThat(saved).isEqualTo(4);
         while (!loop.deferred.isEmpty()) loop.pass();
-        assertThat(List.of(saved, refused, heldUp)).containsExactly(50, 0, 0);
+        assertThat(List.of(saved, refused)).containsExactly(50, 0);
+        assertThat(queue.oldestNanos()).isEqualTo(loop.nanos);
         assertThat(loop.timers).isEmpty();
     }
 
     @Test
-    void underOverloadEveryJobIsAnsweredWithinASecondAndIngestIsTold() {
+    void underOverloadEveryJobIsAnsweredWithinASecond() {
         add(5000, 1000);
         while (!loop.deferred.isEmpty()) loop.pass();
         assertThat(List.of(saved, refused)).containsExactly(1000, 4000);
-        assertThat(heldUp).isPositive();
     }
 
     @Test
@@ -107,7 +106,7 @@ class BatchQueueTest {
 
         loop.nanos += 100 * MILLI;
         loop.timers.remove().run();
-        assertThat(heldUp).isPositive();
+        assertThat(queue.oldestNanos()).isZero();
         for (int i = 0; i < 3; i++) {
             assertThat(offLoop).hasSize(1);
             offLoop.remove().run();

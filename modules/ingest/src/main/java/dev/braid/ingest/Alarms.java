@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.ingest.closing.GracePeriod;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
@@ -88,14 +89,16 @@ final class Alarms {
     private static void inspectWindows(TrioMember member, String trio, Findings found) {
         long window = member.ledger.closedBefore();
         long due = Windows.deadlineMillis(window);
-        List<SourceId> sources = member.peers.siteMillis() > due ? member.closer.waitingFor() : List.of();
+        if (member.peers.siteMillis() <= due) return;
+        GracePeriod.Wait wait = member.grace.current();
+        List<SourceId> sources = wait.sources();
         if (sources.isEmpty()) return;
         List<String> names =
                 sources.stream().limit(NAMED_SOURCES).map(SourceId::name).toList();
         found.warnings.add(new Warning(
                 "ingest-waiting-for-sources",
                 "Window " + window + " of " + trio + " is waiting for " + sources.size() + " sources, such as " + names
-                        + ".",
+                        + ". They get " + wait.rule().allowance() + ".",
                 Windows.endMillis(window),
                 "Every query that reads site " + member.trio().site() + " is stale.",
                 "Check those sources and their network. If they are gone for good, release the site."));

@@ -60,7 +60,7 @@ final class Forwarding {
     }
 
     static void serveSave(TrioMember member, NodeId from, WireReader in, Consumer<WireWriter> reply) {
-        member.save(in.text(), Batch.decode(in.bytes()), from, outcome -> reply.accept(Outcomes.write(outcome)));
+        member.save(in.text(), Batch.decode(in.bytes()), 0, from, outcome -> reply.accept(Outcomes.write(outcome)));
     }
 
     void export(Trio trio, String stream, long first, long last, Consumer<ExportOutcome> reply) {

@@ -7,17 +7,30 @@ import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This node's part in every trio that it belongs to. */
 public interface Ingest {
+    /** The longest failover time that a source may declare. */
+    int MOST_FAILOVER_MILLIS = 5000;
+
     /** The one of a site's trios that keeps a source's batches. */
     static Trio trioOf(List<Trio> trios, String source) {
         return trios.get(trios.size() == 1 ? 0 : Math.floorMod(Digest.of(source).low(), trios.size()));
     }
 
-    /** Saves a batch of a stream that the site ingests. The reply comes once, within a few seconds. */
-    void save(String site, String stream, Batch batch, Consumer<SaveOutcome> reply);
+    /**
+     * Saves a batch of a stream that the site ingests. The reply comes once, within a few seconds.
+     *
+     * @param failoverMillis within this time the source offers a batch that has no receipt to a second member of its
+     *     trio; 0 if it promises nothing
+     */
+    void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply);
+
+    default void save(String site, String stream, Batch batch, Consumer<SaveOutcome> reply) {
+        save(site, stream, batch, 0, reply);
+    }
 
     /** Finds the site's saved batches that overlap the windows from {@code first} to {@code last} inclusive. */
     void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply);
@@ -31,10 +44,15 @@ public interface Ingest {
 
     List<Warning> warnings();
 
-    /** Requests are waiting where ingest can't see them, so the last 100 ms and the next don't count against sources. */
-    default void heldUp() {}
+    /** The gateway says when it read the oldest body that has yet to reach ingest, or the present if there is none. */
+    default void parsesFrom(LongSupplier oldestUnparsedNanos) {}
 
-    /** The gateway has refused or dropped a request, for overload: its source may be slow to try another node. */
+    /** How long a request now waits between reaching this machine and reaching ingest. */
+    default long readLagNanos() {
+        return 0;
+    }
+
+    /** The gateway has refused or dropped a request without learning its source, which may not be taken for silent. */
     default void turnedAway() {}
 
     /**

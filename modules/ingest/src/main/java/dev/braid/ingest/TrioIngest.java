@@ -7,6 +7,8 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
+import dev.braid.ingest.closing.Forwarders;
+import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
 import dev.braid.ingest.link.Peer;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Saves batches and seals windows in every trio that this node belongs to. It does nothing until it has a catalog. */
@@ -29,6 +32,7 @@ public final class TrioIngest implements Ingest {
     private final NodeId self;
     private final Messenger messenger;
     private final Calls calls;
+    private final ReadThrough readThrough;
     private final TreeMap<String, TrioMember> members = new TreeMap<>();
     private final Forwarding forwarding;
     private final Alarms alarms;
@@ -39,6 +43,7 @@ public final class TrioIngest implements Ingest {
         this.self = self;
         this.messenger = messenger;
         calls = new Calls(platform.loop(), messenger);
+        readThrough = new ReadThrough(platform.loop());
         forwarding = new Forwarding(platform.loop(), calls);
         alarms = new Alarms(platform.loop());
         messenger.listen(Messenger.Channel.INGEST, this::receive);
@@ -69,7 +74,7 @@ public final class TrioIngest implements Ingest {
             TrioMember member = members.get(trio.name());
             if (member != null) member.configure(trio, next);
             else {
-                member = new TrioMember(platform, self, messenger, calls, trio, next, firstWindow);
+                member = new TrioMember(platform, self, messenger, calls, readThrough, trio, next, firstWindow);
                 members.put(trio.name(), member);
                 member.start();
             }
@@ -80,7 +85,7 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, Consumer<SaveOutcome> reply) {
+    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
         List<Trio> trios = trios(site);
         if (trios.isEmpty()) {
             reply.accept(new SaveOutcome.Unavailable("this node doesn't know the site's trio yet"));
@@ -88,7 +93,7 @@ public final class TrioIngest implements Ingest {
         }
         Trio trio = Ingest.trioOf(trios, batch.source());
         TrioMember member = members.get(trio.name());
-        if (member != null) member.save(stream, batch, null, reply);
+        if (member != null) member.save(stream, batch, failoverMillis, null, reply);
         else forwarding.save(trio, stream, batch, reply);
     }
 
@@ -122,13 +127,18 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public void heldUp() {
-        for (TrioMember member : members.values()) member.heldUp();
+    public void parsesFrom(LongSupplier oldestUnparsedNanos) {
+        readThrough.parsesFrom(oldestUnparsedNanos);
+    }
+
+    @Override
+    public long readLagNanos() {
+        return readThrough.lagNanos();
     }
 
     @Override
     public void turnedAway() {
-        for (TrioMember member : members.values()) member.turnedAway();
+        for (TrioMember member : members.values()) member.availability.refusedUnknownSource();
     }
 
     @Override
@@ -183,15 +193,16 @@ public final class TrioIngest implements Ingest {
     }
 
     private void serve(NodeId from, String trio, Calls.Request request, WireReader in, Consumer<WireWriter> reply) {
-        // A node is asked whether it is well by trios that it isn't in, and any of its own can tell.
+        // A node is asked how far it has read by trios that it isn't in, and any of its own can tell.
         TrioMember member =
-                members.get(request == Calls.Request.WELL && !members.isEmpty() ? members.firstKey() : trio);
+                members.get(request == Calls.Request.READ_THROUGH && !members.isEmpty() ? members.firstKey() : trio);
         if (member == null) return;
         switch (request) {
             case COMPARE -> reply.accept(member.compare(in));
             case PULL -> reply.accept(member.pull(in));
             case SAVE -> Forwarding.serveSave(member, from, in, reply);
-            case WELL -> reply.accept(new WireWriter().bool(member.isWell()));
+            case READ_THROUGH ->
+                readThrough.refresh(() -> reply.accept(Forwarders.answer(readThrough, member.failedAt())));
             case EXPORT -> forwarding.serveExport(member, in, reply);
             case EXPORT_PAGE -> forwarding.servePage(in, reply);
         }

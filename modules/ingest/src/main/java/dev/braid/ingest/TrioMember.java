@@ -4,10 +4,15 @@ import dev.braid.catalog.Catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
+import dev.braid.ingest.closing.Availability;
 import dev.braid.ingest.closing.Closer;
-import dev.braid.ingest.closing.HealthClock;
+import dev.braid.ingest.closing.Forwarders;
+import dev.braid.ingest.closing.GracePeriod;
+import dev.braid.ingest.closing.PeerWatch;
+import dev.braid.ingest.closing.Polls;
+import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.closing.Roster;
-import dev.braid.ingest.closing.Watchdog;
+import dev.braid.ingest.closing.Witness;
 import dev.braid.ingest.copy.Copies;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.copy.Greeting;
@@ -36,7 +41,6 @@ import dev.braid.ingest.serve.Receipts;
 import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
-import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
@@ -47,7 +51,6 @@ import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +58,6 @@ import org.jspecify.annotations.Nullable;
 /** This node's part in one trio: wires the components together, and gives each its turn in a pass. */
 final class TrioMember implements Peer.Handler {
     private static final int TICKS_PER_UPKEEP = 10;
-    private static final long LATELY_NANOS = 5_000_000_000L, CHECK_NANOS = 300_000_000;
 
     /** Site stages read a window soon after its seal. */
     private static final int CACHED_SEALED_WINDOWS = 3;
@@ -65,7 +67,8 @@ final class TrioMember implements Peer.Handler {
     final Holdings holdings;
     final History history;
     final Recovery recovery;
-    final Closer closer;
+    final Availability availability;
+    final GracePeriod grace;
     final SealedWindows sealed;
     final Store store;
 
@@ -73,9 +76,11 @@ final class TrioMember implements Peer.Handler {
     private final NodeId self;
     private final Messenger messenger;
     private final Pulse pulse;
-    private final HealthClock health;
     private final Roster roster;
-    private final Watchdog watchdog;
+    private final PeerWatch peerWatch;
+    private final Witness witness;
+    private final Polls polls;
+    private final Closer closer;
     private final Reconciler reconciler;
     private final Fetcher fetcher;
     private final Agreement agreement;
@@ -101,6 +106,7 @@ final class TrioMember implements Peer.Handler {
             NodeId self,
             Messenger messenger,
             Calls calls,
+            ReadThrough readThrough,
             Trio trio,
             Catalog catalog,
             long firstWindow) {
@@ -112,23 +118,27 @@ final class TrioMember implements Peer.Handler {
         loop = platform.loop();
         pulse = new Pulse(loop);
         peers = new Peers(loop);
-        health = new HealthClock(loop);
+        availability = new Availability(readThrough);
         store = new Store(platform, name, pulse::wake);
         ledger = new Ledger(store, firstWindow);
-        roster = new Roster(ledger, health);
+        roster = new Roster(ledger, availability);
         disputes = new Disputes(loop, pulse, self, store, peers, new Disputing());
         holdings = new Holdings(store, ledger, roster, peers, disputes, this::isMerged);
         reconciler = new Reconciler(platform, calls, name, store, holdings, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
         history = new History(loop, peers, ledger, reconciler);
-        watchdog = new Watchdog(loop, peers, roster, health, failed -> history.due(peers.other(failed)));
+        peerWatch = new PeerWatch(peers, roster, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history);
-        closer = new Closer(loop, pulse, peers, ledger, roster, watchdog, agreement, new Closing(calls));
+        var forwarders = new Forwarders(calls, name, readThrough);
+        witness = new Witness(peers, ledger, roster, availability, forwarders, peerWatch);
+        polls = new Polls(peers, pulse, roster, witness, readThrough, holdings::supply);
+        grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls);
+        closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
 
         var lateness = new Lateness(ledger, fetcher);
-        receipts = new Receipts(platform, name, pulse, peers, store.log(), lateness, disputes, roster, health);
-        intake = new Intake(loop, disputes, peers, store, ledger, roster, holdings, history, receipts, watchdog);
+        receipts = new Receipts(platform, name, pulse, peers, store.log(), lateness, disputes, roster);
+        intake = new Intake(loop, disputes, peers, store, ledger, roster, holdings, history, receipts);
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes);
         stamper = new Stamper(loop, peers, ledger, fetcher);
         sealed = new SealedWindows(store, ledger, fetcher);
@@ -188,17 +198,18 @@ final class TrioMember implements Peer.Handler {
         return trio;
     }
 
-    void save(String stream, Batch batch, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
+    void save(String stream, Batch batch, int failoverMillis, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
+        peerWatch.heard();
         if (batch.isStamped() && recovery.isReady())
-            stamper.save(stream, batch, (stamped, outcome) -> saveTimed(stream, stamped, null, outcome), reply);
-        else saveTimed(stream, batch, forwarder, reply);
+            stamper.save(stream, batch, (stamped, outcome) -> saveTimed(stream, stamped, outcome), reply);
+        else if (recovery.isReady())
+            saveTimed(stream, batch, witness.follow(stream, batch, failoverMillis, forwarder, reply));
+        else reply.accept(new SaveOutcome.Unavailable(merging()));
     }
 
-    private void saveTimed(String stream, Batch batch, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
-        watchdog.wake();
-        if (recovery.isReady()) intake.save(stream, batch, forwarder, reply);
-        else reply.accept(new SaveOutcome.Unavailable(merging()));
-        if (!passIsComing || closer.isWaiting()) pulse.wake();
+    private void saveTimed(String stream, Batch batch, Consumer<SaveOutcome> reply) {
+        intake.save(stream, batch, reply);
+        if (!passIsComing || grace.isRunning()) pulse.wake();
     }
 
     void export(String stream, long first, long last, Consumer<ExportOutcome> reply) {
@@ -206,17 +217,10 @@ final class TrioMember implements Peer.Handler {
         else reply.accept(new ExportOutcome.NotYet(merging()));
     }
 
-    boolean isWell() {
-        watchdog.wake();
-        return !watchdog.wasTroubledWithin(LATELY_NANOS);
-    }
-
-    void heldUp() {
-        watchdog.heldUp();
-    }
-
-    void turnedAway() {
-        watchdog.refused();
+    /** The last moment at which a request may have been refused or lost here. */
+    long failedAt() {
+        peerWatch.wake();
+        return availability.failedAt();
     }
 
     /** Stops waiting for silent sources, here and at the peers, and returns how many this member was waiting for. */
@@ -228,13 +232,13 @@ final class TrioMember implements Peer.Handler {
     void receive(NodeId from, WireReader envelope) {
         Peer peer = peers.find(from);
         if (peer == null) return;
-        watchdog.wake();
+        peerWatch.heard();
         peer.receive(envelope);
     }
 
     void started(NodeId node) {
         Peer peer = peers.find(node);
-        if (peer != null) watchdog.started(peer);
+        if (peer != null) peerWatch.started(peer);
     }
 
     WireWriter compare(WireReader request) {
@@ -247,14 +251,7 @@ final class TrioMember implements Peer.Handler {
 
     @Override
     public Status status() {
-        return new Status(
-                loop.wallMillis(),
-                recovery.isReady(),
-                isStoring(),
-                watchdog.failures(),
-                watchdog.stalledMillis(),
-                ledger.syncedSealsBefore(),
-                ledger.settledBefore());
+        return new Status(recovery.isReady(), isStoring(), ledger.syncedSealsBefore(), ledger.settledBefore());
     }
 
     @Override
@@ -285,36 +282,23 @@ final class TrioMember implements Peer.Handler {
             case STANCE -> agreement.receiveStance(peer, Stance.read(in));
             case DECIDED -> agreement.receiveDecided(peer, in.varint(), Seal.read(in));
             case SPELL_OUT -> agreement.receiveSpellOut(peer, in.varint());
-            case POLL -> closer.receivePoll(peer, in);
+            case POLL -> polls.receivePoll(peer, in);
             case SPARE -> holdings.receiveSpare(in, recovery.isReady());
-            case POLL_ANSWER -> closer.receiveAnswer(peer, in);
             case DISPUTE -> disputes.receive(peer, in);
+            case EVIDENCE -> polls.receiveEvidence(peer, in);
+            case JUDGED -> closer.receiveJudged(peer, in);
+            case SOURCE -> witness.receiveSource(in);
             case RELEASE -> releaseHere();
             case STATUS, PING -> {}
         }
     }
 
-    @Override
-    public void stumbled(Peer peer) {
-        roster.blame().stumbled(peer.slot());
-    }
-
-    @Override
-    public void delayed(long nanos) {
-        watchdog.delayed(nanos);
-    }
-
-    @Override
-    public void hesitated(Peer peer, long silenceNanos) {
-        watchdog.hesitated(peer, silenceNanos);
-    }
-
     private void pass() {
         if (retired) return;
-        watchdog.wake();
+        peerWatch.wake();
         ledger.settle(peers);
         recovery.step();
-        watchdog.step(isStoring());
+        peerWatch.step(isStoring());
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
         receipts.ask();
         if (recovery.isReady()) {
@@ -338,14 +322,14 @@ final class TrioMember implements Peer.Handler {
 
     private void tick() {
         if (retired) return;
-        loop.schedule(Watchdog.TICK_NANOS, this::tick);
-        watchdog.wake();
-        watchdog.tick(nextPeer().slot());
+        loop.schedule(PeerWatch.TICK_NANOS, this::tick);
+        peerWatch.wake();
+        peerWatch.sendHeartbeats(nextPeer().slot(), grace.isRunning());
         for (Peer peer : peers) peer.tick();
-        if (receipts.tick()) watchdog.refused();
+        receipts.tick();
         recovery.tick();
         if (recovery.isReady()) history.tick();
-        closer.tick();
+        grace.tick();
         if (holdings.regainedRoom()) for (Peer peer : peers) peer.reset();
 
         store.log().prepare();
@@ -364,7 +348,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     private int releaseHere() {
-        closer.reconsider();
+        grace.reconsider();
         return roster.releaseSilent(peers.siteMillis());
     }
 
@@ -387,30 +371,6 @@ final class TrioMember implements Peer.Handler {
 
     private Peer newPeer(NodeId member, int slot) {
         return new Peer(member, slot, trio.name(), loop, messenger, pulse, this);
-    }
-
-    private final class Closing implements Closer.Surroundings {
-        private final Calls calls;
-
-        Closing(Calls calls) {
-            this.calls = calls;
-        }
-
-        @Override
-        public void supply(Peer peer, long window, Map<SourceId, Long> reaches) {
-            holdings.supply(peer, window, reaches);
-        }
-
-        @Override
-        public void checkOn(NodeId forwarder, Consumer<Boolean> well) {
-            var target = new Calls.Target(forwarder, trio.name(), Messenger.Priority.LIVE, CHECK_NANOS);
-            calls.call(
-                    target,
-                    Calls.Request.WELL,
-                    new WireWriter(),
-                    in -> well.accept(in.bool()),
-                    () -> well.accept(false));
-        }
     }
 
     private final class Disputing implements Disputes.Context {

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -149,6 +150,30 @@ class ClosingTest {
         assertThat(site.worstDelayMillis(TestSite.FIRST_WINDOW)).isLessThan(8);
         assertThat(site.windows().lastKey()).isLessThan(site.window());
         Promises.check(site);
+    }
+
+    @Test
+    void messagesThatQueueForLongDoNotDragTheSitesClockBack() {
+        site.addProbes(3, false);
+        for (int step = 0; step < 600; step++) site.run(100).wires.delayNanos += 25_000_000;
+        long now = site.world.millis();
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.warnings(node)).doesNotContain("ingest-clock-wrong");
+            assertThat(site.save(node, TestSite.batch("a", now, now + 9000, false, 1)))
+                    .isNotInstanceOf(SaveOutcome.OutOfTime.class);
+        }
+    }
+
+    @Test
+    void theSitesClockStandsStillWhileTwoClocksThatSteppedBackCatchUp() {
+        site.addProbes(3, false);
+        long before = site.run(3000).world.millis();
+        for (int node = 0; node < 2; node++) site.machine(node).stepClock(-5000);
+        Batch early = TestSite.batch("a", before + 60_000, before + 61_000, false, 1);
+        site.run(2000);
+        for (int node = 0; node < 3; node++)
+            assertThat(((SaveOutcome.OutOfTime) site.save(node, early)).serverTimeMillis())
+                    .isBetween(before - 100, before + 1100);
     }
 
     @Test

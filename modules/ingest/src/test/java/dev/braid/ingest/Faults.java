@@ -32,7 +32,8 @@ final class Faults {
         for (Machine machine : site.world.machines())
             machine.disk().syncNanos = random.nextInt(6) == 0 ? 30_000_000 : 1_000_000;
         site.start();
-        site.addProbes(random.nextInt(8), false);
+        for (Probe probe : site.addProbes(random.nextInt(8), false))
+            if (random.nextBoolean()) probe.declare(random.nextBoolean() ? 50 : random.nextInt(50, 2000));
         site.addProbes(random.nextInt(4), true);
         long meanGap = random.nextLong(500, 5000);
         for (long end = site.world.millis() + millis; site.world.millis() < end; ) {

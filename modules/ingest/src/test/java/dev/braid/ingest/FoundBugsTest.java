@@ -74,12 +74,9 @@ class FoundBugsTest {
     @Test
     void aSaturatedMemberDoesNotBlameItsSources() {
         site.addProbes(9, false);
-        Probe probe = site.addProbe(0, true);
-        site.run(3000).machine(0).load = 1;
-        probe.queueMillis = 900;
-        site.run(5000);
-        probe.queueMillis = 0;
-        site.machine(0).load = 0.5;
+        site.addProbe(0, true);
+        site.run(3000).parseMillis[0] = 900;
+        site.run(30_000).parseMillis[0] = 0;
         Promises.check(site.run(5000));
     }
 

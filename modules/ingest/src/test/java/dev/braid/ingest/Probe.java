@@ -31,6 +31,11 @@ final class Probe {
     long clockMillis;
     int rows = 3;
 
+    /** What it declares, or 0. */
+    int failoverMillis;
+
+    long hedgeMillis = HEDGE_MILLIS;
+
     /** How long its requests queue before a node sees them. */
     long queueMillis;
 
@@ -56,6 +61,12 @@ final class Probe {
         this.naive = naive;
         node = home;
         after(0, this::announce);
+    }
+
+    /** Promises to hedge within so long, and takes all of that time. */
+    Probe declare(int millis) {
+        hedgeMillis = failoverMillis = millis;
+        return this;
     }
 
     void leave() {
@@ -109,8 +120,8 @@ final class Probe {
         while (!backlog.isEmpty() && inFlight < (naive || sent.getFirst().receipt == null ? 1 : 4)) {
             inFlight++;
             Sent next = backlog.remove();
-            if (queueMillis == 0) attempt(next, node, HEDGE_MILLIS);
-            else after(queueMillis, () -> attempt(next, node, HEDGE_MILLIS));
+            if (queueMillis == 0) attempt(next, node, hedgeMillis);
+            else after(queueMillis, () -> attempt(next, node, hedgeMillis));
         }
     }
 
@@ -119,7 +130,7 @@ final class Probe {
         Runnable moveOn = () -> attempt(one, (target + 1) % site.ids.size(), Math.min(2 * hedgeMillis, BATCH_MILLIS));
         long deadline = site.world.millis() + TIMEOUT_MILLIS;
         Loop.Timer timer = after(naive ? TIMEOUT_MILLIS : hedgeMillis, moveOn);
-        site.send(target, TestSite.STREAM, one.batch, outcome -> {
+        site.send(target, TestSite.STREAM, one.batch, failoverMillis, outcome -> {
             if (site.world.millis() >= deadline) return;
             switch (outcome) {
                 case SaveOutcome.Saved receipt -> saved(one, target, receipt);

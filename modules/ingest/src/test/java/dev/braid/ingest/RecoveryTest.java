@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -141,25 +142,30 @@ class RecoveryTest {
     void aStarvedTrioSendsLessThanTwiceAsMuch() {
         site.addProbes(30, true).forEach(probe -> probe.rows = 200);
         long healthyBytes = site.run(60_000).wires.bytes;
-        assertThat(starveForAMinute().wires.bytes - healthyBytes).isLessThan(2 * healthyBytes);
+        assertThat(starveForAMinute(site, 1).wires.bytes - healthyBytes).isLessThan(2 * healthyBytes);
         Promises.check(site);
     }
 
     @Test
     void aStarvedTrioAddsNothingToItsSourcesRepeats() {
-        site.addProbes(30, false).forEach(probe -> probe.rows = 200);
-        long healthyBytes = site.run(60_000).wires.bytes;
-        long healthyHandovers = site.handovers.size();
-        // Each member that is handed a batch copies it to both peers. Another 3% is for new sessions and second
+        var ratios = new DoubleSummaryStatistics();
+        // One pattern of stalls alone varies by 3% either way.
+        for (int seed = 1; seed <= 6; seed++) {
+            var other = new TestSite(seed).start();
+            other.addProbes(30, false).forEach(probe -> probe.rows = 200);
+            long healthyBytes = other.run(60_000).wires.bytes;
+            long healthyHandovers = other.handovers.size();
+            double bytes = starveForAMinute(other, seed).wires.bytes - healthyBytes;
+            ratios.accept(bytes / (other.handovers.size() - healthyHandovers) * healthyHandovers / healthyBytes);
+            Promises.check(other);
+        }
+        // Each member that is handed a batch copies it to both peers. Another 2% is for new sessions and second
         // receipts.
-        long bytes = starveForAMinute().wires.bytes - healthyBytes;
-        assertThat(bytes / (site.handovers.size() - healthyHandovers))
-                .isLessThan(healthyBytes / healthyHandovers * 103 / 100);
-        Promises.check(site);
+        assertThat(ratios.getAverage()).isLessThan(1.02);
     }
 
-    private TestSite starveForAMinute() {
-        var random = new SplittableRandom(1);
+    private static TestSite starveForAMinute(TestSite site, long seed) {
+        var random = new SplittableRandom(seed);
         for (Machine machine : site.world.machines())
             for (long at = 0; at < 55_000; at += 50) {
                 site.world.after(Duration.ofMillis(at), machine::pause);

@@ -16,12 +16,14 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
 import dev.braid.ingest.SealedLog.SealedWindow;
+import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -61,6 +63,11 @@ final class TestSite {
     /** Whether a request that meets a cut is lost for good, as when a firewall has forgotten its connection. */
     boolean requestsVanish;
 
+    /** How long each node's requests wait for its parsers. */
+    final long[] parseMillis;
+
+    private final Map<Integer, ArrayDeque<Long>> unparsed = new HashMap<>();
+    private final Map<Integer, Loop> loops = new HashMap<>();
     private final Set<Integer> cutFromClients = new HashSet<>();
     private final Map<Integer, TrioIngest> running = new HashMap<>();
     private final Map<Integer, Set<String>> reading = new HashMap<>();
@@ -75,11 +82,16 @@ final class TestSite {
         world.traced = Boolean.getBoolean("ingest.trace");
         wires = new Wires(world);
         races = new Races(this, seed);
+        parseMillis = new long[nodes];
         for (int i = 0; i < nodes; i++) {
             int index = i;
             ids.add(new NodeId("ams-" + i));
             world.add("ams-" + i, "10.0.0." + i + ":7001", platform -> {
                 running.put(index, new TrioIngest(platform, ids.get(index), wires.messenger(ids.get(index))));
+                var queue = new ArrayDeque<Long>();
+                unparsed.put(index, queue);
+                loops.put(index, platform.loop());
+                ingest(index).parsesFrom(() -> queue.isEmpty() ? platform.loop().nanos() : queue.peek());
                 reading.put(index, new HashSet<>());
                 tell(index);
             });
@@ -189,13 +201,24 @@ final class TestSite {
 
     /** Sends a batch once. A dead node refuses the connection, and a frozen or unreachable one says nothing. */
     void send(int node, String stream, Batch batch, Consumer<SaveOutcome> reply) {
+        send(node, stream, batch, 0, reply);
+    }
+
+    void send(int node, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
         handovers.add(Map.entry(node, batch.digest()));
         cross(node, () -> {
             if (!machine(node).isUp()) reply.accept(new SaveOutcome.Unavailable("connection refused"));
             else
                 machine(node)
-                        .run(() -> ingest(node)
-                                .save(SITE, stream, batch, outcome -> cross(node, () -> reply.accept(outcome))));
+                        .run(() -> parse(
+                                node,
+                                () -> ingest(node)
+                                        .save(
+                                                SITE,
+                                                stream,
+                                                batch,
+                                                failoverMillis,
+                                                outcome -> cross(node, () -> reply.accept(outcome)))));
         });
     }
 
@@ -250,6 +273,20 @@ final class TestSite {
 
     List<String> warnings(int node) {
         return ingest(node).warnings().stream().map(Warning::code).toList();
+    }
+
+    /** Stands for the gateway's queue, which ingest can see. */
+    private void parse(int node, Runnable save) {
+        ArrayDeque<Long> queue = unparsed.get(node);
+        Loop loop = loops.get(node);
+        if (parseMillis[node] == 0 && queue.isEmpty()) save.run();
+        else {
+            queue.add(loop.nanos());
+            loop.schedule(parseMillis[node] * 1_000_000, () -> {
+                save.run();
+                queue.remove();
+            });
+        }
     }
 
     /** TCP sends a lost segment again after 200 and 600 ms. After that the request is left to its source's timeout. */

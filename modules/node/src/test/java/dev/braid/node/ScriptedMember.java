@@ -44,6 +44,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     volatile boolean ready = true;
     volatile boolean current = true;
     volatile boolean turnedAway;
+    volatile int failoverMillis;
     volatile int windowsRead;
     volatile long oldestReadable;
 
@@ -89,7 +90,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, Consumer<SaveOutcome> reply) {
+    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
+        this.failoverMillis = failoverMillis;
         saved.add(batch);
         savedAtSites.add(site);
         if (saveOutcome == null) unanswered.add(reply);

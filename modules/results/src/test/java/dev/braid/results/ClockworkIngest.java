@@ -85,7 +85,7 @@ final class ClockworkIngest implements Ingest, SealedLog {
     }
 
     @Override
-    public void save(String site, String stream, Batch batch, Consumer<SaveOutcome> reply) {
+    public void save(String site, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
         throw new UnsupportedOperationException();
     }
 

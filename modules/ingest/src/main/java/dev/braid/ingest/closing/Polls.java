@@ -3,56 +3,134 @@ package dev.braid.ingest.closing;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.store.SourceId;
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Asks the peers what more they have from some sources, and how much longer they would wait for them. */
-final class Polls {
-    private static final long UNANSWERED = -1;
+/** Asks the peers what more they have from some sources, and for their evidence about them. Answers their polls too. */
+public final class Polls {
+    /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
+    public interface Spares {
+        void supply(Peer peer, long window, Map<SourceId, Long> reaches);
+    }
+
+    private record Question(long window, List<Source> sources, long askedAt) {}
+
+    private record Answer(Question question, Map<SourceId, Evidence> evidence) {}
+
+    /** What concerns one peer, in the current session. */
+    private static final class Side {
+        @Nullable
+        Question unanswered;
+
+        @Nullable
+        Answer answer;
+    }
 
     private final Peers peers;
-    /** The question that each peer has been asked since the grace ran out, or 0. */
-    private final long[] ids = new long[2];
+    private final Pulse pulse;
+    private final Roster roster;
+    private final Witness witness;
+    private final ReadThrough readThrough;
+    private final Spares spares;
+    private final Side[] sides = {new Side(), new Side()};
+    private boolean news;
 
-    private final long[] answers = new long[2];
-    private long count;
-
-    Polls(Peers peers) {
+    public Polls(Peers peers, Pulse pulse, Roster roster, Witness witness, ReadThrough readThrough, Spares spares) {
         this.peers = peers;
+        this.pulse = pulse;
+        this.roster = roster;
+        this.witness = witness;
+        this.readThrough = readThrough;
+        this.spares = spares;
     }
 
-    /** The longest that a live peer would wait, or -1 until all have said. A member with none can give up on nobody. */
-    long remainingMillis(long window, List<Source> sources) {
-        boolean answered = peers.anyStoring();
-        long longest = 0;
-        for (Peer peer : peers) {
-            if (!peer.isStoring()) continue;
-            int slot = peer.slot();
-            if (ids[slot] == 0) {
-                ids[slot] = ask(peer, window, sources);
-                answers[slot] = UNANSWERED;
-            }
-            answered &= answers[slot] != UNANSWERED && peer.isCaughtUp();
-            longest = Math.max(longest, answers[slot]);
+    public void receivePoll(Peer peer, WireReader in) {
+        boolean wantsEvidence = in.bool();
+        long window = in.varint();
+        var reaches = new LinkedHashMap<SourceId, Long>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) reaches.put(SourceId.read(in), in.varint());
+        if (!wantsEvidence) {
+            spares.supply(peer, window, reaches);
+            return;
         }
-        return answered ? longest : UNANSWERED;
+        Side side = sides[peer.slot()];
+        readThrough.refresh(() -> {
+            if (!side.equals(sides[peer.slot()])) return;
+            spares.supply(peer, window, reaches);
+            WireWriter out = peer.send(Item.EVIDENCE).varint(window).varint(reaches.size());
+            for (SourceId id : reaches.keySet())
+                witness.evidence(roster.find(id), window).write(out);
+            pulse.wake();
+        });
     }
 
-    /** Returns the question's id, which is never 0. */
-    long ask(Peer peer, long window, List<Source> sources) {
-        WireWriter out = peer.send(Item.POLL).varint(++count).varint(window).varint(sources.size());
+    public void receiveEvidence(Peer peer, WireReader in) {
+        long window = in.varint();
+        List<Evidence> all = in.list(Evidence::read);
+        Side side = sides[peer.slot()];
+        Question question = side.unanswered;
+        if (question == null || question.window != window || question.sources.size() != all.size())
+            throw new MalformedException("evidence that was not asked for");
+        var bySource = new HashMap<SourceId, Evidence>();
+        for (int i = 0; i < all.size(); i++) bySource.put(question.sources.get(i).id, all.get(i));
+        side.unanswered = null;
+        side.answer = new Answer(question, bySource);
+        news = true;
+    }
+
+    void askForSpares(Peer peer, long window, List<Source> sources) {
+        ask(peer, false, window, sources);
+    }
+
+    /** Asks each peer that has answered the last time. */
+    void askForEvidence(long window, List<Source> sources) {
+        for (Peer peer : peers) {
+            Side side = sides[peer.slot()];
+            if (side.unanswered != null || !peer.status().ready() || !peer.isCaughtUp()) continue;
+            side.unanswered = new Question(window, sources, readThrough.nowAt());
+            ask(peer, true, window, sources);
+        }
+    }
+
+    /** Whether an answer has come since the last call. */
+    boolean takeNews() {
+        boolean had = news;
+        news = false;
+        return had;
+    }
+
+    /** What a peer has said about a source since that last made headway, if anything. */
+    @Nullable
+    Evidence evidence(int slot, Source source, long window) {
+        Answer answer = sides[slot].answer;
+        return answer == null || answer.question.window != window || answer.question.askedAt < source.idle.restartedAt()
+                ? null
+                : answer.evidence.get(source.id);
+    }
+
+    /** Whether a peer has lately sent all that it has for a window. */
+    boolean anyAnswered(long window) {
+        for (Side side : sides) if (side.answer != null && side.answer.question.window == window) return true;
+        return false;
+    }
+
+    void forget(Peer peer) {
+        sides[peer.slot()] = new Side();
+    }
+
+    private static void ask(Peer peer, boolean wantsEvidence, long window, List<Source> sources) {
+        WireWriter out = peer.send(Item.POLL).bool(wantsEvidence).varint(window).varint(sources.size());
         for (Source source : sources) {
             source.id.write(out);
             out.varint(source.reach(window));
         }
-        return count;
-    }
-
-    void answered(Peer peer, long id, long remainingMillis) {
-        if (ids[peer.slot()] == id) answers[peer.slot()] = remainingMillis;
-    }
-
-    void forget(Peer peer) {
-        ids[peer.slot()] = 0;
     }
 }

@@ -1,6 +1,5 @@
 package dev.braid.ingest.closing;
 
-import dev.braid.cluster.NodeId;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.seal.Ledger;
@@ -31,15 +30,16 @@ public final class Roster {
     /** How many sealed windows a starting member reads to learn who is awaited. */
     public static final int LOOKBACK_WINDOWS = 16;
 
+    private static final int EVERY_MEMBER = 7;
     private static final int MAX_SOURCES = 100_000;
     private static final long FORGET_MILLIS = 600_000;
     private static final StreamDefinition UNDECLARED = StreamDefinition.withDefaultGraces("", new Schema(List.of()));
 
+    final Availability availability;
+
     private final Ledger ledger;
-    private final HealthClock health;
     private final LinkedHashMap<SourceId, Source> sources = new LinkedHashMap<>();
     private final ArrayList<Source> awaited = new ArrayList<>();
-    private final Blame blame;
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private final long[] peersJudgedBefore = new long[2];
 
@@ -51,14 +51,9 @@ public final class Roster {
     private int checked;
     private int checkedHere;
 
-    public Roster(Ledger ledger, HealthClock health) {
+    public Roster(Ledger ledger, Availability availability) {
         this.ledger = ledger;
-        this.health = health;
-        blame = new Blame(health, awaited);
-    }
-
-    public Blame blame() {
-        return blame;
+        this.availability = availability;
     }
 
     public void configure(Function<String, @Nullable StreamDefinition> definitions) {
@@ -126,12 +121,11 @@ public final class Roster {
     public Label repeat(Label held, Label sent, int taker, long nowMillis) {
         Source source = sources.get(held.source());
         if (source == null || held.until() != source.newestUntil) return held;
-        source.use(1 << taker);
+        source.use(1 << taker, availability.nowAt());
         boolean announces = taker == SELF
                 ? mayAnnounce(source, held)
                 : sent.marks().awaitedFrom() >= ledger.sealedBefore() - LOOKBACK_WINDOWS;
         if (announces && source.mayBeAnnounced()) await(source, held, nowMillis);
-        blame.excuseIfOutOfTouch(source);
         Marks marks = held.marks();
         if (!source.awaited || marks.awaitedFrom() >= source.awaitedFromWindow) return held;
         return held.with(source.id, new Marks(marks.countsFrom(), marks.ownFrom(), ledger.judgedBefore()));
@@ -149,7 +143,6 @@ public final class Roster {
                 if (entry.label().kind() == Label.Kind.BATCH) labels.add(entry.label());
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
-        for (Source source : awaited) source.excuse.vouchForClock();
     }
 
     /** Stops awaiting the sources given up on in a window, unless they are back already. */
@@ -161,7 +154,8 @@ public final class Roster {
             if (source.isCurrent(nowMillis) && source.newestUntil >= Windows.endMillis(window)) {
                 source.awaitedFromWindow = window + 1;
                 source.since = Math.max(source.since, source.coverage.latestStart());
-                source.excuse = new Excuse();
+                source.idle.restart(availability.nowAt());
+                source.upToDateAt = Math.min(availability.nowAt(), at(source.newestUntil, nowMillis));
             } else lapse(source, window);
         }
     }
@@ -174,17 +168,6 @@ public final class Roster {
                 lapse(source, window - 1);
     }
 
-    /** This member has just turned a source away, so its silence is not its own. */
-    public void refused(SourceId id) {
-        Source source = sources.get(id);
-        if (source != null) source.excuse.renew(Blame.THIS_MEMBER, health.nowMillis());
-    }
-
-    public void forwarded(SourceId id, NodeId forwarder) {
-        Source source = sources.get(id);
-        if (source != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
-    }
-
     /** Expects nothing more from a source up to a window, but goes on awaiting it after that. */
     public void forgive(SourceId id, long throughWindow) {
         Source source = sources.get(id);
@@ -195,7 +178,7 @@ public final class Roster {
     public int releaseSilent(long nowMillis) {
         int released = 0;
         for (Source source : awaited) {
-            if (source.isCurrent(nowMillis) || source.overdueMillis(nowMillis) <= source.stream.graceMillis()) continue;
+            if (source.isCurrent(nowMillis) || isSending(source, nowMillis)) continue;
             source.releasedThroughWindow = Windows.of(nowMillis);
             released++;
         }
@@ -204,18 +187,19 @@ public final class Roster {
 
     /** Forgets sources that stopped long ago. */
     public void tidy() {
-        long horizon = health.nowMillis() - FORGET_MILLIS;
+        long horizon = availability.nowAt() - FORGET_MILLIS;
         sources.values().removeIf(source -> !source.awaited && source.heardAt < horizon);
     }
 
-    boolean hasFinished(Source source) {
-        return source.reach(ledger.judgedBefore()) >= source.stopsUntil;
+    /** This node's time at a moment on the site's clock. */
+    long at(long siteMillis, long nowMillis) {
+        return availability.nowAt() - (nowMillis - siteMillis);
     }
 
-    boolean expectsABatchHere(long nowMillis) {
-        for (Source source : awaited)
-            if (source.reliesOn(Blame.THIS_MEMBER) && source.overdueMillis(nowMillis) > 0) return true;
-        return false;
+    List<Source> uncovered(long window) {
+        var uncovered = new ArrayList<Source>();
+        for (Source source : awaited) if (!source.covers(window)) uncovered.add(source);
+        return uncovered;
     }
 
     long peersJudgedBefore() {
@@ -249,7 +233,7 @@ public final class Roster {
     boolean coveredHere(long window) {
         for (checkedHere = Math.max(checkedHere, checked); checkedHere < awaited.size(); checkedHere++) {
             Source source = awaited.get(checkedHere);
-            if (source.reliesOn(Blame.THIS_MEMBER) && !source.covers(window)) return false;
+            if (source.reliesOn(SELF) && !source.covers(window)) return false;
         }
         return true;
     }
@@ -257,6 +241,14 @@ public final class Roster {
     @Nullable
     Source find(SourceId id) {
         return sources.get(id);
+    }
+
+    Source source(SourceId id) {
+        Source source = sources.get(id);
+        if (source != null) return source;
+        source = new Source(id, definition(id), availability);
+        sources.put(id, source);
+        return source;
     }
 
     List<Source> awaited() {
@@ -271,27 +263,20 @@ public final class Roster {
             source.stopsUntil = Source.UNENDING;
             checked = checkedHere = 0;
         }
+        long progress = source.progress(ledger.judgedBefore());
+        if (source.newestUntil == 0 && taker != UNKNOWN) source.usualLagMillis = nowMillis - batch.until();
         if (batch.until() >= source.newestUntil) {
             source.newestUntil = batch.until();
-            source.newestSpan = batch.until() - batch.from();
-            if (taker != source.taker && source.taker != UNKNOWN && !blame.isOut(source.formerTaker, source))
-                source.formerTaker = source.taker;
-            source.taker = taker;
-            source.members = Blame.NOBODY;
-            if (nowMillis - batch.until() <= source.stream.graceMillis() / 2) {
-                source.membersSincePunctual = Blame.NOBODY;
-                source.forwarders.clear();
-            }
-            source.use(taker == UNKNOWN ? Blame.EVERYBODY : 1 << taker);
+            source.periodMillis = Math.max(batch.until() - batch.from(), source.periodMillis * 7 / 8);
+            source.members = 0;
             if (batch.last()) source.stopsUntil = batch.until();
         }
+        if (batch.until() >= progress) source.use(taker == UNKNOWN ? EVERY_MEMBER : 1 << taker, availability.nowAt());
         source.coverage.add(batch.from(), batch.until(), openMillis());
-        source.heard(health.nowMillis());
+        source.heardAt = availability.nowAt();
+        if (source.progress(ledger.judgedBefore()) > progress) advance(source, nowMillis);
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
-        long reach = Math.min(source.newestUntil, source.reach(ledger.judgedBefore()));
-        source.excuse.hear(nowMillis - reach, nowMillis - source.newestUntil, source.stream, health);
-        blame.excuseIfOutOfTouch(source);
         // A member that is behind must remember the window that the taker will promise.
         long from = taker == SELF
                 ? ledger.judgedBefore()
@@ -301,6 +286,28 @@ public final class Roster {
         var marks = new Marks(countsFrom, open, from);
         if (!marks.equals(awaitedMarks)) awaitedMarks = marks;
         return batch.with(source.id, awaitedMarks);
+    }
+
+    /** Notes that a source's gapless coverage has grown. */
+    private void advance(Source source, long nowMillis) {
+        long progress = source.progress(ledger.judgedBefore());
+        long lag = nowMillis - progress;
+        long due = Windows.endMillis(Windows.of(progress));
+        long jitter = source.stream.graceMillis() / 5;
+        source.idle.advance(lag, at(due, nowMillis), jitter);
+        // A lag that has lasted for the whole failover grace is the source's own.
+        if (source.idle.millis(ReadThrough.NEVER) >= source.stream.failoverGraceMillis()) source.usualLagMillis = lag;
+        boolean asUsual = Math.abs(lag - source.usualLagMillis) < jitter;
+        source.usualLagMillis = Math.min(source.usualLagMillis, lag);
+        if (due <= nowMillis && !asUsual) return;
+        source.upToDateAt =
+                availability.nowAt() - lag + (asUsual ? source.usualLagMillis : Math.min(0, source.usualLagMillis));
+        source.forwarders.clear();
+    }
+
+    private static boolean isSending(Source source, long nowMillis) {
+        return source.stopsUntil != Source.UNENDING
+                || nowMillis - source.newestUntil - source.periodMillis <= source.stream.graceMillis();
     }
 
     /** Whether the seals from a window on are here, and none has given up on the source. */
@@ -318,18 +325,19 @@ public final class Roster {
         StreamDefinition stream = source.stream;
         return batch.until()
                 >= openMillis()
-                        - (blame.wasTroubledLately(source) ? stream.outageGraceMillis() : stream.failoverGraceMillis());
+                        - (availability.wasTroubledWithin(stream.failoverGraceMillis())
+                                ? stream.outageGraceMillis()
+                                : stream.failoverGraceMillis());
     }
 
     private void await(Source source, Label batch, long nowMillis) {
         if (source.id.isOneOff()) return;
         source.awaited = true;
         source.awaitedFromWindow = ledger.judgedBefore();
-        source.awaitedAt = health.nowMillis();
         source.since = batch.from();
-        source.excuse = new Excuse();
+        source.idle.restart(availability.nowAt());
+        source.upToDateAt = Math.min(availability.nowAt(), at(source.newestUntil, nowMillis));
         awaited.add(source);
-        if (!source.isCurrent(nowMillis)) blame.excuseIfTroubled(source);
     }
 
     private void lapse(Source source, long window) {
@@ -339,14 +347,6 @@ public final class Roster {
         if (index < checkedHere) checkedHere--;
         source.awaited = false;
         source.lapsedInWindow = window;
-    }
-
-    private Source source(SourceId id) {
-        Source source = sources.get(id);
-        if (source != null) return source;
-        source = new Source(id, definition(id));
-        sources.put(id, source);
-        return source;
     }
 
     private StreamDefinition definition(SourceId id) {

@@ -9,43 +9,50 @@ import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What a member knows about a source. Times named {@code At} are on the {@link HealthClock}, the others the site's. */
+/** What a member knows about a source. Times named {@code At} are this node's, and the others the site's. */
 final class Source {
     static final long UNENDING = Long.MAX_VALUE;
 
+    /** A source that takes the members in turn comes back to one within so many batches, and a second. */
+    private static final int LATELY_BATCHES = 3;
+
     final SourceId id;
     final Coverage coverage = new Coverage();
+    final IdleTime idle;
     StreamDefinition stream;
     long newestUntil;
-    long newestSpan;
+
+    /** The usual time between its batches. */
+    long periodMillis;
 
     /** Where its last batch ends, if it has sent that. */
     long stopsUntil = UNENDING;
 
-    /** The member that took its newest batch. */
-    int taker = Roster.UNKNOWN;
-    /** The member that it last moved away from, and may go back to. */
-    int formerTaker = Roster.UNKNOWN;
+    /** What it has declared, or 0. */
+    int failoverMillis;
+    /** By peer, the session in which that was last passed on. */
+    final int[] sharedInSession = new int[2];
 
-    /** The members that it has sent that batch to, one bit each. It may go on with any of them. */
+    /** The members that it has sent its newest batch to, one bit each. */
     int members;
-    /** Those that it has used since a batch last came on time. Their trouble may be heard of only after it has left. */
-    int membersSincePunctual;
-    /** The nodes outside the trio that have passed its batches to this member in that time, and are yet to be asked. */
+    /** The nodes outside the trio that have passed its batches to this member since it was last up to date. */
     final List<NodeId> forwarders = new ArrayList<>(0);
 
-    int forwardersBeingAsked;
     long heardAt;
-    /** When a batch of it last came after an unusual silence. */
-    long heldUpUntilAt;
+    /** It has delivered all that it made until then, so earlier failures can't be holding it up. */
+    long upToDateAt = ReadThrough.NEVER;
+
+    /** The least that its coverage has lagged behind the present, which is mostly its clock's error. */
+    long usualLagMillis;
+
+    long refusedAt = ReadThrough.NEVER;
+    long answeredLateAt = ReadThrough.NEVER;
 
     boolean awaited;
     boolean wasGivenUpOn;
     long awaitedFromWindow;
     /** The latest window in which any member is known to have awaited it. */
     long markedFromWindow;
-
-    long awaitedAt;
 
     /** It owes nothing before this time. */
     long since;
@@ -55,11 +62,13 @@ final class Source {
     /** An operator has said not to wait for it up to this window. */
     long releasedThroughWindow = Marks.NEVER;
 
-    Excuse excuse = new Excuse();
+    private final long[] usedAt = {ReadThrough.NEVER, ReadThrough.NEVER, ReadThrough.NEVER};
 
-    Source(SourceId id, StreamDefinition stream) {
+    Source(SourceId id, StreamDefinition stream, Availability availability) {
         this.id = id;
         this.stream = stream;
+        idle = new IdleTime(availability);
+        heardAt = availability.nowAt();
     }
 
     /** How far it has covered time, from the start of a window. */
@@ -67,23 +76,33 @@ final class Source {
         return coverage.reach(Math.max(since, Windows.startMillis(window)));
     }
 
-    /** Notes that a batch has come. Only the gaps between batches count, so a steady lag is no hold-up. */
-    void heard(long at) {
-        if (at - heardAt > newestSpan + stream.graceMillis() / 5) heldUpUntilAt = at;
-        heardAt = at;
+    /** The same, except that a source which has yet to come to the window is as far as its newest batch. */
+    long progress(long window) {
+        return Math.min(newestUntil, reach(window));
     }
 
-    void use(int moreMembers) {
+    /** Whether a batch lies at the end of its gapless coverage, so that the source may be waiting for the receipt. */
+    boolean isNext(long from, long until, long window) {
+        return !awaited || (from <= reach(window) && until >= progress(window));
+    }
+
+    void use(int moreMembers, long at) {
         members |= moreMembers;
-        membersSincePunctual |= moreMembers;
+        for (int member = 0; member < usedAt.length; member++)
+            if ((moreMembers & 1 << member) != 0) usedAt[member] = at;
     }
 
-    boolean hasUsed(int anyOfMembers) {
-        return (membersSincePunctual & anyOfMembers) != 0;
+    /** The members that it has used since it was last up to date, or just before. */
+    int latelyUsed() {
+        long sinceAt = upToDateAt - LATELY_BATCHES * periodMillis - Windows.LENGTH_MILLIS;
+        int used = members;
+        for (int member = 0; member < usedAt.length; member++)
+            if (usedAt[member] != ReadThrough.NEVER && usedAt[member] >= sinceAt) used |= 1 << member;
+        return used;
     }
 
-    boolean reliesOn(int anyOfMembers) {
-        return (members & anyOfMembers) != 0;
+    boolean reliesOn(int member) {
+        return (members & 1 << member) != 0;
     }
 
     boolean hasSentOnly(Label batch) {
@@ -103,8 +122,8 @@ final class Source {
         return newestUntil >= nowMillis - stream.graceMillis();
     }
 
-    /** How long ago its next batch should have come, judging by the length of its newest. */
-    long overdueMillis(long nowMillis) {
-        return stopsUntil == UNENDING ? nowMillis - newestUntil - newestSpan : 0;
+    /** How much longer than usual it has sent nothing. A steady lag doesn't count, and nor does a wait for a receipt. */
+    long overdueMillis(long at) {
+        return stopsUntil == UNENDING && !idle.isHeld() ? at - heardAt - periodMillis : 0;
     }
 }

@@ -19,8 +19,8 @@ public final class Calls {
         SAVE,
         EXPORT,
         EXPORT_PAGE,
-        /** Whether a node that forwards batches has had no trouble lately. */
-        WELL
+        /** How far a node that forwards batches has read, and when it last lost a request. */
+        READ_THROUGH
     }
 
     /** Answers requests, at once or later or never. */

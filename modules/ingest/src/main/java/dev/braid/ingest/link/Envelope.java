@@ -9,7 +9,7 @@ public enum Envelope {
     SESSION,
     REQUEST,
     REPLY,
-    /** The sender has just started. It needs no session, and older releases drop it. */
+    /** The sender has just started. It needs no session. */
     STARTED;
 
     private static final int VERSION = 1;

@@ -15,12 +15,15 @@ public enum Item {
     DECIDED(false),
     /** Asks for a window's sets of batches in full. */
     SPELL_OUT(true),
-    /** Asks what more the receiver has from some sources, and how much longer it would wait for them. */
+    /** Asks what more the receiver has from some sources, and perhaps for its evidence of their silence. */
     POLL(true),
     /** A batch of one of those sources that the asker lacks. */
     SPARE(false),
-    /** How much longer the sender would wait or, unasked, how far it has judged. */
-    POLL_ANSWER(false),
+    EVIDENCE(false),
+    /** How far the sender has judged, and whether the last of those windows is plain. */
+    JUDGED(false),
+    /** A source's declared failover time, and how long its request has just waited at the sender. */
+    SOURCE(false),
     /** An operator has said not to wait for silent sources. */
     RELEASE(false),
     /** Nothing but the status that every message begins with. */

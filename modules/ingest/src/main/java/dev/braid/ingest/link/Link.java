@@ -26,9 +26,6 @@ final class Link {
         void closed();
 
         void received(WireReader content);
-
-        /** Something that demanded an answer has got it, after so long. */
-        void answered(long waitedNanos);
     }
 
     private static final long LOSS_NANOS = 3_000_000_000L;
@@ -36,7 +33,7 @@ final class Link {
     private static final long LAZY_ACK_NANOS = 1_200_000_000;
 
     /** A large message gets time to cross a link of 8 Mbit/s. */
-    static final long NANOS_PER_BYTE = 1000;
+    private static final long NANOS_PER_BYTE = 1000;
 
     private static final int MAX_BUFFERED_BYTES = 48 << 20;
 
@@ -78,9 +75,10 @@ final class Link {
         return open;
     }
 
-    void send(Status status, WireWriter items, boolean demandsAnswer) {
+    void send(PeerClock clock, Status status, WireWriter items, boolean demandsAnswer) {
         ackOwed = false;
         WireWriter head = header(++sent).bool(demandsAnswer);
+        clock.writeStamp(head);
         status.write(head);
         int bytes = head.size() + items.size();
         byte[] message = Arrays.copyOf(head.array(), bytes);
@@ -178,7 +176,6 @@ final class Link {
             Sent message = unacknowledged.remove();
             acknowledgedNanos = nanos();
             bufferedBytes -= message.bytes;
-            if (message.demandsAnswer) listener.answered(overdueNanos(message.dueNanos));
         }
     }
 

@@ -18,31 +18,17 @@ public final class Peer {
         void closed(Peer peer);
 
         void received(Peer peer, Item item, WireReader in);
-
-        /** The peer has reported trouble of its own. */
-        void stumbled(Peer peer);
-
-        /** A message from the peer has taken so much longer than usual. */
-        void delayed(long nanos);
-
-        /** The peer has answered, after a silence. */
-        void hesitated(Peer peer, long silenceNanos);
     }
 
-    /** Silence beyond the round trip after which others stop deferring to a peer, note it, and deem it failed. */
-    private static final long QUIET_NANOS = 40_000_000, HESITANT_NANOS = 200_000_000, FAILED_NANOS = 600_000_000;
-
-    /** A cut that outlasts TCP's first retransmission, after 200 ms, holds some heartbeat up for longer than this. */
-    private static final long DELAYED_MILLIS = 90;
-    /** A longer delay would have ended the session, so it is a clock that has stepped. */
-    private static final long LONGEST_LAG_MILLIS = 3500;
+    /** Silence beyond the round trip after which others stop deferring to a peer, and deem it failed. */
+    private static final long QUIET_NANOS = 40_000_000, FAILED_NANOS = 600_000_000;
 
     private static final int MESSAGE_BYTES = 256 << 10;
-    private static final int CLOCK_PERIOD_TICKS = 20;
+
+    final PeerClock clock;
 
     private final NodeId id;
     private final int slot;
-    private final Loop loop;
     private final Messenger messenger;
     private final Handler handler;
     private final Pulse pulse;
@@ -52,17 +38,12 @@ public final class Peer {
     private boolean onlyCopies = true;
     private Status status = Status.UNKNOWN;
     private boolean caughtUp;
-
-    // A message can only be delayed, so the highest reading of the peer's clock against ours is the best.
-    private long clockOffsetMillis = Long.MIN_VALUE;
-    private long periodOffsetMillis = Long.MIN_VALUE;
-    private int ticks;
     private boolean sentSinceTick;
 
     public Peer(NodeId id, int slot, String trio, Loop loop, Messenger messenger, Pulse pulse, Handler handler) {
         this.id = id;
         this.slot = slot;
-        this.loop = loop;
+        clock = new PeerClock(loop);
         this.messenger = messenger;
         this.pulse = pulse;
         this.handler = handler;
@@ -105,11 +86,6 @@ public final class Peer {
         return silentFor(FAILED_NANOS);
     }
 
-    /** Whether the peer is late with an answer, but not yet deemed failed. */
-    public boolean isHesitating() {
-        return isStoring() && silentFor(HESITANT_NANOS);
-    }
-
     /** Whether it is worth waiting a moment for the peer. */
     public boolean isPrompt() {
         return status.storing() && !silentFor(QUIET_NANOS);
@@ -119,16 +95,11 @@ public final class Peer {
         return messenger.roundTripNanos(id);
     }
 
-    /** The peer's wall clock, carried forward from its last messages, or {@code otherwise} if there were none. */
-    public long wallMillis(long otherwise) {
-        return clockOffsetMillis == Long.MIN_VALUE ? otherwise : clockOffsetMillis + monotonicMillis();
-    }
-
     /** Begins an item, whose content the caller adds. Without a session it goes nowhere. */
     public WireWriter send(Item item) {
         if (items.size() >= MESSAGE_BYTES) flush();
         demandsAnswer |= item.demandsAnswer;
-        onlyCopies &= item == Item.COPY;
+        onlyCopies &= item == Item.COPY || item == Item.SOURCE;
         return items.u8(item.ordinal());
     }
 
@@ -142,7 +113,7 @@ public final class Peer {
         if (items.size() == 0) return;
         if (link.isOpen()) {
             sentSinceTick = true;
-            link.send(handler.status(), items, demandsAnswer);
+            link.send(clock, handler.status(), items, demandsAnswer);
         }
         dropItems();
     }
@@ -159,14 +130,10 @@ public final class Peer {
     public void tick() {
         link.tick();
         sentSinceTick = false;
-        if (++ticks % CLOCK_PERIOD_TICKS != 0 || periodOffsetMillis == Long.MIN_VALUE) return;
-        clockOffsetMillis = periodOffsetMillis;
-        periodOffsetMillis = Long.MIN_VALUE;
     }
 
     public void stalled(long forNanos) {
         link.stalled(forNanos);
-        ticks = 0;
     }
 
     /** Ends the session, so that both sides catch up with each other. */
@@ -177,10 +144,6 @@ public final class Peer {
     private boolean silentFor(long nanos) {
         long silence = link.silenceNanos();
         return silence > nanos && silence > nanos + 2 * roundTripNanos();
-    }
-
-    private long monotonicMillis() {
-        return Math.floorDiv(loop.nanos(), 1_000_000);
     }
 
     private void dropItems() {
@@ -201,34 +164,18 @@ public final class Peer {
         public void closed() {
             status = Status.UNKNOWN;
             caughtUp = false;
+            clock.forgetOrigin();
             handler.closed(Peer.this);
             pulse.wake();
         }
 
         @Override
         public void received(WireReader in) {
-            long failures = status.failures();
+            boolean firstStamp = clock.readStamp(in);
             status = Status.read(in);
-            long offsetMillis = status.wallMillis() - monotonicMillis();
-            // A member that sends nothing during a cut learns of it only from how long its peers' messages took.
-            long lagMillis = clockOffsetMillis == Long.MIN_VALUE ? 0 : clockOffsetMillis - offsetMillis;
-            if (lagMillis > DELAYED_MILLIS && lagMillis < LONGEST_LAG_MILLIS) {
-                long lagNanos = lagMillis * 1_000_000 - in.remaining() * Link.NANOS_PER_BYTE;
-                if (lagNanos > DELAYED_MILLIS * 1_000_000) handler.delayed(lagNanos);
-                answered(lagNanos);
-            }
-            periodOffsetMillis = Math.max(periodOffsetMillis, offsetMillis);
-            clockOffsetMillis = Math.max(clockOffsetMillis, periodOffsetMillis);
-            if (status.failures() != failures) handler.stumbled(Peer.this);
+            if (firstStamp) send(Item.STATUS);
             while (in.remaining() > 0 && link.isOpen()) handler.received(Peer.this, Item.read(in), in);
             pulse.wake();
-        }
-
-        @Override
-        public void answered(long waitedNanos) {
-            if (waitedNanos < HESITANT_NANOS) return;
-            long beyond = waitedNanos - 2 * roundTripNanos();
-            if (beyond > HESITANT_NANOS) handler.hesitated(Peer.this, waitedNanos);
         }
     }
 }

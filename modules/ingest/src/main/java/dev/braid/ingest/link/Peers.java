@@ -14,8 +14,12 @@ public final class Peers implements Iterable<Peer> {
     /** While both peers answer, a copy that one has and this member lacks nearly always comes within this time. */
     public static final long COPY_LAG_NANOS = 30_000_000;
 
+    /** If two clocks are set back by more than this, the site's time was wrong, and it follows them. */
+    private static final long LONGEST_STANDSTILL_MILLIS = 60_000;
+
     private final Loop loop;
     private final List<Peer> both = new ArrayList<>(2);
+    private long latestMillis;
 
     public Peers(Loop loop) {
         this.loop = loop;
@@ -50,19 +54,24 @@ public final class Peers implements Iterable<Peer> {
         return get(0).isStoring() || get(1).isStoring();
     }
 
-    /** The site's clock: the middle one of the three, so that one wrong clock changes nothing. */
+    /**
+     * The site's clock: the middle one of the three, so that one wrong clock changes nothing. It stands still rather
+     * than run backwards.
+     */
     public long siteMillis() {
         long own = loop.wallMillis();
-        long first = get(0).wallMillis(own);
-        long second = get(1).wallMillis(own);
-        return Math.clamp(own, Math.min(first, second), Math.max(first, second));
+        long first = peerMillis(0, own);
+        long second = peerMillis(1, own);
+        long middle = Math.clamp(own, Math.min(first, second), Math.max(first, second));
+        if (middle < latestMillis && latestMillis - middle <= LONGEST_STANDSTILL_MILLIS) return latestMillis;
+        if (knowsSiteClock(own, first, second)) latestMillis = middle;
+        return middle;
     }
 
     /** Whether all three clocks have been heard, or two that agree. */
     public boolean knowsSiteClock() {
-        long first = get(0).wallMillis(0);
-        long second = get(1).wallMillis(0);
-        return (first != 0 && second != 0) || Math.abs(first + second - loop.wallMillis()) < Windows.LENGTH_MILLIS;
+        long own = loop.wallMillis();
+        return knowsSiteClock(own, peerMillis(0, own), peerMillis(1, own));
     }
 
     public long ownClockErrorMillis() {
@@ -72,5 +81,15 @@ public final class Peers implements Iterable<Peer> {
     @Override
     public Iterator<Peer> iterator() {
         return both.iterator();
+    }
+
+    private boolean knowsSiteClock(long own, long first, long second) {
+        if (get(0).clock.isKnown() && get(1).clock.isKnown()) return true;
+        return (get(0).clock.isKnown() || get(1).clock.isKnown())
+                && Math.abs(first - own + second - own) < Windows.LENGTH_MILLIS;
+    }
+
+    private long peerMillis(int slot, long own) {
+        return get(slot).clock.nearestTo(own, Math.floorDiv(loop.nanos(), 1_000_000));
     }
 }

@@ -1,11 +1,9 @@
 package dev.braid.ingest.serve;
 
-import dev.braid.cluster.NodeId;
 import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Roster;
-import dev.braid.ingest.closing.Watchdog;
 import dev.braid.ingest.copy.History;
 import dev.braid.ingest.copy.Holdings;
 import dev.braid.ingest.link.Peers;
@@ -44,7 +42,6 @@ public final class Intake {
     private final Holdings holdings;
     private final History history;
     private final Receipts receipts;
-    private final Watchdog watchdog;
     private final Map<String, Digest> streamDigests = new HashMap<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private int vouching;
@@ -58,8 +55,7 @@ public final class Intake {
             Roster roster,
             Holdings holdings,
             History history,
-            Receipts receipts,
-            Watchdog watchdog) {
+            Receipts receipts) {
         this.loop = loop;
         this.disputes = disputes;
         this.peers = peers;
@@ -69,24 +65,24 @@ public final class Intake {
         this.holdings = holdings;
         this.history = history;
         this.receipts = receipts;
-        this.watchdog = watchdog;
     }
 
     public void configure(Function<String, @Nullable StreamDefinition> definitions) {
         streams = definitions;
     }
 
-    /** @param forwarder the node outside the trio that the source sent it to, if any */
-    public void save(String stream, Batch batch, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
+    public void save(String stream, Batch batch, Consumer<SaveOutcome> reply) {
         long now = peers.siteMillis();
         String outOfTime = outOfTime(batch, now);
         if (outOfTime != null) {
-            reply.accept(new SaveOutcome.OutOfTime(outOfTime, now));
+            reply.accept(
+                    peers.knowsSiteClock()
+                            ? new SaveOutcome.OutOfTime(outOfTime, now)
+                            : new SaveOutcome.Unavailable("this node has yet to learn the site's time"));
             return;
         }
         Label label = Label.of(stream, streamDigests.computeIfAbsent(stream, Digest::of), batch);
         save(label, batch.bytes(), false, reply);
-        if (forwarder != null) roster.forwarded(label.source(), forwarder);
     }
 
     private @Nullable String outOfTime(Batch batch, long now) {
@@ -99,14 +95,14 @@ public final class Intake {
 
     private void save(Label batch, byte[] bytes, boolean vouched, Consumer<SaveOutcome> reply) {
         if (!peers.anyStoring()) {
-            refuse(batch, new SaveOutcome.Unavailable("no other member of the trio can take a second copy"), reply);
+            reply.accept(new SaveOutcome.Unavailable("no other member of the trio can take a second copy"));
             return;
         }
         if (receipts.isOverloaded() || !roster.hasRoomFor(batch.source())) {
             String what = receipts.isOverloaded()
                     ? "batches are waiting for their receipts"
                     : "sources have sent batches lately";
-            refuse(batch, new SaveOutcome.Overloaded("too many " + what), reply);
+            reply.accept(new SaveOutcome.Overloaded("too many " + what));
             return;
         }
         if (store.find(batch.firstWindow(), batch.key()) != null) {
@@ -116,10 +112,7 @@ public final class Intake {
             }
         } else {
             if (batch.firstWindow() > ledger.closedBefore() + Page.WINDOWS && store.liveEntries() > MAX_LIVE_ENTRIES) {
-                refuse(
-                        batch,
-                        new SaveOutcome.Overloaded("the site is far behind, and takes only the oldest batches"),
-                        reply);
+                reply.accept(new SaveOutcome.Overloaded("the site is far behind, and takes only the oldest batches"));
                 return;
             }
             Label overlapped = disputes.latestRival(batch);
@@ -134,7 +127,7 @@ public final class Intake {
             }
         }
         Label stored = holdings.keep(batch, bytes, Roster.SELF);
-        if (stored == null) refuse(batch, new SaveOutcome.Unavailable("the disk is full"), reply);
+        if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
         else
             receipts.await(stored, bytes, outcome -> {
                 if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, true, reply);
@@ -199,11 +192,5 @@ public final class Intake {
         var lastMoment = new Label(
                 Label.Kind.BATCH, saved.key(), saved.source(), newest - 1, newest, false, false, saved.marks());
         return disputes.latestRival(lastMoment) == null ? saved.until() : newest;
-    }
-
-    private void refuse(Label batch, SaveOutcome outcome, Consumer<SaveOutcome> reply) {
-        roster.refused(batch.source());
-        watchdog.refused();
-        reply.accept(outcome);
     }
 }

@@ -1,7 +1,6 @@
 package dev.braid.ingest.serve;
 
 import dev.braid.ingest.SaveOutcome;
-import dev.braid.ingest.closing.HealthClock;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.Copies;
 import dev.braid.ingest.link.Item;
@@ -29,7 +28,7 @@ public final class Receipts {
     private static final long MAX_WAITING_BYTES = 40 << 20;
     private static final long TIMEOUT_NANOS = 2_500_000_000L;
 
-    /** A second copy that takes longer holds the source up, so the time isn't counted against it. */
+    /** A receipt that takes longer may be waiting for a seal. */
     private static final long SLOW_NANOS = 100_000_000;
 
     private static final long UNHEARD = Long.MAX_VALUE;
@@ -72,7 +71,6 @@ public final class Receipts {
     private final Lateness lateness;
     private final Disputes disputes;
     private final Roster roster;
-    private final HealthClock health;
     private final Metrics.Timing receiptTime;
     private final Metrics.Counter lateBatches;
     private final LinkedHashMap<Digest, Waiting> waiting = new LinkedHashMap<>();
@@ -96,8 +94,7 @@ public final class Receipts {
             Log log,
             Lateness lateness,
             Disputes disputes,
-            Roster roster,
-            HealthClock health) {
+            Roster roster) {
         loop = platform.loop();
         this.pulse = pulse;
         this.peers = peers;
@@ -105,7 +102,6 @@ public final class Receipts {
         this.lateness = lateness;
         this.disputes = disputes;
         this.roster = roster;
-        this.health = health;
         Metrics metrics = platform.metrics();
         receiptTime = metrics.timing(
                 "braid_ingest_receipt_seconds", "Time from storing a batch to its receipt", "trio", trio);
@@ -175,7 +171,6 @@ public final class Receipts {
         for (Waiting batch; (batch = confirmed.poll()) != null; ) {
             long onTimeFrom = batch.onTimeFrom();
             if (batch.answered || onTimeFrom == UNHEARD || !log.reached(batch.ticket)) continue;
-            if (!batch.copied && now - batch.sinceNanos > SLOW_NANOS) health.lose(now - batch.sinceNanos, 0);
             batch.copied = true;
             List<Long> late = lateness.of(batch.label, onTimeFrom);
             if (late == null) {
@@ -194,15 +189,14 @@ public final class Receipts {
         }
     }
 
-    /** Gives up on batches that have waited too long, and says whether there were any. */
-    public boolean tick() {
+    /** Gives up on batches that have waited too long. */
+    public void tick() {
         long now = loop.nanos();
         var expired = new ArrayList<Waiting>();
         for (Waiting batch : waiting.values()) {
             long waited = now - batch.sinceNanos;
             if (waited <= SLOW_NANOS) break;
-            if (!batch.copied) health.lose(waited, 0);
-            else forgiveIfDoomed(batch);
+            if (batch.copied) forgiveIfDoomed(batch);
             if (waited >= TIMEOUT_NANOS) expired.add(batch);
         }
         for (Waiting batch : expired) {
@@ -211,7 +205,6 @@ public final class Receipts {
             answer(batch, new SaveOutcome.Unavailable(reason));
         }
         if (!expired.isEmpty()) needingSeals.removeIf(batch -> batch.answered);
-        return !expired.isEmpty();
     }
 
     /** Fails every waiting batch. */

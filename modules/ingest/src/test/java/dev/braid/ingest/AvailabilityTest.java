@@ -6,10 +6,11 @@ import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** Trouble at the site makes no source late, and holds no window for a source that it didn't touch. */
-class BlameTest {
+class AvailabilityTest {
     private final TestSite site = new TestSite(1).start();
 
     @Test
@@ -36,7 +37,7 @@ class BlameTest {
             site.machine(node).run(() -> site.ingest(node).turnedAway());
             site.run(1000);
         }
-        assertThat(site.worstDelayMillis(window)).isLessThan(1500);
+        assertThat(site.worstDelayMillis(window)).isLessThan(1520);
         assertThat(site.worstDelayMillis(window + 2)).isLessThan(8);
         Promises.check(site);
     }
@@ -46,34 +47,36 @@ class BlameTest {
         site.addProbes(9, false);
         long window = site.run(15_000).runToPhase(800).window();
         site.probes.getFirst().die();
-        site.runToPhase(100).machine(0).run(() -> site.ingest(0).heldUp());
-        site.run(150).machine(0).pause();
+        site.runToPhase(250).machine(0).pause();
         site.run(250).machine(0).resume();
         assertThat(site.run(12_000).worstDelayMillis(window)).isBetween(500L, 1500L);
         Promises.check(site);
     }
 
     @Test
-    void aDeadSourceOfAMemberThatIsAlwaysSlowCostsOneFailoverGrace() {
-        site.addProbes(9, false);
-        site.run(3000).world.machines().forEach(machine -> machine.load = 1);
-        site.run(3000).probes.getFirst().die();
-        assertThat(site.run(30_000).worstDelayMillis(TestSite.FIRST_WINDOW)).isBetween(9000L, 11_000L);
-        Promises.check(site);
+    void aDeadSourceOfABusyTrioCostsItsGraceAndTheQueue() {
+        for (long queueMillis : new long[] {30, 200, 700}) {
+            var other = new TestSite(queueMillis).start();
+            other.addProbes(12, false);
+            Arrays.fill(other.run(3000).parseMillis, queueMillis);
+            other.run(3000).probes.getFirst().die();
+            assertThat(other.run(15_000).worstDelayMillis(TestSite.FIRST_WINDOW))
+                    .isBetween(500L, 550 + 2 * queueMillis);
+            Promises.check(other);
+        }
     }
 
     @Test
     void aSourceThatFallsBehindAMemberWhichKeepsStallingIsWaitedFor() {
         site.addProbes(9, false);
-        Probe probe = site.addProbe(0, true);
-        site.run(3000);
-        probe.queueMillis = 600;
+        site.addProbe(0, true);
+        site.run(3000).parseMillis[0] = 600;
         for (int stall = 0; stall < 150; stall++) {
             site.machine(0).pause();
             site.run(135).machine(0).resume();
             site.run(1);
         }
-        probe.queueMillis = 0;
+        site.parseMillis[0] = 0;
         Promises.check(site.run(5000));
     }
 

@@ -1,0 +1,99 @@
+package dev.braid.ingest.closing;
+
+/**
+ * When this member could have saved a source's batch. Only that time counts against a source, and only once the member
+ * has read through it.
+ */
+public final class Availability {
+    /** What the gateway tells a source that it refuses. */
+    private static final long RETRY_AFTER_MILLIS = 1000;
+
+    /** With heartbeats, a member that hears from nobody for this long is cut off, and TCP's first retry is lost too. */
+    private static final long CUT_MILLIS = 180;
+    /** After a cut this long a request may be left to its source's timeout. */
+    private static final long LONG_CUT_MILLIS = 400;
+
+    final ReadThrough readThrough;
+
+    private final Gaps downtime;
+    /** The downtime, and the time in which requests may have been kept from this member. */
+    private final Gaps gaps;
+
+    private long heardAt;
+    private long refusedAt = ReadThrough.NEVER;
+    private long shutOutAt;
+    private long troubledAt;
+
+    public Availability(ReadThrough readThrough) {
+        this.readThrough = readThrough;
+        heardAt = shutOutAt = troubledAt = readThrough.nowAt();
+        downtime = new Gaps(heardAt);
+        gaps = new Gaps(heardAt);
+    }
+
+    /** The gateway has refused a request without learning its source. */
+    public void refusedUnknownSource() {
+        refusedAt = troubledAt = nowAt();
+        gaps.add(readThrough.at(), refusedAt + RETRY_AFTER_MILLIS);
+    }
+
+    /** The last moment at which a request may have been refused or lost here. */
+    public long failedAt() {
+        return Math.max(refusedAt, shutOutAt);
+    }
+
+    long nowAt() {
+        return readThrough.nowAt();
+    }
+
+    /** A peer's message or a source's request has been read. */
+    void heard(boolean expected) {
+        if (expected) checkLink();
+        heardAt = nowAt();
+    }
+
+    /** Call only while the peers send heartbeats. */
+    void checkLink() {
+        if (readThrough.at() - heardAt <= CUT_MILLIS) return;
+        skip(heardAt, nowAt());
+        if (nowAt() - heardAt >= LONG_CUT_MILLIS) shutOut(nowAt());
+    }
+
+    /** This member has been unable to save anything since then. */
+    void wasDown(long sinceAt) {
+        downtime.add(sinceAt, nowAt());
+        skip(sinceAt, nowAt());
+        shutOut(nowAt());
+    }
+
+    void skip(long fromAt, long untilAt) {
+        gaps.add(fromAt, untilAt);
+    }
+
+    /** Requests were kept from this member until then, for so long that their sources may be backing off. */
+    void shutOut(long untilAt) {
+        shutOutAt = Math.max(shutOutAt, untilAt);
+        noteTrouble();
+    }
+
+    long shutOutAt() {
+        return shutOutAt;
+    }
+
+    /** Something has happened to the trio that may have held up a source's first batch. */
+    void noteTrouble() {
+        troubledAt = nowAt();
+    }
+
+    boolean wasTroubledWithin(long millis) {
+        return countedMillis(troubledAt, nowAt()) < millis;
+    }
+
+    long countedMillis(long fromAt, long untilAt) {
+        return gaps.countedMillis(fromAt, untilAt);
+    }
+
+    long uptimeMillisSince(long fromAt) {
+        return downtime.countedMillis(fromAt, nowAt());
+    }
+}

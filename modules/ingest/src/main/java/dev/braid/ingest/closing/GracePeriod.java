@@ -1,0 +1,207 @@
+package dev.braid.ingest.closing;
+
+import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.Pulse;
+import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.SourceId;
+import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The wait of a window that has ended for the sources that haven't covered it, until the evidence allows giving up. */
+public final class GracePeriod {
+    /** The sources that a window waits for, and the rule under which the longest wait runs. */
+    public record Wait(List<SourceId> sources, Rule rule) {}
+
+    /** Most windows are covered well within this time, and then cost nothing here. */
+    static final long STALL_MILLIS = 80;
+
+    private static final Logger LOG = LoggerFactory.getLogger(GracePeriod.class);
+
+    /** How often a waiting member measures its read-through time, and the longest between two looks at the evidence. */
+    private static final long MARKER_MILLIS = 10, LOOK_MILLIS = 50;
+
+    private final Loop loop;
+    private final Pulse pulse;
+    private final Peers peers;
+    private final Ledger ledger;
+    private final Roster roster;
+    private final Availability availability;
+    private final PeerWatch peerWatch;
+    private final Witness witness;
+    private final Polls polls;
+    private final OutageDetector outages;
+
+    private long window = -1;
+    private long lookAt;
+    private boolean lookIsDue;
+    private boolean measuring;
+    private Rule rule = Rule.GRACE;
+    private @Nullable Rule loggedRule;
+
+    public GracePeriod(
+            Loop loop,
+            Pulse pulse,
+            Peers peers,
+            Ledger ledger,
+            Roster roster,
+            PeerWatch peerWatch,
+            Witness witness,
+            Polls polls) {
+        this.loop = loop;
+        this.pulse = pulse;
+        this.peers = peers;
+        this.ledger = ledger;
+        this.roster = roster;
+        this.peerWatch = peerWatch;
+        this.witness = witness;
+        this.polls = polls;
+        availability = roster.availability;
+        outages = new OutageDetector(roster, availability);
+    }
+
+    /** Whether a window has ended, and the next batch may be the one that it lacks. */
+    public boolean isRunning() {
+        return window == ledger.judgedBefore();
+    }
+
+    public Wait current() {
+        return new Wait(ids(roster.uncovered(ledger.judgedBefore())), rule);
+    }
+
+    public void tick() {
+        if (roster.awaitedCount() == 0 && !peerWatch.hasJustWoken()) return;
+        availability.readThrough.refresh(() -> {
+            survey();
+            if (!isRunning() && Windows.endMillis(ledger.judgedBefore()) <= peers.siteMillis()) pulse.wake();
+        });
+    }
+
+    /** Looks at the sources again in the next pass. */
+    public void reconsider() {
+        lookIsDue = true;
+        pulse.wake();
+    }
+
+    /** Begins the wait for the first window that is not judged, unless it has begun. */
+    void begin(long nowMillis) {
+        if (isRunning()) return;
+        window = ledger.judgedBefore();
+        long endedAt = roster.at(Windows.endMillis(window), nowMillis);
+        lookAt = endedAt + STALL_MILLIS;
+        rule = Rule.GRACE;
+        loggedRule = null;
+        if (!measuring) measureIn(lookAt - availability.nowAt());
+    }
+
+    /** The sources to give up on, or null to go on waiting. */
+    @Nullable
+    List<SourceId> giveUp(long nowMillis) {
+        boolean timed = lookIsDue;
+        if (!polls.takeNews() && !timed) return null;
+        lookIsDue = false;
+        List<Source> uncovered = roster.uncovered(window);
+        var pending = new ArrayList<>(uncovered);
+        pending.removeIf(source -> source.releasedThroughWindow >= window);
+        Verdict verdict = pending.isEmpty()
+                ? new Verdict(Rule.RELEASED, 0)
+                : weigh(pending, roster.at(Windows.endMillis(window), nowMillis), timed);
+        String example = (pending.isEmpty() ? uncovered : pending).getFirst().id.name();
+        if (verdict.remainingMillis() <= 0) {
+            LOG.info(
+                    "Window {} gave up on {} of {} sources, such as {}, {} ms after its end. They got {}",
+                    window,
+                    uncovered.size(),
+                    roster.awaitedCount(),
+                    example,
+                    nowMillis - Windows.endMillis(window),
+                    verdict.rule().allowance());
+            return ids(uncovered);
+        }
+        rule = verdict.rule();
+        if (nowMillis > Windows.deadlineMillis(window) && rule != loggedRule) {
+            loggedRule = rule;
+            LOG.info(
+                    "Window {} is waiting for {} of {} sources, such as {}. They get {}",
+                    window,
+                    pending.size(),
+                    roster.awaitedCount(),
+                    example,
+                    rule.allowance());
+        }
+        long nextAt = availability.nowAt() + Math.min(verdict.remainingMillis(), LOOK_MILLIS);
+        lookAt = timed ? nextAt : Math.min(lookAt, nextAt);
+        return null;
+    }
+
+    /** The verdict on the source that has the longest to go. */
+    private Verdict weigh(List<Source> pending, long endedAt, boolean mayPoll) {
+        var own = new ArrayList<Evidence>(pending.size());
+        long ownRemainingMillis = 0;
+        long waitedMillis = availability.uptimeMillisSince(endedAt);
+        for (Source source : pending) {
+            Evidence evidence = witness.evidence(source, window);
+            own.add(evidence);
+            if (waitedMillis < longestMillis(source))
+                ownRemainingMillis =
+                        Math.max(ownRemainingMillis, source.stream.graceMillis() - evidence.silentMillis());
+        }
+        // Polls would only add to the load while sources that are still arriving keep the window open.
+        if (ownRemainingMillis > 0)
+            return new Verdict(outages.isHalfMissing() ? Rule.OUTAGE_GRACE : Rule.GRACE, ownRemainingMillis);
+        if (mayPoll) polls.askForEvidence(window, pending);
+        var longest = new Verdict(Rule.GRACE, Long.MIN_VALUE);
+        for (int i = 0; i < pending.size(); i++) {
+            Source source = pending.get(i);
+            @Nullable
+            Evidence[] evidence = {polls.evidence(0, source, window), polls.evidence(1, source, window), own.get(i)};
+            int started = peerWatch.startedSince(source.upToDateAt - source.stream.failoverGraceMillis());
+            Verdict verdict = waitedMillis >= longestMillis(source) && polls.anyAnswered(window)
+                    ? new Verdict(Rule.OUTAGE_GRACE, 0)
+                    : Verdict.of(source, evidence, source.latelyUsed() | started);
+            if (verdict.remainingMillis() > longest.remainingMillis()) longest = verdict;
+        }
+        return longest;
+    }
+
+    /** No window waits longer than this while the member is up, whatever the evidence. */
+    private static long longestMillis(Source source) {
+        var stream = source.stream;
+        long failover = Math.max(stream.graceMillis() + source.failoverMillis, stream.failoverGraceMillis());
+        return Math.max(failover, stream.outageGraceMillis()) + Windows.LENGTH_MILLIS;
+    }
+
+    private void measureIn(long millis) {
+        measuring = true;
+        loop.schedule(Math.clamp(millis, 0, STALL_MILLIS) * 1_000_000, () -> {
+            if (isRunning()) availability.readThrough.refresh(this::measured);
+            else measuring = false;
+        });
+    }
+
+    private void measured() {
+        long now = availability.nowAt();
+        boolean due = now >= lookAt;
+        if (due) {
+            lookAt = now + LOOK_MILLIS;
+            survey();
+            reconsider();
+        }
+        measureIn(due ? MARKER_MILLIS : Math.min(MARKER_MILLIS, lookAt - now));
+    }
+
+    private void survey() {
+        peerWatch.wake();
+        if (roster.awaitedCount() > 0) availability.checkLink();
+        long first = ledger.judgedBefore();
+        outages.survey(first, roster.at(Windows.endMillis(first), peers.siteMillis()));
+    }
+
+    private static List<SourceId> ids(List<Source> sources) {
+        return sources.stream().map(source -> source.id).toList();
+    }
+}

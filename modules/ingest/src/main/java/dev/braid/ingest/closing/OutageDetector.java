@@ -1,0 +1,56 @@
+package dev.braid.ingest.closing;
+
+import dev.braid.wire.Windows;
+
+/**
+ * Notices when sources fall silent together. They don't die that way, so the fault is on their way to this member or to
+ * the site, and the time doesn't count against any of them.
+ */
+final class OutageDetector {
+    /** The longest time between two surveys. */
+    private static final long SURVEY_MILLIS = 100;
+
+    private final Roster roster;
+    private final Availability availability;
+    private long surveyedAt;
+    private boolean halfMissing;
+
+    OutageDetector(Roster roster, Availability availability) {
+        this.roster = roster;
+        this.availability = availability;
+    }
+
+    /** Whether half of the trio's sources had yet to reach the window, or were long silent, at the last survey. */
+    boolean isHalfMissing() {
+        return halfMissing;
+    }
+
+    /** Call just after a marker has passed, with the first window that is not judged. */
+    void survey(long window, long endedAt) {
+        long at = availability.readThrough.at();
+        int missing = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
+        for (Source source : roster.awaited()) {
+            long grace = source.stream.graceMillis();
+            long overdue = source.overdueMillis(at);
+            if (overdue > 2 * grace) silent++;
+            if (at > endedAt && source.newestUntil < Windows.endMillis(window) && !source.covers(window)) missing++;
+            if (!source.reliesOn(Roster.SELF)) continue;
+            own++;
+            // Those that stay silent for longer are the other members' to hear, or they have died.
+            if (overdue > grace / 5 && overdue <= grace + grace / 5) {
+                ownHeldUp++;
+                if (overdue > grace - grace / 5) ownShutOut++;
+            }
+        }
+        int all = roster.awaitedCount();
+        if (ownHeldUp > 1 && isHalf(ownHeldUp, own)) availability.skip(at - SURVEY_MILLIS, at);
+        if (isHalf(missing, all)) availability.skip(Math.max(endedAt, surveyedAt), at);
+        if ((ownShutOut > 1 && isHalf(ownShutOut, own)) || isHalf(silent, all)) availability.shutOut(at);
+        halfMissing = isHalf(missing, all) || isHalf(silent, all);
+        surveyedAt = at;
+    }
+
+    private static boolean isHalf(int some, int all) {
+        return some > 0 && 2 * some >= all;
+    }
+}

@@ -1,0 +1,95 @@
+package dev.braid.ingest.closing;
+
+import dev.braid.platform.Loop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * A node's read-through time: the moment up to which every request that reached its machine has been handed to ingest.
+ * It is measured by sending a marker the way that a request takes, so it lags or stops by itself when the node is busy or
+ * paused. Throughout this package, a time named {@code At} is in milliseconds on the clock of {@link #nowAt}.
+ */
+public final class ReadThrough {
+    static final long NEVER = Long.MIN_VALUE / 2;
+
+    /** One to finish the pass under way, one to accept a connection, and one to read it. */
+    private static final int PASSES = 3;
+
+    private static final int MOST_MARKERS = 256;
+
+    /** All that had reached the machine when a marker started had been read from the sockets when it ended. */
+    private record Marker(long startedNanos, long endedNanos) {}
+
+    private final Loop loop;
+    private final long originNanos;
+    private final ArrayDeque<Marker> markers = new ArrayDeque<>();
+    private LongSupplier oldestUnparsedNanos;
+    private List<Runnable> waiting = new ArrayList<>();
+    private boolean marking;
+    private long markingSinceNanos;
+    private long lastMarkerNanos;
+    private long throughNanos;
+
+    public ReadThrough(Loop loop) {
+        this.loop = loop;
+        originNanos = throughNanos = loop.nanos();
+        oldestUnparsedNanos = loop::nanos;
+    }
+
+    /** The gateway says when it read the oldest body that has yet to reach ingest, or the present if there is none. */
+    public void parsesFrom(LongSupplier oldestUnparsedNanos) {
+        this.oldestUnparsedNanos = oldestUnparsedNanos;
+    }
+
+    /** How long a request now waits between reaching the machine and reaching ingest. */
+    public long lagNanos() {
+        long now = loop.nanos();
+        long inSockets = Math.max(lastMarkerNanos, marking ? now - markingSinceNanos : 0);
+        return inSockets + Math.max(0, now - oldestUnparsedNanos.getAsLong());
+    }
+
+    /** Sends a marker, and calls back once it has passed the sockets. */
+    public void refresh(Runnable passed) {
+        waiting.add(passed);
+        if (!marking) mark();
+    }
+
+    public long nowAt() {
+        return (loop.nanos() - originNanos) / 1_000_000;
+    }
+
+    /** The read-through time, as of the last marker that has passed the parsers too. */
+    public long at() {
+        if (!markers.isEmpty()) {
+            long oldest = oldestUnparsedNanos.getAsLong();
+            while (!markers.isEmpty() && oldest - markers.peek().endedNanos >= 0)
+                throughNanos = markers.remove().startedNanos;
+        }
+        return (throughNanos - originNanos) / 1_000_000;
+    }
+
+    private void mark() {
+        marking = true;
+        markingSinceNanos = loop.nanos();
+        List<Runnable> callbacks = waiting;
+        waiting = new ArrayList<>();
+        pass(PASSES, callbacks);
+    }
+
+    /** A timer that is due at once runs after the loop's next look at its sockets. */
+    private void pass(int left, List<Runnable> callbacks) {
+        if (left > 0) {
+            loop.schedule(0, () -> pass(left - 1, callbacks));
+            return;
+        }
+        long now = loop.nanos();
+        lastMarkerNanos = now - markingSinceNanos;
+        if (markers.size() == MOST_MARKERS) markers.removeLast();
+        markers.add(new Marker(markingSinceNanos, now));
+        callbacks.forEach(Runnable::run);
+        marking = false;
+        if (!waiting.isEmpty()) mark();
+    }
+}

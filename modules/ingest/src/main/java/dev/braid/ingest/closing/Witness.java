@@ -1,0 +1,140 @@
+package dev.braid.ingest.closing;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.frame.Batch;
+import dev.braid.ingest.Ingest;
+import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.closing.Evidence.Fault;
+import dev.braid.ingest.link.Item;
+import dev.braid.ingest.link.Peer;
+import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.SourceId;
+import dev.braid.wire.Windows;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Records how this member treats each source's requests, and gives its {@link Evidence} about a source. */
+public final class Witness {
+    private static final long NOTABLE_HOLD_MILLIS = 20;
+
+    private final Peers peers;
+    private final Ledger ledger;
+    private final Roster roster;
+    private final Availability availability;
+    private final Forwarders forwarders;
+    private final PeerWatch peerWatch;
+
+    public Witness(
+            Peers peers,
+            Ledger ledger,
+            Roster roster,
+            Availability availability,
+            Forwarders forwarders,
+            PeerWatch peerWatch) {
+        this.peers = peers;
+        this.ledger = ledger;
+        this.roster = roster;
+        this.availability = availability;
+        this.forwarders = forwarders;
+        this.peerWatch = peerWatch;
+    }
+
+    /**
+     * Follows a request from just before its batch is stored.
+     *
+     * @param failoverMillis what the request declares, or 0
+     * @param forwarder the node outside the trio that the source sent it to, if any
+     * @return what to call with the outcome, in place of {@code reply}
+     */
+    public Consumer<SaveOutcome> follow(
+            String stream, Batch batch, int failoverMillis, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
+        var id = new SourceId(stream, batch.source());
+        if (id.isOneOff() || !roster.hasRoomFor(id)) return reply;
+        Source source = roster.source(id);
+        if (batch.until() >= source.newestUntil) declare(source, failoverMillis);
+        if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())) return reply;
+        source.idle.hold();
+        if (forwarder != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
+        long arrivedAt = availability.nowAt() - availability.readThrough.lagNanos() / 1_000_000;
+        boolean isNew = batch.until() > source.progress(ledger.judgedBefore());
+        return outcome -> {
+            answered(source, outcome, availability.nowAt() - arrivedAt, forwarder);
+            // The peers can't see how long the source waited here, and would take that for its own delay.
+            long heldMillis = availability.uptimeMillisSince(arrivedAt);
+            if (isNew && heldMillis > NOTABLE_HOLD_MILLIS && source.awaited && source.idle.isLagging())
+                for (Peer peer : peers) share(source, peer, heldMillis);
+            reply.accept(outcome);
+        };
+    }
+
+    public void receiveSource(WireReader in) {
+        SourceId id = SourceId.read(in);
+        int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
+        long heldMillis = in.varint();
+        if (!roster.hasRoomFor(id)) return;
+        Source source = roster.source(id);
+        source.failoverMillis = failoverMillis;
+        if (heldMillis > 0) source.idle.credit(heldMillis);
+    }
+
+    /** The source is null if this member has never heard of it. */
+    Evidence evidence(@Nullable Source source, long window) {
+        long endedAt = roster.at(Windows.endMillis(window), peers.siteMillis());
+        long throughAt = availability.readThrough.at();
+        if (source == null) {
+            long waited = availability.countedMillis(endedAt, throughAt);
+            return new Evidence(waited, waited, faultSince(endedAt - Windows.LENGTH_MILLIS), false);
+        }
+        long sinceAt = source.upToDateAt;
+        Fault fault = source.refusedAt > sinceAt ? Fault.SHUT_OUT : faultSince(sinceAt);
+        boolean dropped = source.answeredLateAt > sinceAt;
+        for (NodeId node : source.forwarders) {
+            Forwarders.Forwarder forwarder = forwarders.ask(node);
+            if (forwarder.failedAt > sinceAt) dropped = true;
+            else throughAt = Math.min(throughAt, forwarder.throughAt);
+        }
+        long waited = availability.countedMillis(endedAt, throughAt);
+        return new Evidence(
+                source.covers(window) ? waited : source.idle.millis(throughAt),
+                waited,
+                dropped && fault == Fault.NONE ? Fault.DROPPED : fault,
+                (source.latelyUsed() & 1 << Roster.SELF) != 0);
+    }
+
+    private Fault faultSince(long at) {
+        return availability.shutOutAt() > at
+                ? Fault.SHUT_OUT
+                : availability.failedAt() > at ? Fault.DROPPED : Fault.NONE;
+    }
+
+    private void declare(Source source, int failoverMillis) {
+        boolean changed = source.failoverMillis != failoverMillis;
+        source.failoverMillis = failoverMillis;
+        for (int slot = 0; slot < 2; slot++) {
+            int session = peerWatch.session(slot);
+            if (changed || source.sharedInSession[slot] != session) share(source, peers.get(slot), 0);
+            source.sharedInSession[slot] = session;
+        }
+    }
+
+    private void answered(Source source, SaveOutcome outcome, long heldMillis, @Nullable NodeId forwarder) {
+        long now = availability.nowAt();
+        source.idle.release();
+        source.heardAt = now;
+        if (forwarder != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
+        if (outcome instanceof SaveOutcome.Overloaded || outcome instanceof SaveOutcome.Unavailable) {
+            source.refusedAt = now;
+            source.idle.restart(now);
+            availability.noteTrouble();
+        } else if (heldMillis > PeerWatch.FAILURE_MILLIS) source.answeredLateAt = now;
+    }
+
+    private void share(Source source, Peer peer, long heldMillis) {
+        WireWriter out = peer.send(Item.SOURCE);
+        source.id.write(out);
+        out.varint(source.failoverMillis).varint(heldMillis);
+    }
+}
