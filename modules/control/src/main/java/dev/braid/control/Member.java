@@ -6,6 +6,7 @@ import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.GatedStreams;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.TrioIngest;
+import dev.braid.ingest.transport.SiteMessenger;
 import dev.braid.operators.Engine;
 import dev.braid.operators.plan.Planner;
 import dev.braid.overlay.Overlay;
@@ -31,7 +32,8 @@ public record Member(
     /** Call on the platform's loop. */
     public static Member start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
         var overlay = new Overlay(platform, self, file.topology(), file.secrets());
-        var ingest = new TrioIngest(platform, self, overlay);
+        var siteMessenger = new SiteMessenger(platform, self, file.topology(), file.secrets(), overlay);
+        var ingest = new TrioIngest(platform, self, siteMessenger);
         ingest.announceStart(file.topology());
         var ceilings = new Ceilings(platform.loop(), self);
         var gated = new GatedStreams(overlay, ceilings);
@@ -41,11 +43,15 @@ public record Member(
                 platform, self, file, planner, overlay, overlay, ingest, replicas, results, ceilings, heapBytes);
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
+            siteMessenger.topology(catalog.topology());
             ingest.catalog(catalog);
             replicas.catalog(catalog);
             results.catalog(catalog);
         });
-        return new Member(ingest, replicas, results, control, overlay, overlay::secrets);
+        return new Member(ingest, replicas, results, control, overlay, secrets -> {
+            overlay.secrets(secrets);
+            siteMessenger.secrets(secrets);
+        });
     }
 
     /** Whether the node can do all of its work. */

@@ -88,6 +88,7 @@ public final class RunningNode implements AutoCloseable {
             listen(
                     httpAddress,
                     () -> server.bind(loop.eventLoop(), shell.sockets().serverChannels(), httpAddress));
+            listenForSiteMates(network, peerAddress);
         } catch (IOException refusal) {
             loop.close();
             throw refusal;
@@ -174,6 +175,15 @@ public final class RunningNode implements AutoCloseable {
         var over = new CompletableFuture<Void>();
         loop.execute(() -> loop.schedule(GREETING_NANOS, () -> over.complete(null)));
         over.join();
+    }
+
+    /** A cluster file may give HTTP the same port number, and the node works without these connections. */
+    private void listenForSiteMates(UdpNetwork network, InetSocketAddress address) {
+        try {
+            listen(address, () -> network.connections().bind(address));
+        } catch (IOException taken) {
+            LOG.warn("Site mates will send datagrams, at some cost in CPU: TCP {}", taken.getMessage());
+        }
     }
 
     private void listen(InetSocketAddress address, Supplier<Future<Void>> bind) throws IOException {

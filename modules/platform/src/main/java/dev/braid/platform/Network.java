@@ -17,4 +17,6 @@ public interface Network {
      * address takes one system call.
      */
     void send(String address, byte[] buffer, int offset, int length);
+
+    Connections connections();
 }

@@ -29,7 +29,10 @@ public final class Machine {
     /** What each offloaded task takes on top of that. */
     public long extraWorkNanos;
 
-    /** What {@link Loop#load()} says. */
+    /** What its loop is charged. Unless that is nothing, the machine has one core, which the loop and offloaded work share. */
+    public CpuCosts costs = CpuCosts.FREE;
+
+    /** What {@link Loop#load()} says, beyond what was charged. */
     public double load = 0.05;
 
     Machine(World world, String name, int index, SplittableRandom random, Consumer<Platform> boot) {
@@ -90,6 +93,16 @@ public final class Machine {
     /** Runs a task on the program's loop: soon, after a pause, or never if this start of it ends first. */
     public void run(Runnable task) {
         if (process != null) process.schedule(0, task);
+    }
+
+    /** Keeps the loop busy, so that later events queue. Call it from the program. */
+    public void charge(long nanos) {
+        if (process != null) process.charge(nanos);
+    }
+
+    @Nullable
+    VirtualProcess process() {
+        return process;
     }
 
     public void stepClock(long millis) {

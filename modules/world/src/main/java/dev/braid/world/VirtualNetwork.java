@@ -1,5 +1,6 @@
 package dev.braid.world;
 
+import dev.braid.platform.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -86,6 +87,19 @@ public final class VirtualNetwork {
 
     void attach(String address, Machine machine) {
         byAddress.put(address, machine);
+    }
+
+    @Nullable
+    VirtualPath pathTo(Machine from, String address) {
+        Machine to = byAddress.get(address);
+        return to == null ? null : path(from, to);
+    }
+
+    /** Whether a part of a TCP connection gets through this time. */
+    boolean carriesSegment(VirtualPath path, int bytes) {
+        return path.cuts == 0
+                && Math.min(bytes, Network.MAX_DATAGRAM_BYTES) <= path.largestBytes
+                && !path.losesNext(random);
     }
 
     void send(Machine from, String address, byte[] datagram) {

@@ -1,23 +1,30 @@
 package dev.braid.world;
 
+import dev.braid.platform.Connections;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Network;
+import dev.braid.platform.RunQueue;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One start of a machine's program: its loop and its socket. */
-final class VirtualProcess implements Loop, Network {
-    /** What a socket's buffer holds while the process is paused. */
+final class VirtualProcess implements Loop, Network, Connections {
+    /** What a socket's buffer holds while the process is paused or busy. */
     private static final int BUFFERED_DATAGRAMS = 2000;
 
     /** Events this close together count as one pass of the loop. */
     private static final long PASS_NANOS = 20_000;
+
+    private static final long SLICE_NANOS = 3_000_000, DISPATCH_NANOS = 10_000_000, LOAD_SAMPLE_NANOS = 1_000_000_000;
 
     private final World world;
     private final Machine machine;
@@ -27,9 +34,23 @@ final class VirtualProcess implements Loop, Network {
     private final List<Runnable> heldTasks = new ArrayList<>();
     private final List<byte[]> heldDatagrams = new ArrayList<>();
     private Receiver receiver = (_, _, _) -> {};
+    private final Queue<Runnable> ready = new ArrayDeque<>();
+    private final RunQueue<Work> runQueue;
+    private long busyUntilNanos;
+
+    private long sampledAtNanos;
+    private long usedNanos;
+    private double measuredLoad;
+    private int readyDatagrams;
+    private boolean dispatching;
     private long workBeganAgoNanos;
     private boolean paused;
     private boolean ended;
+
+    @Nullable
+    Function<Connection, Listener> acceptor;
+
+    private record Work(long nanos, Runnable finish) {}
 
     VirtualProcess(World world, Machine machine, SplittableRandom random) {
         this.world = world;
@@ -37,6 +58,8 @@ final class VirtualProcess implements Loop, Network {
         this.random = random;
         programRandom = random.split();
         nanosOrigin = random.nextLong(1L << 40, 1L << 50);
+        runQueue = new RunQueue<>(1, world.nanos());
+        sampledAtNanos = world.nanos();
     }
 
     private final class Task implements Timer, Runnable {
@@ -48,6 +71,10 @@ final class VirtualProcess implements Loop, Network {
 
         @Override
         public void run() {
+            if (body != null) whenFree(this::runNow);
+        }
+
+        private void runNow() {
             if (ended || body == null) return;
             world.label(machine.name());
             if (paused) heldTasks.add(this);
@@ -88,12 +115,75 @@ final class VirtualProcess implements Loop, Network {
     @Override
     public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
         long takesNanos = machine.extraWorkNanos + random.nextLong(1 + machine.workNanos);
-        schedule(takesNanos, () -> {
+        Runnable finish = () -> {
             workBeganAgoNanos = takesNanos;
             T result = work.get();
             workBeganAgoNanos = 0;
             done.accept(result);
+        };
+        if (costs().equals(CpuCosts.FREE)) schedule(takesNanos, finish);
+        else {
+            runQueue.add(priority, new Work(takesNanos, finish));
+            dispatch();
+        }
+    }
+
+    private void dispatch() {
+        for (RunQueue.Running<Work> turn; (turn = runQueue.next(world.nanos())) != null; )
+            slice(turn, turn.task().nanos());
+        if (dispatching || !runQueue.hasWaiting()) return;
+        dispatching = true;
+        schedule(DISPATCH_NANOS, () -> {
+            dispatching = false;
+            dispatch();
         });
+    }
+
+    /** Offloaded work takes turns on the core with the loop's events. */
+    private void slice(RunQueue.Running<Work> turn, long leftNanos) {
+        schedule(0, () -> {
+            charge(Math.min(leftNanos, SLICE_NANOS));
+            if (leftNanos > SLICE_NANOS) slice(turn, leftNanos - SLICE_NANOS);
+            else
+                schedule(0, () -> {
+                    runQueue.finished(turn, turn.task().nanos());
+                    turn.task().finish().run();
+                    dispatch();
+                });
+        });
+    }
+
+    void charge(long nanos) {
+        if (nanos == 0) return;
+        busyUntilNanos = Math.max(busyUntilNanos, world.nanos()) + nanos;
+        usedNanos += nanos;
+        long sampleNanos = busyUntilNanos - sampledAtNanos;
+        if (sampleNanos < LOAD_SAMPLE_NANOS) return;
+        measuredLoad = (double) usedNanos / (double) sampleNanos;
+        runQueue.measured(load(), world.nanos());
+        sampledAtNanos = busyUntilNanos;
+        usedNanos = 0;
+    }
+
+    CpuCosts costs() {
+        return machine.costs;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    /** Events wait in order while the loop is busy with what it was charged. */
+    private void whenFree(Runnable event) {
+        if (ready.isEmpty() && busyUntilNanos <= world.nanos()) event.run();
+        else if (ready.add(event) && ready.size() == 1)
+            world.afterNanos(busyUntilNanos - world.nanos(), this::runReady);
+    }
+
+    private void runReady() {
+        ready.element().run();
+        ready.remove();
+        if (!ready.isEmpty()) world.afterNanos(busyUntilNanos - world.nanos(), this::runReady);
     }
 
     @Override
@@ -103,7 +193,7 @@ final class VirtualProcess implements Loop, Network {
 
     @Override
     public double load() {
-        return machine.load;
+        return Math.min(1, machine.load + measuredLoad);
     }
 
     @Override
@@ -114,11 +204,37 @@ final class VirtualProcess implements Loop, Network {
     @Override
     public void send(String address, byte[] buffer, int offset, int length) {
         if (length > MAX_DATAGRAM_BYTES) throw new IllegalArgumentException("a datagram of " + length + " bytes");
+        charge(costs().datagramNanos(length));
         if (!ended) world.network().send(machine, address, Arrays.copyOfRange(buffer, offset, offset + length));
     }
 
+    @Override
+    public Connections connections() {
+        return this;
+    }
+
+    @Override
+    public void accept(Function<Connection, Listener> newAcceptor) {
+        acceptor = newAcceptor;
+    }
+
+    @Override
+    public Connection connect(String address, Listener listener) {
+        return new VirtualConnection(world, this, world.network().pathTo(machine, address), listener);
+    }
+
     void receive(byte[] datagram) {
+        if (readyDatagrams == BUFFERED_DATAGRAMS) return;
+        readyDatagrams++;
+        whenFree(() -> {
+            readyDatagrams--;
+            read(datagram);
+        });
+    }
+
+    private void read(byte[] datagram) {
         world.label(machine.name());
+        if (!paused) charge(costs().datagramNanos(datagram.length));
         if (!paused) receiver.receive(datagram, 0, datagram.length);
         else if (heldDatagrams.size() < BUFFERED_DATAGRAMS) heldDatagrams.add(datagram);
     }

@@ -44,6 +44,7 @@ public final class Emulator {
     }
 
     private final Wan wan;
+    private final SitePipes pipes = new SitePipes();
     private final List<Plan.Node> nodes;
     private final List<DatagramChannel> doors = new ArrayList<>();
     private final List<InetSocketAddress> bound = new ArrayList<>();
@@ -67,6 +68,7 @@ public final class Emulator {
         try (Selector selector = Selector.open()) {
             for (Plan.Node node : nodes) listen(node, selector);
             Thread.ofPlatform().daemon().start(() -> follow(orders));
+            pipes.impair(wan.impairedSites());
             reports.println(READY);
             long second = System.currentTimeMillis() / 1000;
             while (!ended) {
@@ -74,7 +76,10 @@ public final class Emulator {
                 long waitNanos = next == null ? 50_000_000 : next.arrivalNanos() - System.nanoTime();
                 selector.select(Math.clamp(waitNanos / 1_000_000, 1, 50));
                 Condition[] faults = newFaults.getAndSet(null);
-                if (faults != null) wan.faults(List.of(faults));
+                if (faults != null) {
+                    wan.faults(List.of(faults));
+                    pipes.impair(wan.impairedSites());
+                }
                 for (SelectionKey key : selector.selectedKeys()) receive((Integer) key.attachment());
                 selector.selectedKeys().clear();
                 deliver();
@@ -89,6 +94,7 @@ public final class Emulator {
 
     private void listen(Plan.Node node, Selector selector) throws IOException {
         DatagramChannel door = DatagramChannel.open(StandardProtocolFamily.INET);
+        pipes.listen(node);
         int index = doors.size();
         doors.add(door);
         door.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BYTES)

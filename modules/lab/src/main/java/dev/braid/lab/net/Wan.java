@@ -7,10 +7,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -60,6 +62,17 @@ final class Wan {
                 Stream.concat(network.conditions().stream(), faults.stream()).toList();
         impairments.keySet().removeIf(lane -> !conditions.contains(lane.condition()));
         Arrays.fill(paths, null);
+    }
+
+    /** The sites with a condition on some path between their own nodes. */
+    Set<String> impairedSites() {
+        var impaired = new HashSet<String>();
+        for (Condition condition : conditions)
+            for (Plan.Node from : nodes)
+                for (Plan.Node to : nodes)
+                    if (from.site().equals(to.site()) && !from.equals(to) && joins(condition.between(), from, to))
+                        impaired.add(from.site());
+        return impaired;
     }
 
     long arrivalNanos(int from, int to, int payloadBytes, long nowNanos) {

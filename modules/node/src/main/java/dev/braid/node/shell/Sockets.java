@@ -1,5 +1,6 @@
 package dev.braid.node.shell;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -7,10 +8,12 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** Which of Netty's transports carries a node's traffic. */
 public enum Sockets {
@@ -27,6 +30,10 @@ public enum Sockets {
 
     DatagramChannel newDatagramChannel() {
         return this == EPOLL ? new EpollDatagramChannel() : new NioDatagramChannel();
+    }
+
+    Channel newSocketChannel() {
+        return this == EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
     }
 
     public ChannelFactory<ServerChannel> serverChannels() {

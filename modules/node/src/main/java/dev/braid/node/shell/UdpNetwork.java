@@ -44,6 +44,7 @@ public final class UdpNetwork implements Network {
     private final Map<String, Destination> destinations = new HashMap<>();
     private final List<Destination> unflushed = new ArrayList<>();
     private final WorkerPool resolver = new WorkerPool("dns", 1);
+    private final TcpConnections connections;
     private final Metrics.Counter dropped;
     private Receiver receiver = (_, _, _) -> {};
     private boolean segmenting;
@@ -68,6 +69,7 @@ public final class UdpNetwork implements Network {
 
     public UdpNetwork(NettyLoop loop, Metrics metrics) {
         this.loop = loop;
+        connections = new TcpConnections(loop, resolver);
         dropped = metrics.counter("braid_udp_unsent_total", "Sends that the socket refused or had no room for");
         channel = loop.sockets().newDatagramChannel();
         boolean epoll = channel instanceof EpollDatagramChannel;
@@ -87,6 +89,11 @@ public final class UdpNetwork implements Network {
     public Future<Void> bind(InetSocketAddress address) {
         loop.eventLoop().register(channel);
         return channel.bind(address);
+    }
+
+    @Override
+    public TcpConnections connections() {
+        return connections;
     }
 
     @Override

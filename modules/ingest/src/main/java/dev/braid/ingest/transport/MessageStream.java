@@ -1,0 +1,95 @@
+package dev.braid.ingest.transport;
+
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/**
+ * The messages on one connection. A pass's messages leave as one record, which also says how many have been received. Each
+ * is kept until then, so that it can go another way if the connection stalls.
+ */
+final class MessageStream {
+    static final int MOST_MESSAGE_BYTES = 1 << 20;
+    private static final int RECORD_BYTES = 256 << 10;
+    private static final int MOST_UNACKNOWLEDGED_BYTES = 48 << 20;
+
+    /** Ticks are counted, not time, so that a pause of this node isn't blamed on the connection. */
+    private static final int STALL_TICKS = 4;
+
+    final SecureConnection connection;
+    private final ArrayDeque<byte[]> unacknowledged = new ArrayDeque<>();
+    private final ArrayDeque<byte[]> unsent = new ArrayDeque<>();
+    private long keptBytes;
+    private long acknowledged;
+    private long received;
+    private boolean acknowledgementOwed;
+    private int ticksWithoutProgress;
+
+    MessageStream(SecureConnection connection) {
+        this.connection = connection;
+    }
+
+    /** False if too much is waiting. */
+    boolean add(byte[] message) {
+        if (keptBytes + message.length > MOST_UNACKNOWLEDGED_BYTES) return false;
+        keptBytes += message.length;
+        return unsent.add(message);
+    }
+
+    void flush(WireWriter record) {
+        while (!unsent.isEmpty()) sendRecord(record);
+    }
+
+    void receive(WireReader record, Consumer<byte[]> deliver) {
+        long upTo = record.varint();
+        if (upTo > acknowledged + unacknowledged.size()) throw new MalformedException("it acknowledges the unsent");
+        for (; acknowledged < upTo; acknowledged++) {
+            keptBytes -= unacknowledged.remove().length;
+            ticksWithoutProgress = 0;
+        }
+        while (record.remaining() > 0) {
+            received++;
+            acknowledgementOwed = true;
+            deliver.accept(record.bytes());
+        }
+    }
+
+    /** Acknowledges what no message has. False if the other end has stopped acknowledging. */
+    boolean tick(WireWriter record) {
+        if (acknowledgementOwed) sendRecord(record);
+        return unacknowledged.isEmpty() || ++ticksWithoutProgress < STALL_TICKS;
+    }
+
+    boolean isIdle() {
+        return !acknowledgementOwed && keptBytes == 0;
+    }
+
+    long received() {
+        return received;
+    }
+
+    long acknowledged() {
+        return acknowledged;
+    }
+
+    /** Ends the stream, and returns the messages from number {@link #acknowledged} on. */
+    Collection<byte[]> end() {
+        unacknowledged.addAll(unsent);
+        unsent.clear();
+        return unacknowledged;
+    }
+
+    private void sendRecord(WireWriter record) {
+        record.clear().varint(received);
+        acknowledgementOwed = false;
+        while (!unsent.isEmpty() && record.size() < RECORD_BYTES) {
+            byte[] message = unsent.remove();
+            record.bytes(message);
+            unacknowledged.add(message);
+        }
+        connection.send(record);
+    }
+}

@@ -1,0 +1,130 @@
+package dev.braid.ingest.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.overlay.Messenger;
+import dev.braid.overlay.Overlay;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SiteMessengerTest {
+    private static final List<byte[]> SECRETS = List.of(new byte[32]);
+    private static final int MESSAGE_BYTES = 5000;
+
+    private final World world = new World(1);
+    private final Map<String, SiteMessenger> messengers = new HashMap<>();
+    private final List<Integer> delivered = new ArrayList<>();
+    private int sent;
+    private long datagramBytes;
+    private long worstDelayMillis;
+
+    @BeforeEach
+    void connect() {
+        List<Node> nodes = List.of("a", "b", "c").stream()
+                .map(name -> new Node(new NodeId(name), "ams", name + ":1", name + ":2"))
+                .toList();
+        var topology = new Topology(List.of(new Site("ams", "europe", null, List.of(), false, nodes, List.of())));
+        for (Node node : nodes)
+            world.add(node.id().name(), node.peer(), platform -> {
+                        var overlay = new Overlay(platform, node.id(), topology, SECRETS);
+                        var messenger = new SiteMessenger(platform, node.id(), topology, SECRETS, overlay);
+                        messenger.listen(Messenger.Channel.INGEST, (_, message) -> note(message));
+                        messengers.put(node.id().name(), messenger);
+                    })
+                    .start();
+        world.network().tap((_, datagram) -> datagramBytes += datagram.length);
+        sendFor(1000);
+    }
+
+    @Test
+    void siteMatesSendHardlyAnyDatagrams() {
+        assertThat(datagramShareOfASecond()).isLessThan(0.05);
+        assertEachCameOnce();
+    }
+
+    @Test
+    void underLossEveryMessageComesOnceAndSoon() {
+        world.network().change(path -> path.loss = 0.05);
+        sendFor(20_000);
+        assertEachCameOnce();
+        assertThat(worstDelayMillis).isLessThan(500);
+    }
+
+    @Test
+    void aFrozenMateGetsEachMessageOnceAndThenANewConnection() {
+        Machine frozen = world.machine("b");
+        frozen.pause();
+        sendFor(1500);
+        frozen.resume();
+        sendFor(8000);
+        assertThat(datagramShareOfASecond()).isLessThan(0.05);
+        assertEachCameOnce();
+    }
+
+    @Test
+    void aCutInEitherDirectionLosesAndRepeatsNothing() {
+        for (String from : List.of("a", "b")) {
+            Runnable heal = world.network().cutOneWay(machine -> machine.name().equals(from), _ -> true);
+            sendFor(700);
+            heal.run();
+            sendFor(5000);
+        }
+        assertEachCameOnce();
+    }
+
+    @Test
+    void anEndWithAnotherSecretGetsNoConnection() {
+        byte[] other = new byte[32];
+        other[0] = 1;
+        messengers.get("b").secrets(List.of(other));
+        sendFor(2000);
+        assertThat(datagramShareOfASecond()).isGreaterThan(1);
+        messengers.get("a").secrets(List.of(SECRETS.getFirst(), other));
+        messengers.get("b").secrets(List.of(other, SECRETS.getFirst()));
+        sendFor(8000);
+        assertThat(datagramShareOfASecond()).isLessThan(0.05);
+        assertEachCameOnce();
+    }
+
+    private double datagramShareOfASecond() {
+        datagramBytes = 0;
+        sendFor(1000);
+        return datagramBytes / (100.0 * MESSAGE_BYTES);
+    }
+
+    private void sendFor(int millis) {
+        for (int i = 0; i < millis / 10; i++) {
+            var message = new WireWriter().u8(1).i32(sent++).i64(world.millis()).raw(new byte[MESSAGE_BYTES]);
+            messengers
+                    .get("a")
+                    .send(new NodeId("b"), Messenger.Channel.INGEST, Messenger.Priority.LIVE, message.toBytes());
+            world.runFor(Duration.ofMillis(10));
+        }
+    }
+
+    private void note(byte[] message) {
+        var in = new WireReader(message, 1, message.length - 1);
+        delivered.add(in.i32());
+        worstDelayMillis = Math.max(worstDelayMillis, world.millis() - in.i64());
+    }
+
+    private void assertEachCameOnce() {
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(delivered.stream().sorted().toList())
+                .isEqualTo(IntStream.range(0, sent).boxed().toList());
+    }
+}

@@ -1,0 +1,137 @@
+package dev.braid.node.shell;
+
+import dev.braid.platform.Connections;
+import dev.braid.wire.WireReader;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The real connections between nodes. A record is its length in four bytes, and then its content. */
+public final class TcpConnections implements Connections {
+    private static final int LENGTH_BYTES = 4;
+    private static final int MOST_READ_BYTES = 256 << 10;
+
+    private final NettyLoop loop;
+    private final WorkerPool resolver;
+    private @Nullable Function<Connection, Listener> acceptor;
+
+    TcpConnections(NettyLoop loop, WorkerPool resolver) {
+        this.loop = loop;
+        this.resolver = resolver;
+    }
+
+    public Future<Void> bind(InetSocketAddress address) {
+        return new ServerBootstrap()
+                .group(loop.eventLoop())
+                .channelFactory(loop.sockets().serverChannels())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        var end = new End(channel);
+                        if (acceptor == null) end.close();
+                        else end.listener = acceptor.apply(end);
+                    }
+                })
+                .bind(address);
+    }
+
+    @Override
+    public void accept(Function<Connection, Listener> newAcceptor) {
+        acceptor = newAcceptor;
+    }
+
+    @Override
+    public Connection connect(String address, Listener listener) {
+        Channel channel = loop.sockets().newSocketChannel();
+        var end = new End(channel);
+        end.listener = listener;
+        loop.eventLoop().register(channel);
+        loop.offload(resolver, () -> HostPort.resolve(address), found -> {
+            if (found.isUnresolved()) channel.close();
+            else channel.connect(found).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        });
+        return end;
+    }
+
+    private final class End extends ChannelInboundHandlerAdapter implements Connection {
+        private final Channel channel;
+        private @Nullable Listener listener;
+        private byte[] input = {};
+        private int inputBytes;
+
+        End(Channel channel) {
+            this.channel = channel;
+            channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+            // A stalled connection's data has gone another way, and must not linger.
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+            channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16_384, MOST_READ_BYTES));
+            channel.pipeline().addLast(this);
+            channel.closeFuture()
+                    .addListener(_ -> loop.defer(() -> {
+                        if (listener != null) listener.closed();
+                    }));
+        }
+
+        @Override
+        public void send(byte[] buffer, int offset, int length) {
+            ByteBuf out = channel.alloc().directBuffer(LENGTH_BYTES + length);
+            channel.write(out.writeIntLE(length).writeBytes(buffer, offset, length), channel.voidPromise());
+            if (channel.isActive()) channel.flush();
+        }
+
+        @Override
+        public void close() {
+            listener = null;
+            channel.close();
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            channel.flush();
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            int count = bytes.readableBytes();
+            if (inputBytes + count > input.length) input = Arrays.copyOf(input, 2 * (inputBytes + count));
+            bytes.readBytes(input, inputBytes, count).release();
+            inputBytes += count;
+            try {
+                deliverRecords();
+            } catch (Throwable cause) {
+                loop.fail(cause);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            channel.close();
+        }
+
+        private void deliverRecords() {
+            int at = 0;
+            while (listener != null && inputBytes - at >= LENGTH_BYTES) {
+                int length = new WireReader(input, at, LENGTH_BYTES).i32();
+                if (length < 0 || length > MAX_RECORD_BYTES) channel.close();
+                if (length < 0 || length > inputBytes - at - LENGTH_BYTES) break;
+                listener.received(input, at + LENGTH_BYTES, length);
+                at += LENGTH_BYTES + length;
+            }
+            inputBytes -= at;
+            if (at > 0) System.arraycopy(input, at, input, 0, inputBytes);
+        }
+    }
+}
