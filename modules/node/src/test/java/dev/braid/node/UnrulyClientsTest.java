@@ -117,6 +117,20 @@ class UnrulyClientsTest {
     }
 
     @Test
+    void pipelinedBatchesAreSavedSideBySideAndStillAnsweredInOrder() throws Exception {
+        node = new TestNode(directory);
+        node.member.saveOutcome = null;
+        Wire wire = connect();
+        for (int rows = 0; rows < 8; rows++) wire.request("POST", BATCHES, INGEST, batch(rows));
+        wire.request("GET", "/ready", null, "");
+        TestNode.await("all wait for their receipts", () -> node.member.unanswered.size() == 8);
+        node.onLoop(() ->
+                node.member.unanswered.reversed().forEach(reply -> reply.accept(new SaveOutcome.Saved(List.of(), 0))));
+        for (int rows = 0; rows < 8; rows++) assertThat(wire.reply().body()).startsWith("{\"saved\":" + rows + ",");
+        assertThat(wire.reply().body()).contains("ready");
+    }
+
+    @Test
     void slowSendersSilentStrangersAndStalledReadersAreDropped() throws Exception {
         node = new TestNode(directory, "", Sockets.best(), TIGHT);
         Wire slow = connect().send(Wire.head("POST", BATCHES, INGEST, "Content-Length: 5000") + "{");

@@ -7,9 +7,11 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -27,11 +29,12 @@ public final class Exchange {
     private final HttpRequest head;
     private final Request request;
     private final HttpHeaders replyHeaders =
-            DefaultHttpHeadersFactory.headersFactory().newHeaders();
+            DefaultHttpHeadersFactory.headersFactory().withNameValidation(false).newHeaders();
     private boolean keepAlive;
     private @Nullable Body body;
     private Consumer<byte[]> bodyReader = _ -> {};
     private @Nullable ReplyStream stream;
+    private @Nullable FullHttpResponse unwritten;
     private boolean received;
     private boolean answering;
     private boolean answered;
@@ -58,6 +61,11 @@ public final class Exchange {
         connection.trust();
     }
 
+    /** Whether the client has hung up, so that an answer would reach nobody. */
+    public boolean abandoned() {
+        return left;
+    }
+
     /** Calls the reader with the whole body, unless that is too big, too slow or cut short. */
     public void readBody(int limitBytes, Consumer<byte[]> reader) {
         body = new Body(connection.bodyBudget(), limitBytes, HttpUtil.getContentLength(head, -1L));
@@ -81,14 +89,12 @@ public final class Exchange {
             if (status == 429 || status == 503) header(HttpHeaderNames.RETRY_AFTER, "1");
             if (status == 401) header(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
             describe(contentType).setInt(HttpHeaderNames.CONTENT_LENGTH, content.length);
-            channel.writeAndFlush(
-                    new DefaultFullHttpResponse(
-                            HttpVersion.HTTP_1_1,
-                            HttpResponseStatus.valueOf(status),
-                            Unpooled.wrappedBuffer(content),
-                            replyHeaders,
-                            EmptyHttpHeaders.INSTANCE),
-                    channel.voidPromise());
+            unwritten = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1,
+                    HttpResponseStatus.valueOf(status),
+                    Unpooled.wrappedBuffer(content),
+                    replyHeaders,
+                    EmptyHttpHeaders.INSTANCE);
         }
         connection.countReply(status);
         finishAnswer();
@@ -118,6 +124,25 @@ public final class Exchange {
                 new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, replyHeaders),
                 channel.voidPromise());
         connection.countReply(200);
+    }
+
+    /** Batches may be saved in any order, and their replies are whole, so one need not wait for another. */
+    static boolean isBatch(HttpRequest head) {
+        return head.method().equals(HttpMethod.POST)
+                && head.uri().startsWith("/v1/streams/")
+                && !HttpUtil.is100ContinueExpected(head);
+    }
+
+    boolean isBatch() {
+        return isBatch(head);
+    }
+
+    /** Call once all earlier replies have been written. False if there was nothing to write. */
+    boolean writeReply() {
+        FullHttpResponse reply = unwritten;
+        unwritten = null;
+        if (reply != null) channel.write(reply, channel.voidPromise());
+        return reply != null;
     }
 
     void finishAnswer() {

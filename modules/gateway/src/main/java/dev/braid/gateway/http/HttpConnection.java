@@ -18,24 +18,28 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.Objects;
+import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's connection. It serves one exchange at a time, and stops reading while pipelined requests wait. An
- * exception here costs only the request, so handlers enter a node's state machines through {@link Loop#defer}.
+ * One client's connection. Pipelined batches are served side by side, and answered in order. Any other request waits for
+ * those before it, and the connection stops reading meanwhile. An exception here costs only the request, so handlers enter a node's state machines through {@link Loop#defer}.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+
+    /** Netty closes a connection that has over 128 requests unanswered. */
+    private static final int MOST_AT_ONCE = 64;
 
     private final HttpServer server;
     private final HttpLimits limits;
     private final Channel channel;
     private final Queue<HttpObject> waiting = new ArrayDeque<>(2);
-    private @Nullable Exchange exchange;
+    private final Deque<Exchange> exchanges = new ArrayDeque<>(2);
+    private boolean flushing;
     private boolean proceeding;
     private boolean closing;
     private boolean trusted;
@@ -63,7 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         if (!channel.isWritable()) return;
         stalledSeconds = 0;
-        if (exchange != null) exchange.writable();
+        if (!exchanges.isEmpty()) exchanges.element().writable();
         proceed();
     }
 
@@ -81,7 +85,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         closing = true;
-        if (exchange != null) exchange.clientLeft();
+        for (Exchange exchange : List.copyOf(exchanges)) exchange.clientLeft();
         proceed();
     }
 
@@ -97,7 +101,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (proceeding) return;
         proceeding = true;
         try {
-            for (retire(); !waiting.isEmpty() && acceptsInput(); retire()) {
+            for (retire(); !waiting.isEmpty() && accepts(waiting.element()); retire()) {
                 HttpObject next = waiting.remove();
                 try {
                     if (!closing) handle(next);
@@ -117,7 +121,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     void tick(int seconds) {
         stateSeconds += seconds;
         stalledSeconds = channel.isWritable() ? 0 : stalledSeconds + seconds;
-        Exchange current = exchange;
+        Exchange current = exchanges.peekLast();
         if (stalledSeconds > limits.stalledSeconds()) {
             reset(channel);
         } else if (current == null) {
@@ -164,28 +168,52 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private boolean acceptsInput() {
-        return closing || (exchange == null ? channel.isWritable() : !exchange.received());
+    private boolean accepts(HttpObject next) {
+        Exchange last = exchanges.peekLast();
+        if (closing || (last != null && !last.received())) return true;
+        if (!channel.isWritable()) return false;
+        if (last == null) return true;
+        return exchanges.size() < MOST_AT_ONCE
+                && last.keepAlive()
+                && last.isBatch()
+                && next instanceof HttpRequest head
+                && Exchange.isBatch(head);
     }
 
     /** Closing with a request unread would reset the connection, and could destroy the answer on its way. */
     private void retire() {
-        Exchange current = exchange;
-        if (current == null || !current.answered() || !current.received()) return;
-        exchange = null;
-        stateSeconds = 0;
-        if (current.keepAlive() || closing) return;
-        closing = true;
-        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        for (Exchange first; (first = exchanges.peek()) != null && first.answered(); ) {
+            if (first.writeReply()) flushReplies();
+            if (!first.received()) return;
+            exchanges.remove();
+            stateSeconds = 0;
+            if (first.keepAlive() || closing) continue;
+            closing = true;
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    /** The receipts of pipelined batches mostly come together, and then leave in one packet. */
+    private void flushReplies() {
+        if (flushing) return;
+        if (exchanges.size() == 1) {
+            channel.flush();
+            return;
+        }
+        flushing = true;
+        channel.eventLoop().execute(() -> {
+            flushing = false;
+            channel.flush();
+        });
     }
 
     private void handle(HttpObject message) {
         if (message instanceof HttpRequest head) {
-            exchange = new Exchange(this, channel, head);
+            exchanges.add(new Exchange(this, channel, head));
             posting = head.method().equals(HttpMethod.POST);
             stateSeconds = 0;
         }
-        Exchange current = Objects.requireNonNull(exchange);
+        Exchange current = exchanges.getLast();
         try {
             if (message.decoderResult().isFailure()) current.breakOff(malformed(message));
             else if (message instanceof HttpContent piece)

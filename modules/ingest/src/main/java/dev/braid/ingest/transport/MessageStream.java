@@ -16,9 +16,6 @@ final class MessageStream {
     private static final int RECORD_BYTES = 256 << 10;
     private static final int MOST_UNACKNOWLEDGED_BYTES = 48 << 20;
 
-    /** Ticks are counted, not time, so that a pause of this node isn't blamed on the connection. */
-    private static final int STALL_TICKS = 4;
-
     final SecureConnection connection;
     private final ArrayDeque<byte[]> unacknowledged = new ArrayDeque<>();
     private final ArrayDeque<byte[]> unsent = new ArrayDeque<>();
@@ -57,10 +54,13 @@ final class MessageStream {
         }
     }
 
-    /** Acknowledges what no message has. False if the other end has stopped acknowledging. */
-    boolean tick(WireWriter record) {
+    /**
+     * Acknowledges what no message has, and returns for how many ticks the other end has owed an acknowledgement. Ticks are
+     * counted, not time, so that a pause of this node isn't blamed on the connection.
+     */
+    int tick(WireWriter record) {
         if (acknowledgementOwed) sendRecord(record);
-        return unacknowledged.isEmpty() || ++ticksWithoutProgress < STALL_TICKS;
+        return unacknowledged.isEmpty() ? 0 : ++ticksWithoutProgress;
     }
 
     boolean isIdle() {

@@ -20,17 +20,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries ingest's live messages to site mates over TCP, where the kernel splits, paces and repairs them at a fraction of the
- * overlay's cost. Everything else goes by the overlay, and so does all traffic to a mate while its connection is down. When
- * one stalls, what it held is sent again by the overlay, which can detour, and still arrives at most once.
+ * overlay's cost. Everything else goes by the overlay, and so does all traffic to a mate while its connection is down.
+ *
+ * <p>A node whose messages go unacknowledged says so by the overlay. If that arrives and they don't, the path is at fault, so
+ * the connection ends and what it held goes by the overlay, which can detour. Each message still arrives at most once. A
+ * mate that is only busy or frozen reads both together, and gets nothing twice.
  */
 public final class SiteMessenger implements Messenger {
-    private static final long TICK_NANOS = 60_000_000;
+    private static final long TICK_NANOS = 50_000_000;
+    private static final int STALL_TICKS = 2, DEAD_TICKS = 60;
+
+    /** How long a connection has to deliver something, once the overlay has said that it should. */
+    private static final long OVERTAKEN_NANOS = 20_000_000;
+
+    private static final long REDIAL_NANOS = 1_000_000_000;
     private static final long FIRST_BACKOFF_NANOS = 250_000_000, LONGEST_BACKOFF_NANOS = 16_000_000_000L;
     private static final int MOST_HANDSHAKES = 64;
     private static final int REMEMBERED_ENDED_STREAMS = 16;
 
-    /** Begins a message that is sent again. No message of ingest's own begins with it. */
-    private static final int RESENT = 0xff;
+    /** The first bytes of notices about a connection. No message of ingest's own begins with them. */
+    private static final int RESENT = 0xff, STALLED = 0xfe, ENDED = 0xfd;
 
     private final Loop loop;
     private final Connections connections;
@@ -140,8 +149,7 @@ public final class SiteMessenger implements Messenger {
     /** Only the node with the lower code dials, so a pair has one connection. */
     private void dialIfDue(Mate mate) {
         if (mate.stream != null || self.code() > mate.node.id().code() || loop.nanos() - mate.dialAtNanos < 0) return;
-        mate.dialAtNanos = loop.nanos() + mate.backoffNanos;
-        mate.backoffNanos = Math.min(2 * mate.backoffNanos, LONGEST_BACKOFF_NANOS);
+        mate.dialAtNanos = loop.nanos() + REDIAL_NANOS;
         SecureConnection connection = newConnection();
         connection.begin(connections.connect(mate.node.peer(), connection));
     }
@@ -171,8 +179,13 @@ public final class SiteMessenger implements Messenger {
     private void tick() {
         ticking = false;
         for (Mate mate : mates.values()) {
-            if (mate.stream != null && !mate.stream.tick(record)) disconnect(mate);
-            if (mate.stream != null && !mate.stream.isIdle()) tickSoon();
+            MessageStream stream = mate.stream;
+            if (stream == null) continue;
+            int owedTicks = stream.tick(record);
+            if (owedTicks == DEAD_TICKS) disconnect(mate);
+            else if (owedTicks >= STALL_TICKS && Integer.bitCount(owedTicks) == 1)
+                tell(mate, notice(STALLED, stream.connection.id()).varint(stream.acknowledged()));
+            if (!stream.isIdle()) tickSoon();
         }
     }
 
@@ -180,14 +193,37 @@ public final class SiteMessenger implements Messenger {
         Mate mate = mates.get(from.code());
         if (mate != null) dialIfDue(mate);
         var in = new WireReader(message);
-        if (in.u8() != RESENT) {
+        int kind = in.u8();
+        if (kind < ENDED) {
             handler.receive(from, message);
             return;
         }
         if (mate == null) return;
         long id = in.i64();
-        if (mate.stream != null && mate.stream.connection.id() == id) disconnect(mate);
-        if (in.varint() >= mate.ended.getOrDefault(id, Long.MAX_VALUE)) handler.receive(from, in.raw(in.remaining()));
+        MessageStream stream = mate.stream != null && mate.stream.connection.id() == id ? mate.stream : null;
+        for (SecureConnection opening : List.copyOf(handshakes)) if (opening.id() == id) opening.close();
+        if (kind == STALLED) {
+            if (stream == null) tell(mate, notice(ENDED, id));
+            else endIfOvertaken(stream, in.varint());
+            return;
+        }
+        if (stream != null) stream.connection.close();
+        if (kind == RESENT && in.varint() >= mate.ended.getOrDefault(id, Long.MAX_VALUE))
+            handler.receive(from, in.raw(in.remaining()));
+    }
+
+    private void endIfOvertaken(MessageStream stream, long oldestOwed) {
+        loop.schedule(OVERTAKEN_NANOS, () -> {
+            if (stream.received() <= oldestOwed) stream.connection.close();
+        });
+    }
+
+    private static WireWriter notice(int kind, long connection) {
+        return new WireWriter(32).u8(kind).i64(connection);
+    }
+
+    private void tell(Mate mate, WireWriter notice) {
+        overlay.send(mate.node.id(), Channel.INGEST, Priority.LIVE, notice.toBytes());
     }
 
     private void deliver(Mate mate, byte[] message) {
@@ -222,25 +258,24 @@ public final class SiteMessenger implements Messenger {
 
         @Override
         public void closed(SecureConnection connection) {
-            Mate mate = handshakes.remove(connection) ? null : mates.get(connection.peer());
-            MessageStream stream = mate == null ? null : mate.stream;
-            if (mate == null || stream == null) return;
+            Mate mate = mates.get(connection.peer());
+            MessageStream stream = handshakes.remove(connection) || mate == null ? null : mate.stream;
+            if (mate == null) return;
+            // The other end may have opened and sent, even if this one never did.
+            mate.ended.putIfAbsent(connection.id(), stream == null ? 0 : stream.received());
+            if (mate.ended.size() > REMEMBERED_ENDED_STREAMS) mate.ended.pollFirstEntry();
+            if (stream == null) return;
             breaks.add(1);
             mate.stream = null;
             // A path that keeps stalling is left to the overlay for longer and longer.
-            if (loop.nanos() - mate.openedNanos > mate.backoffNanos) mate.backoffNanos = FIRST_BACKOFF_NANOS;
+            if (loop.nanos() - mate.openedNanos > LONGEST_BACKOFF_NANOS) mate.backoffNanos = FIRST_BACKOFF_NANOS;
             mate.dialAtNanos = loop.nanos() + mate.backoffNanos;
-            mate.ended.put(connection.id(), stream.received());
-            if (mate.ended.size() > REMEMBERED_ENDED_STREAMS) mate.ended.pollFirstEntry();
+            mate.backoffNanos = Math.min(2 * mate.backoffNanos, LONGEST_BACKOFF_NANOS);
+            tell(mate, notice(ENDED, connection.id()));
+
             long number = stream.acknowledged();
-            for (byte[] message : stream.end()) {
-                WireWriter out = new WireWriter(message.length + 20).u8(RESENT).i64(connection.id());
-                overlay.send(
-                        mate.node.id(),
-                        Channel.INGEST,
-                        Priority.LIVE,
-                        out.varint(number++).raw(message).toBytes());
-            }
+            for (byte[] message : stream.end())
+                tell(mate, notice(RESENT, connection.id()).varint(number++).raw(message));
         }
     }
 }

@@ -65,10 +65,19 @@ class SiteMessengerTest {
     }
 
     @Test
+    void nothingIsSentTwiceToAMateThatIsOnlySlow() {
+        world.machine("b").pause();
+        assertThat(datagramShareOfASecond()).isLessThan(0.05);
+        world.machine("b").resume();
+        assertThat(datagramShareOfASecond()).isLessThan(0.05);
+        assertEachCameOnce();
+    }
+
+    @Test
     void aFrozenMateGetsEachMessageOnceAndThenANewConnection() {
         Machine frozen = world.machine("b");
         frozen.pause();
-        sendFor(1500);
+        sendFor(3500);
         frozen.resume();
         sendFor(8000);
         assertThat(datagramShareOfASecond()).isLessThan(0.05);
