@@ -70,7 +70,9 @@ final class SourceQueue {
                 if (delivery.troubles.poll() instanceof IOException cause) tellUnlocked(trouble, cause);
                 else if (delivery.receipt instanceof Receipt receipt) return receipt;
                 else if (delivery.refusal instanceof RefusedException refusal) throw refusal;
-                else await(delivery);
+                else if (!keepsTimer(delivery)) delivery.changed.await();
+                else if (!delivery.changed.await(schedule.wakeMillis() - nowMillis(), TimeUnit.MILLISECONDS))
+                    startWhatIsDue();
             }
         } finally {
             waiting.remove(delivery);
@@ -80,9 +82,8 @@ final class SourceQueue {
         }
     }
 
-    private void await(Delivery delivery) throws InterruptedException {
-        if (!delivery.equals(waiting.peek()) || schedule.wakeMillis() == SendSchedule.NEVER) delivery.changed.await();
-        else if (!delivery.changed.await(schedule.wakeMillis() - nowMillis(), TimeUnit.MILLISECONDS)) startWhatIsDue();
+    private boolean keepsTimer(Delivery delivery) {
+        return delivery.equals(waiting.peek()) && schedule.wakeMillis() != SendSchedule.NEVER;
     }
 
     private void tellUnlocked(Consumer<IOException> trouble, IOException cause) {

@@ -71,7 +71,8 @@ public final class Csv implements Format {
             throws IOException {
         for (; lines.next() instanceof String first; lines.startRecord(false))
             try {
-                handler.handle(cellsOfRow(first, lines, reader));
+                List<String> cells = cellsOfRow(first, lines, reader);
+                Records.handle(lines.firstLineOfRecord(), cells, sink, handler);
             } catch (MalformedException e) {
                 sink.bad(new MalformedException("line " + lines.firstLineOfRecord() + ": " + e.getMessage()));
                 lines.skipRecord(_ -> true);
