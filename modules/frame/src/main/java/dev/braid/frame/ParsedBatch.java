@@ -20,6 +20,11 @@ public record ParsedBatch(
         List<Long> lateWindows) {
     public static final int MAX_LISTED_REJECTIONS = 10_000;
 
+    /** Whether the batch alone tells all that the request said, and all that its receipt needs. */
+    public boolean isJustItsBatch() {
+        return site == null && rejected.isEmpty() && batch.oneOff() == null;
+    }
+
     public int rowCount() {
         return batch.rowCount() + (untimed == null ? 0 : untimed.rowCount());
     }

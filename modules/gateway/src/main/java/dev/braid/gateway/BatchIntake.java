@@ -12,6 +12,7 @@ import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
+import dev.braid.wire.Windows;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ final class BatchIntake {
     private static final int MOST_BODY_BYTES = 16 << 20;
     private static final int MOST_REMEMBERED_COLUMNS = 64;
 
+    /** Less JSON than this, or any binary body, is parsed about as cheaply as it could be looked up. */
+    private static final int LEAST_LOOKED_UP_BYTES = 4096;
+
     private final Map<String, Schema> matchingColumns = new HashMap<>();
     private final Backend backend;
     private final Loop loop;
@@ -33,6 +37,7 @@ final class BatchIntake {
     private final Metrics.Timing receiptTiming;
     private final Metrics.Counter savedRows;
     private final Metrics.Counter rejectedRows;
+    private final Metrics.Counter repeatedBodies;
 
     BatchIntake(Backend backend, Metrics metrics) {
         this.backend = backend;
@@ -42,6 +47,12 @@ final class BatchIntake {
         queue = new BatchQueue(loop, runtime.availableProcessors(), runtime.maxMemory());
         backend.ingest().parsesFrom(queue::oldestNanos);
         receiptTiming = metrics.timing("braid_http_receipt_seconds", "From a batch's last byte to its receipt");
+        repeatedBodies = metrics.counter(
+                "braid_http_repeated_bodies_total", "Bodies that were recognised, and not parsed again");
+        metrics.gauge(
+                "braid_http_queue_seconds",
+                "How long the oldest unparsed batch has waited",
+                () -> (double) (loop.nanos() - queue.oldestNanos()) / 1e9);
         savedRows = metrics.counter("braid_http_saved_rows_total", "Rows in receipts, repeats included");
         rejectedRows = metrics.counter("braid_http_rejected_rows_total", "Bad rows that receipts listed");
     }
@@ -61,7 +72,15 @@ final class BatchIntake {
         exchange.readBody(
                 MOST_BODY_BYTES,
                 body -> queue.add(
-                        body.length, new Upload(exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
+                        body.length,
+                        turnOf(body, binary),
+                        new Upload(exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
+    }
+
+    /** Nobody waits for a batch of a closed window, so it gets in line with the newest. */
+    private long turnOf(byte[] body, boolean binary) {
+        long window = BodyPreview.firstWindow(body, binary);
+        return window >= backend.ingest().oldestOpenWindow() ? window : Windows.of(loop.wallMillis());
     }
 
     /** Returns 0 without the header. A source that declares 0 offers each batch to two nodes at once. */
@@ -96,6 +115,7 @@ final class BatchIntake {
         private final int failoverMillis;
         private final boolean binary;
         private final byte[] body;
+        private final String ownSite = backend.site().name();
         private final long startNanos = loop.nanos();
 
         Upload(
@@ -117,10 +137,23 @@ final class BatchIntake {
 
         @Override
         public void run(boolean offLoop, Runnable done) {
+            long fingerprint = binary || body.length < LEAST_LOOKED_UP_BYTES ? 0 : BodyPreview.fingerprint(body);
+            String site = siteInAddress != null ? siteInAddress : ownSite;
+            Batch known = fingerprint == 0 ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);
+            if (known != null) {
+                repeatedBodies.add(1);
+                save(new ParsedBatch(known, null, null, null, List.of(), List.of()));
+                done.run();
+                return;
+            }
             String key = exchange.request().header("idempotency-key");
             decoder.decode(stream, body, binary, key, offLoop, outcome -> {
                 switch (outcome) {
-                    case BatchDecoder.Outcome.Good(var parsed) -> save(parsed);
+                    case BatchDecoder.Outcome.Good(var parsed) -> {
+                        if (fingerprint != 0 && parsed.isJustItsBatch())
+                            backend.ingest().noteParsed(site, stream.name(), fingerprint, parsed.batch());
+                        save(parsed);
+                    }
                     case BatchDecoder.Outcome.Bad(var refusal) -> exchange.refuse(refusal);
                 }
                 done.run();

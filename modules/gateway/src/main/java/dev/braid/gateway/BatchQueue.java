@@ -3,11 +3,14 @@ package dev.braid.gateway;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bodies that wait to be parsed. They get a slice of each pass, so that under overload the peers' datagrams and the
- * timers still run on time, and what has waited too long is refused unread instead of being saved for nobody.
+ * Bodies that wait to be parsed. They get a slice of each pass, so that under overload the peers' datagrams and the timers
+ * still run on time. The oldest window's go first, since consoles are waiting for it. What has waited too long is refused
+ * unparsed, before its sender would give up on it.
  */
 final class BatchQueue {
     /** Some 500 rows of JSON, which take about as long as two thread hand-offs. */
@@ -22,7 +25,11 @@ final class BatchQueue {
     private static final int MEDIUM_PARSES_PER_PROCESSOR = 8;
 
     private static final long LEAST_SLICE_NANOS = 4_000_000, MOST_SLICE_NANOS = 40_000_000;
-    private static final long MOST_WAIT_NANOS = 1_000_000_000;
+
+    /** A waiting request costs nothing, and a refused one is read again. Clients give up after 3 s. */
+    private static final long MOST_WAIT_NANOS = 2_000_000_000;
+
+    private static final long WATCH_NANOS = 100_000_000;
 
     /** One request. Exactly one of its methods is called. */
     interface Job {
@@ -32,48 +39,73 @@ final class BatchQueue {
         void refuse();
     }
 
-    private record Waiting(Job job, long sinceNanos) {}
+    private static final class Waiting implements Comparable<Waiting> {
+        final long window;
+        final long number;
+        final long sinceNanos;
 
-    private static final class Lane {
-        final Queue<Waiting> waiting = new ArrayDeque<>();
-        final Queue<Waiting> running = new ArrayDeque<>();
-        final long places;
+        /** Null once it has been started or refused. */
+        @Nullable
+        Job job;
 
-        Lane(long places) {
-            this.places = places;
+        boolean over;
+
+        Waiting(Job job, long window, long number, long sinceNanos) {
+            this.job = job;
+            this.window = window;
+            this.number = number;
+            this.sinceNanos = sinceNanos;
+        }
+
+        @Override
+        public int compareTo(Waiting other) {
+            return window != other.window ? Long.compare(window, other.window) : Long.compare(number, other.number);
+        }
+    }
+
+    /** The bodies of one range of sizes, which have their own places so that large ones can't hold up small ones. */
+    private static final class SizeClass {
+        final Queue<Waiting> byWindow = new PriorityQueue<>();
+        long freePlaces;
+
+        SizeClass(long places) {
+            freePlaces = places;
         }
     }
 
     private final Loop loop;
-    private final Lane small = new Lane(1);
-    private final Lane medium;
-    private final Lane large;
-    private final List<Lane> lanes;
+    private final SizeClass small = new SizeClass(1);
+    private final SizeClass medium;
+    private final SizeClass large;
+    private final List<SizeClass> classes;
+
+    // A body leaves these only from the front, so both hold some that have had their turn.
+    private final Queue<Waiting> unstarted = new ArrayDeque<>();
+    private final Queue<Waiting> unfinished = new ArrayDeque<>();
+    private long added;
+    private int refusedSinceSweep;
     private boolean draining;
     private boolean watching;
     private long deferredNanos;
 
     BatchQueue(Loop loop, int processors, long heapBytes) {
         this.loop = loop;
-        medium = new Lane((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
-        large = new Lane(Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_PARSE));
-        lanes = List.of(large, medium, small);
+        medium = new SizeClass((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
+        large = new SizeClass(Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_PARSE));
+        classes = List.of(large, medium, small);
     }
 
-    void add(int bodyBytes, Job job) {
-        Lane lane = bodyBytes <= MOST_BYTES_ON_LOOP ? small : bodyBytes <= LARGE_BYTES ? medium : large;
-        lane.waiting.add(new Waiting(job, loop.nanos()));
+    void add(int bodyBytes, long window, Job job) {
+        var waiting = new Waiting(job, window, added++, loop.nanos());
+        (bodyBytes <= MOST_BYTES_ON_LOOP ? small : bodyBytes <= LARGE_BYTES ? medium : large).byWindow.add(waiting);
+        unstarted.add(waiting);
+        unfinished.add(waiting);
         drainSoon();
     }
 
     /** When the oldest body that has yet to reach ingest was read, or the present if there is none. */
     long oldestNanos() {
-        long oldest = loop.nanos();
-        for (Lane lane : lanes) {
-            Waiting first = lane.running.isEmpty() ? lane.waiting.peek() : lane.running.peek();
-            if (first != null && first.sinceNanos() - oldest < 0) oldest = first.sinceNanos();
-        }
-        return oldest;
+        return unfinished.isEmpty() ? loop.nanos() : unfinished.element().sinceNanos;
     }
 
     private void drainSoon() {
@@ -87,34 +119,53 @@ final class BatchQueue {
         long startNanos = loop.nanos();
         // As long as the rest of the pass took, or a slow node would spend it all on requests that it then refuses.
         long sliceNanos = Math.clamp(startNanos - deferredNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
-        for (Lane lane : lanes) while (loop.nanos() - startNanos < sliceNanos && advance(lane)) {}
+        refuseOld(startNanos);
+        for (SizeClass sizeClass : classes) while (startNext(sizeClass) && loop.nanos() - startNanos < sliceNanos) {}
         draining = false;
         if (loop.nanos() - startNanos >= sliceNanos) drainSoon();
         watch();
     }
 
-    private boolean advance(Lane lane) {
-        Waiting next = lane.waiting.peek();
-        if (next == null) return false;
-        long waitedNanos = loop.nanos() - next.sinceNanos();
-        if (waitedNanos >= MOST_WAIT_NANOS) {
-            lane.waiting.remove().job().refuse();
-            return true;
+    private void refuseOld(long nowNanos) {
+        for (Waiting oldest; (oldest = unstarted.peek()) != null; unstarted.remove()) {
+            Job job = oldest.job;
+            if (job == null) continue;
+            if (nowNanos - oldest.sinceNanos < MOST_WAIT_NANOS) break;
+            oldest.job = null;
+            finish(oldest);
+            job.refuse();
+            refusedSinceSweep++;
         }
-        if (lane.running.size() >= lane.places) return false;
-        lane.running.add(lane.waiting.remove());
-        next.job().run(lane != small, () -> {
-            lane.running.remove(next);
-            if (!lane.waiting.isEmpty()) drainSoon();
+        if (refusedSinceSweep <= unstarted.size()) return;
+        refusedSinceSweep = 0;
+        for (SizeClass sizeClass : classes) sizeClass.byWindow.removeIf(waiting -> waiting.over);
+    }
+
+    private boolean startNext(SizeClass sizeClass) {
+        Waiting next = sizeClass.freePlaces == 0 ? null : sizeClass.byWindow.poll();
+        if (next == null) return false;
+        Job job = next.job;
+        if (job == null) return true;
+        next.job = null;
+        sizeClass.freePlaces--;
+        job.run(sizeClass != small, () -> {
+            sizeClass.freePlaces++;
+            finish(next);
+            if (!sizeClass.byWindow.isEmpty()) drainSoon();
         });
         return true;
     }
 
+    private void finish(Waiting waiting) {
+        waiting.over = true;
+        while (!unfinished.isEmpty() && unfinished.element().over) unfinished.remove();
+    }
+
     /** Nothing else refuses the bodies that wait behind a long parse. */
     private void watch() {
-        if (watching || (medium.waiting.isEmpty() && large.waiting.isEmpty())) return;
+        if (watching || (medium.byWindow.isEmpty() && large.byWindow.isEmpty())) return;
         watching = true;
-        loop.schedule(MOST_WAIT_NANOS / 10, () -> {
+        loop.schedule(WATCH_NANOS, () -> {
             watching = false;
             drainSoon();
         });

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -64,6 +65,7 @@ class BatchQueueTest {
 
     private final HandLoop loop = new HandLoop();
     private final Queue<Runnable> offLoop = new ArrayDeque<>();
+    private final List<Long> windows = new ArrayList<>();
     private int saved;
     private int refused;
     private final BatchQueue queue = new BatchQueue(loop, 2, 384 << 20);
@@ -80,10 +82,20 @@ class BatchQueueTest {
     }
 
     @Test
-    void underOverloadEveryJobIsAnsweredWithinASecond() {
+    void underOverloadEveryJobIsAnsweredWithinTwoSeconds() {
         add(5000, 1000);
         while (!loop.deferred.isEmpty()) loop.pass();
-        assertThat(List.of(saved, refused)).containsExactly(1000, 4000);
+        assertThat(List.of(saved, refused)).containsExactly(2000, 3000);
+    }
+
+    @Test
+    void theOldestWindowGoesFirstAndWhatItPassesStillCountsAsUnread() {
+        add(4, 1000, 9);
+        loop.nanos += MILLI;
+        add(4, 1000, 7);
+        loop.pass();
+        assertThat(windows).containsExactly(7L, 7L, 7L, 7L);
+        assertThat(queue.oldestNanos()).isZero();
     }
 
     @Test
@@ -116,13 +128,18 @@ class BatchQueueTest {
     }
 
     private void add(int count, int bytes) {
+        add(count, bytes, 0);
+    }
+
+    private void add(int count, int bytes, long window) {
         for (int i = 0; i < count; i++)
-            queue.add(bytes, new BatchQueue.Job() {
+            queue.add(bytes, window, new BatchQueue.Job() {
                 @Override
                 public void run(boolean elsewhere, Runnable done) {
                     Runnable work = () -> {
                         loop.nanos += MILLI;
                         saved++;
+                        windows.add(window);
                         done.run();
                     };
                     if (elsewhere) offLoop.add(work);

@@ -32,6 +32,19 @@ public interface Ingest {
         save(site, stream, batch, 0, reply);
     }
 
+    /** Says which batch a request body with this fingerprint is, so that no member of its trio need parse it again. */
+    default void noteParsed(String site, String stream, long fingerprint, Batch batch) {}
+
+    /** The batch that a body with this fingerprint was lately found to be, if this node has it. */
+    default @Nullable Batch findParsed(String site, String stream, long fingerprint) {
+        return null;
+    }
+
+    /** The first window that some trio here has yet to close. */
+    default long oldestOpenWindow() {
+        return 0;
+    }
+
     /** Finds the site's saved batches that overlap the windows from {@code first} to {@code last} inclusive. */
     void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply);
 

@@ -12,9 +12,11 @@ import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
 import dev.braid.ingest.link.Peer;
+import dev.braid.ingest.store.Label;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
+import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -95,6 +97,31 @@ public final class TrioIngest implements Ingest {
         TrioMember member = members.get(trio.name());
         if (member != null) member.save(stream, batch, failoverMillis, null, reply);
         else forwarding.save(trio, stream, batch, reply);
+    }
+
+    @Override
+    public void noteParsed(String site, String stream, long fingerprint, Batch batch) {
+        List<Trio> trios = trios(site);
+        TrioMember member = trios.isEmpty()
+                ? null
+                : members.get(Ingest.trioOf(trios, batch.source()).name());
+        if (member != null) member.parsedBodies.note(fingerprint, Label.of(stream, Digest.of(stream), batch));
+    }
+
+    @Override
+    public @Nullable Batch findParsed(String site, String stream, long fingerprint) {
+        for (TrioMember member : members.values()) {
+            Batch batch = member.trio().site().equals(site) ? member.parsedBodies.find(stream, fingerprint) : null;
+            if (batch != null) return batch;
+        }
+        return null;
+    }
+
+    @Override
+    public long oldestOpenWindow() {
+        long oldest = Long.MAX_VALUE;
+        for (TrioMember member : members.values()) oldest = Math.min(oldest, member.ledger.closedBefore());
+        return oldest;
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.braid.ingest.copy.Greeting;
 import dev.braid.ingest.copy.History;
 import dev.braid.ingest.copy.Holdings;
 import dev.braid.ingest.copy.PageServer;
+import dev.braid.ingest.copy.ParsedBodies;
 import dev.braid.ingest.copy.Reconciler;
 import dev.braid.ingest.copy.Recovery;
 import dev.braid.ingest.copy.Scrubber;
@@ -71,6 +72,7 @@ final class TrioMember implements Peer.Handler {
     final GracePeriod grace;
     final SealedWindows sealed;
     final Store store;
+    final ParsedBodies parsedBodies;
 
     private final Loop loop;
     private final NodeId self;
@@ -120,6 +122,7 @@ final class TrioMember implements Peer.Handler {
         peers = new Peers(loop);
         availability = new Availability(readThrough);
         store = new Store(platform, name, pulse::wake);
+        parsedBodies = new ParsedBodies(store, peers);
         ledger = new Ledger(store, firstWindow);
         roster = new Roster(ledger, availability);
         disputes = new Disputes(loop, pulse, self, store, peers, new Disputing());
@@ -278,6 +281,9 @@ final class TrioMember implements Peer.Handler {
             case GREETING -> recovery.receive(peer, Greeting.read(in));
             case COPY -> copies[peer.slot()].receive(in, recovery.mayStore());
             case ASK -> copies[peer.slot()].receiveAsk(in.varint());
+            case REPEAT -> copies[peer.slot()].receiveRepeat(in, recovery.mayStore());
+            case LACKING -> receipts.receiveLacking(peer, in);
+            case PARSED -> parsedBodies.receive(in);
             case STORED -> receipts.receiveStored(peer, in);
             case STANCE -> agreement.receiveStance(peer, Stance.read(in));
             case DECIDED -> agreement.receiveDecided(peer, in.varint(), Seal.read(in));

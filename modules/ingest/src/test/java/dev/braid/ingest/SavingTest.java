@@ -22,6 +22,31 @@ class SavingTest {
     }
 
     @Test
+    void aHedgeIsRecognisedAtAnotherMemberAndIsNotCopiedAgain() {
+        Batch batch = TestSite.batch("a", now - 100, now + 900, false, 50_000);
+        site.ingest(0).noteParsed(TestSite.SITE, TestSite.STREAM, 77, batch);
+        SaveOutcome first = site.save(0, batch);
+        assertThat(site.run(10)
+                        .ingest(1)
+                        .findParsed(TestSite.SITE, TestSite.STREAM, 77)
+                        .digest())
+                .isEqualTo(batch.digest());
+        assertThat(site.ingest(1).findParsed(TestSite.SITE, "other", 77)).isNull();
+        long before = site.wires.bytes;
+        assertThat(site.save(1, batch)).isEqualTo(first);
+        assertThat(site.wires.bytes - before).isLessThan(batch.bytes().length / 20);
+    }
+
+    @Test
+    void aHedgeStillBringsItsBytesToAMemberThatLacksThem() {
+        Batch batch = TestSite.batch("a", now - 100, now + 900, false, 10);
+        site.wires.cut(site.ids.get(0), site.ids.get(2));
+        site.save(0, batch);
+        site.machine(0).kill();
+        assertThat(late(site.save(1, batch))).isEmpty();
+    }
+
+    @Test
     void aBatchIsLateOnlyInTheWindowsThatHadClosed() {
         long window = site.window();
         Batch batch = TestSite.batch("a", now - 2000, now, true, 5);

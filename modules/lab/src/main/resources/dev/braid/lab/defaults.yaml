@@ -30,6 +30,7 @@ probes:
   export_at: []
   churn: {die_pct: 1, drop_out_pct: 2, join_pct: 1}
   groups: []
+  surges: []
   ramp: {steps: 1, every: 0, factor: 1, by_rows: false}
 data: {prefixes: 20000, zipf: 1, ipv6_pct: 25, loss_pct: 0.3, odd_pct: 0.2, anomaly_pct: 1}
 routes: {feeds: 2, rows_per_second: 50, burst_rows_per_second: 750, burst_every: 20}

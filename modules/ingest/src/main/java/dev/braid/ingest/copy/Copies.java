@@ -49,8 +49,20 @@ public final class Copies {
 
     /** A member that may not store yet fetches the batch when it merges. */
     public void receive(WireReader in, boolean mayStore) {
+        keep(Label.read(in), in.bytes(), mayStore);
+    }
+
+    public void receiveRepeat(WireReader in, boolean mayStore) {
         Label label = Label.read(in);
-        byte[] bytes = in.bytes();
+        byte[] bytes = holdings.read(label);
+        if (bytes != null) keep(label, bytes, mayStore);
+        else {
+            received++;
+            peer.send(Item.LACKING).digest(label.key());
+        }
+    }
+
+    private void keep(Label label, byte[] bytes, boolean mayStore) {
         if (label.kind() != Label.Kind.BATCH) throw new MalformedException("a copy is not a batch");
         Label own = mayStore ? holdings.keep(label, bytes, peer.slot()) : null;
         received++;

@@ -65,6 +65,12 @@ public final class Holdings {
         return keep(batch, bytes, taker, false);
     }
 
+    /** A batch's content, or null if it isn't here. */
+    byte @Nullable [] read(Label batch) {
+        Entry held = store.find(batch.firstWindow(), batch.key());
+        return held == null ? null : store.read(held);
+    }
+
     /** Sends a peer the batches of a window that go beyond where some sources have reached there. */
     public void supply(Peer peer, long window, Map<SourceId, Long> reaches) {
         for (Entry entry : store.batchesIn(window)) {

@@ -31,7 +31,13 @@ public enum Item {
     /** Asks for nothing but an acknowledgement. */
     PING(true),
     /** Where the sender stands on two overlapping batches. */
-    DISPUTE(false);
+    DISPUTE(false),
+    /** A copy without its bytes, of a batch that the receiver probably has. */
+    REPEAT(false),
+    /** The sender lacks the bytes of such a copy. */
+    LACKING(false),
+    /** The fingerprint of the request body that a batch came from. */
+    PARSED(false);
 
     private static final Item[] ALL = values();
 

@@ -99,7 +99,7 @@ public final class Peer {
     public WireWriter send(Item item) {
         if (items.size() >= MESSAGE_BYTES) flush();
         demandsAnswer |= item.demandsAnswer;
-        onlyCopies &= item == Item.COPY || item == Item.SOURCE;
+        onlyCopies &= item == Item.COPY || item == Item.REPEAT || item == Item.PARSED || item == Item.SOURCE;
         return items.u8(item.ordinal());
     }
 

@@ -105,7 +105,8 @@ public final class Intake {
             reply.accept(new SaveOutcome.Overloaded("too many " + what));
             return;
         }
-        if (store.find(batch.firstWindow(), batch.key()) != null) {
+        boolean repeat = store.find(batch.firstWindow(), batch.key()) != null;
+        if (repeat) {
             if (disputes.standing(batch) == Disputes.Standing.LOST) {
                 yieldTo(disputes.latestRival(batch), batch, bytes, reply);
                 return;
@@ -129,7 +130,7 @@ public final class Intake {
         Label stored = holdings.keep(batch, bytes, Roster.SELF);
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
         else
-            receipts.await(stored, bytes, outcome -> {
+            receipts.await(stored, bytes, repeat, outcome -> {
                 if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, true, reply);
                 else reply.accept(outcome);
             });

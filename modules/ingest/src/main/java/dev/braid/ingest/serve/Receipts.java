@@ -42,6 +42,7 @@ public final class Receipts {
         final List<Consumer<SaveOutcome>> replies = new ArrayList<>(1);
         boolean disputed;
         boolean copied;
+        boolean repeat;
         boolean answered;
 
         Waiting(Label label, byte[] bytes, long ticket, long sinceNanos) {
@@ -115,12 +116,19 @@ public final class Receipts {
 
     /** Takes a batch that is in the log under this label, and has not lost a dispute. If it does, it overlaps. */
     void await(Label label, byte[] bytes, Consumer<SaveOutcome> reply) {
+        await(label, bytes, true, reply);
+    }
+
+    /** @param repeat it was here already, so the peers have most likely been sent its bytes too */
+    void await(Label label, byte[] bytes, boolean repeat, Consumer<SaveOutcome> reply) {
         Waiting batch = waiting.get(label.key());
         if (batch == null) {
             batch = new Waiting(label, bytes, log.barrier(), loop.nanos());
             waiting.put(label.key(), batch);
             waitingBytes += bytes.length;
+            batch.repeat = repeat;
             for (int slot = 0; slot < 2; slot++) copy(peers.get(slot), batch);
+            batch.repeat = false;
         }
         batch.replies.add(reply);
         waitingReplies++;
@@ -130,6 +138,11 @@ public final class Receipts {
     public void settled(Label label) {
         Waiting batch = waiting.get(label.key());
         if (batch != null) reconsidered.add(batch);
+    }
+
+    public void receiveLacking(Peer peer, WireReader in) {
+        Waiting batch = waiting.get(in.digest());
+        if (batch != null) copy(peer, batch);
     }
 
     public void receiveStored(Peer peer, WireReader in) {
@@ -244,7 +257,8 @@ public final class Receipts {
         if (!peer.isOpen() || full) return;
         // Sending can end the session, and then this batch belongs to none.
         Sent copies = sent[peer.slot()];
-        Copies.send(peer, batch.label, batch.bytes);
+        if (batch.repeat) batch.label.write(peer.send(Item.REPEAT));
+        else Copies.send(peer, batch.label, batch.bytes);
         copies.unsynced.add(batch);
     }
 

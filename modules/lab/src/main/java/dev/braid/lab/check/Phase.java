@@ -18,6 +18,7 @@ public record Phase(
         String name,
         Span seconds,
         long rowsPerSecond,
+        long savedRowsPerSecond,
         String query,
         long p50Ms,
         long p99Ms,
@@ -73,6 +74,12 @@ public record Phase(
                 Costs.total(usage.rowsBySecond()
                                 .subMap(span.from(), span.until())
                                 .values())
+                        / length,
+                evidence.records.loads().stream()
+                                .mapToLong(load -> Costs.total(load.savedRowsBySecond()
+                                        .subMap(span.from(), span.until())
+                                        .values()))
+                                .sum()
                         / length,
                 query,
                 main.getValueAtPercentile(50),

@@ -134,12 +134,13 @@ public record Report(
 
     private void printPhases(PrintStream out) {
         out.println(
-                "Phase            Rows/s    p50    p99  Worst  On time  Receipts, ms   Cores    MiB  Mbit/s    Lag  Busiest host, slowest query's p99");
+                "Phase            Rows/s    Saved/s    p50    p99  Worst  On time  Receipts, ms   Cores    MiB  Mbit/s    Lag  Busiest host, slowest query's p99");
         for (Phase phase : phases)
             out.printf(
-                    "%-12s %,10d %6d %6d %6d %7.2f%% %6.1f %6.1f %7.2f %6d %7.1f %6d  %s %.2f, %s %d%n",
+                    "%-12s %,10d %,10d %6d %6d %6d %7.2f%% %6.1f %6.1f %7.2f %6d %7.1f %6d  %s %.2f, %s %d%n",
                     phase.name(),
                     phase.rowsPerSecond(),
+                    phase.savedRowsPerSecond(),
                     phase.p50Ms(),
                     phase.p99Ms(),
                     phase.maxMs(),

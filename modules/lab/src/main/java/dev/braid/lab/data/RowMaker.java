@@ -64,7 +64,11 @@ public final class RowMaker {
         if (!source.feed()) {
             long step = (source.from(batch) / 1000 - scenario.warmUp())
                     / Math.max(1, scenario.probes().ramp().every());
-            return probeRates[Math.clamp(step, 0, probeRates.length - 1)];
+            double rate = probeRates[Math.clamp(step, 0, probeRates.length - 1)];
+            double second = (double) source.from(batch) / 1000 - scenario.warmUp();
+            for (Scenario.Surge surge : scenario.probes().surges())
+                if (second >= surge.at() && second < surge.at() + surge.lasting()) rate *= surge.factor();
+            return rate;
         }
         Scenario.Routes routes = scenario.routes();
         long period = 1000L * routes.burstEvery();

@@ -31,6 +31,9 @@ final class Lane {
     final Lag lag;
     final ReceiptTimes receiptTimes = new ReceiptTimes();
     final List<Sender> senders = new ArrayList<>();
+    /** By the second of their first receipt, counted from the end of the warm-up. */
+    final Map<Long, Long> savedRows = new HashMap<>();
+
     long requests;
     long endMillis;
 

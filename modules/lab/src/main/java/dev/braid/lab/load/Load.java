@@ -15,6 +15,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Plays one host's share of the sources, from the moment it is made. */
@@ -82,6 +83,8 @@ public final class Load implements AutoCloseable {
         close();
         var receipts = new ReceiptTimes();
         lanes.forEach(lane -> receipts.addAll(lane.receiptTimes));
+        var savedRows = new TreeMap<Long, Long>();
+        lanes.forEach(lane -> lane.savedRows.forEach((second, rows) -> savedRows.merge(second, rows, Long::sum)));
         List<LoadRecord.Sent> sent = lanes.stream()
                 .flatMap(lane -> lane.senders.stream())
                 .map(Sender::record)
@@ -92,6 +95,7 @@ public final class Load implements AutoCloseable {
                 endMillis,
                 sent,
                 receipts.encode(),
+                savedRows,
                 lanes.stream().mapToLong(lane -> lane.requests).sum(),
                 0,
                 lag.bySecond(),

@@ -145,6 +145,10 @@ final class Sender {
                 return;
             }
             receipt = got;
+            lane.savedRows.merge(
+                    Math.floorDiv(System.currentTimeMillis() - lane.clock.millisAt(0), 1000),
+                    (long) got.saved(),
+                    Long::sum);
             if (!got.ingest().isEmpty())
                 dispatcher.redirect(got.ingest().stream().map(lane::clientOf).toList());
             if (batch == 0) openFrom = got.openFrom();

@@ -60,7 +60,11 @@ public record Scenario(
             List<Integer> exportAt,
             Churn churn,
             List<Group> groups,
+            List<Surge> surges,
             Ramp ramp) {}
+
+    /** Every probe measures {@code factor} times as much for a while. */
+    public record Surge(double at, double lasting, double factor) {}
 
     /** The shares of the probes that die, drop out for a while or join, each at a random time after the warm-up. */
     public record Churn(double diePct, double dropOutPct, double joinPct) {}

@@ -14,13 +14,15 @@ public record LoadRecord(
         long endMillis,
         List<Sent> sources,
         SortedMap<Long, byte[]> receiptMicros,
+        SortedMap<Long, Long> savedRowsBySecond,
         long requests,
         long exportedBatches,
         SortedMap<Long, Integer> lag,
         List<Finding> findings) {
 
     public LoadRecord withExport(long batches, List<Finding> found) {
-        return new LoadRecord(host, firstWindow, endMillis, sources, receiptMicros, requests, batches, lag, found);
+        return new LoadRecord(
+                host, firstWindow, endMillis, sources, receiptMicros, savedRowsBySecond, requests, batches, lag, found);
     }
 
     /** The late windows are by batch. Nobody knows whether a batch with no receipt was saved. */

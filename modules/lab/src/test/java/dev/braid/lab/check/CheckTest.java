@@ -276,7 +276,16 @@ class CheckTest {
         receipts.add(0, 2000);
         receipts.add(5, 90_000);
         return new LoadRecord(
-                Hosts.LOOPBACK, START, 1000 * (START + WINDOWS), sent, receipts.encode(), 1, 1, lag, List.of());
+                Hosts.LOOPBACK,
+                START,
+                1000 * (START + WINDOWS),
+                sent,
+                receipts.encode(),
+                new TreeMap<>(),
+                1,
+                1,
+                lag,
+                List.of());
     }
 
     private static WatchRecord.Answer changed(WatchRecord.Answer right, long digestChange, List<String> leftOut) {

@@ -1,0 +1,48 @@
+package dev.braid.gateway;
+
+import dev.braid.frame.Batch;
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.Windows;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/** What can be learnt of a batch's body for much less than a parse. */
+final class BodyPreview {
+    static final long UNKNOWN_WINDOW = -1;
+
+    private static final byte[] FROM = "\"from\":".getBytes(StandardCharsets.US_ASCII);
+    private static final int SEARCHED_BYTES = 300;
+
+    private BodyPreview() {}
+
+    /** The window in which the batch seems to begin. It only orders the queue, so it needn't be right. */
+    static long firstWindow(byte[] body, boolean binary) {
+        if (binary) {
+            try {
+                return Windows.of(Batch.decode(body).from());
+            } catch (MalformedException e) {
+                return UNKNOWN_WINDOW;
+            }
+        }
+        int end = Math.min(body.length, SEARCHED_BYTES);
+        for (int at = 0; at + FROM.length < end; at++) {
+            if (body[at + 1] != 'f' || !Arrays.equals(body, at, at + FROM.length, FROM, 0, FROM.length)) continue;
+            long millis = 0;
+            for (at += FROM.length; at < end && (body[at] == ' ' || (body[at] >= '0' && body[at] <= '9')); at++)
+                if (body[at] != ' ') millis = 10 * millis + body[at] - '0';
+            return Windows.of(millis);
+        }
+        return UNKNOWN_WINDOW;
+    }
+
+    /** Two checksums with different polynomials, which processors compute some hundred times as fast as JSON is parsed. */
+    static long fingerprint(byte[] body) {
+        var first = new CRC32C();
+        var second = new CRC32();
+        first.update(body);
+        second.update(body);
+        return (first.getValue() << 32 | second.getValue()) + body.length;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.braid.ingest.copy;
+
+import dev.braid.frame.Batch;
+import dev.braid.ingest.link.Item;
+import dev.braid.ingest.link.Peer;
+import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.store.Entry;
+import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Store;
+import dev.braid.wire.Digest;
+import dev.braid.wire.WireReader;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Which batch each recent request body turned out to be, at any member. A source's hedge then needs no second parse. */
+public final class ParsedBodies {
+    /** Some seconds' worth, since only large bodies are noted. */
+    private static final int MOST_REMEMBERED = 16_384;
+
+    private record Place(long window, Digest key) {}
+
+    private final Store store;
+    private final Peers peers;
+    private final LinkedHashMap<Long, Place> places = new LinkedHashMap<>();
+
+    public ParsedBodies(Store store, Peers peers) {
+        this.store = store;
+        this.peers = peers;
+    }
+
+    public void note(long fingerprint, Label batch) {
+        remember(fingerprint, new Place(batch.firstWindow(), batch.key()));
+        for (Peer peer : peers)
+            peer.send(Item.PARSED).i64(fingerprint).varint(batch.firstWindow()).digest(batch.key());
+    }
+
+    public void receive(WireReader in) {
+        remember(in.i64(), new Place(in.varint(), in.digest()));
+    }
+
+    /** Null unless the body is known and its batch is here. */
+    public @Nullable Batch find(String stream, long fingerprint) {
+        Place place = places.get(fingerprint);
+        Entry entry = place == null ? null : store.find(place.window(), place.key());
+        byte[] bytes = entry == null || !entry.label().source().stream().equals(stream) ? null : store.read(entry);
+        return bytes == null ? null : Batch.decode(bytes);
+    }
+
+    private void remember(long fingerprint, Place place) {
+        places.put(fingerprint, place);
+        if (places.size() > MOST_REMEMBERED) places.pollFirstEntry();
+    }
+}
