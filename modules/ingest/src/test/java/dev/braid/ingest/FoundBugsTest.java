@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** Each of these was first seen under random faults, or on a starved machine. */
@@ -64,11 +65,46 @@ class FoundBugsTest {
 
     @Test
     void sourcesThatFallBehindInTheSitesOwnQueuesAreNotGivenUpOn() {
+        site.addProbes(9, false);
+        site.addProbes(3, true);
+        Arrays.fill(site.run(3000).parseMillis, 2500);
+        site.parseMillis[0] = 14_000;
+        Arrays.fill(site.run(90_000).parseMillis, 0);
+        Promises.check(site.run(20_000));
+    }
+
+    @Test
+    void sourcesThatFallBehindTogetherOnTheirWayToTheSiteAreNotGivenUpOn() {
         site.addProbes(12, false);
         site.run(3000).probes.forEach(probe -> probe.queueMillis = 2500);
-        site.probes.getFirst().queueMillis = 14_000;
         site.run(90_000).probes.forEach(probe -> probe.queueMillis = 0);
         Promises.check(site.run(20_000));
+    }
+
+    @Test
+    void sourcesThatAreRefusedFarAheadOfAWindowDoNotProlongItsWait() {
+        site.addProbes(30, false);
+        long window = site.run(15_000).runToPhase(300).window();
+        site.machine(0).kill();
+        site.probes.getFirst().die();
+        // A full index keeps their batches out, and so they fall silent together.
+        site.run(9600).probes.forEach(probe -> probe.fallSilent(60_000));
+        assertThat(site.run(2000).windows()).containsKey(window);
+    }
+
+    @Test
+    void membersThatKeepFailingStillGiveUpOnADeadSource() {
+        site.addProbes(12, false);
+        long window = site.run(3000).runToPhase(300).window();
+        site.probes.getFirst().die();
+        for (int cut = 0; cut < 12; cut++) {
+            for (int node = 0; node < 3; node++) site.isolate(node);
+            for (int node = 0; node < 3; node++) site.cutFromClients(node);
+            site.run(700).heal();
+            site.run(3300);
+        }
+        assertThat(site.windows()).containsKey(window);
+        Promises.check(site);
     }
 
     @Test

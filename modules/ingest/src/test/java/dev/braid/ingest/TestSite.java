@@ -281,10 +281,11 @@ final class TestSite {
         Loop loop = loops.get(node);
         if (parseMillis[node] == 0 && queue.isEmpty()) save.run();
         else {
-            queue.add(loop.nanos());
+            Long since = loop.nanos();
+            queue.add(since);
             loop.schedule(parseMillis[node] * 1_000_000, () -> {
                 save.run();
-                queue.remove();
+                queue.remove(since);
             });
         }
     }

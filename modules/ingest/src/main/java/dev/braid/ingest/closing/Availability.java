@@ -6,7 +6,7 @@ package dev.braid.ingest.closing;
  */
 public final class Availability {
     /** What the gateway tells a source that it refuses. */
-    private static final long RETRY_AFTER_MILLIS = 1000;
+    static final long RETRY_AFTER_MILLIS = 1000;
 
     /** With heartbeats, a member that hears from nobody for this long is cut off, and TCP's first retry is lost too. */
     private static final long CUT_MILLIS = 180;
@@ -20,8 +20,11 @@ public final class Availability {
     private final Gaps gaps;
 
     private long heardAt;
+    private long requestAt;
     private long refusedAt = ReadThrough.NEVER;
+    private long stoppedAt = ReadThrough.NEVER;
     private long shutOutAt;
+    private int shutOuts;
     private long troubledAt;
 
     public Availability(ReadThrough readThrough) {
@@ -39,7 +42,7 @@ public final class Availability {
 
     /** The last moment at which a request may have been refused or lost here. */
     public long failedAt() {
-        return Math.max(refusedAt, shutOutAt);
+        return Math.max(Math.max(refusedAt, stoppedAt), shutOutAt);
     }
 
     long nowAt() {
@@ -50,6 +53,19 @@ public final class Availability {
     void heard(boolean expected) {
         if (expected) checkLink();
         heardAt = nowAt();
+    }
+
+    void heardRequest() {
+        requestAt = nowAt();
+    }
+
+    long requestAt() {
+        return requestAt;
+    }
+
+    /** When the sources that were refused unnamed are due back. */
+    long refusedDueAt() {
+        return refusedAt + RETRY_AFTER_MILLIS;
     }
 
     /** Call only while the peers send heartbeats. */
@@ -63,7 +79,13 @@ public final class Availability {
     void wasDown(long sinceAt) {
         downtime.add(sinceAt, nowAt());
         skip(sinceAt, nowAt());
-        shutOut(nowAt());
+        noteTrouble();
+    }
+
+    /** The process has stood still since then, for so long that sources may have abandoned their requests. */
+    void wasStopped(long sinceAt) {
+        wasDown(sinceAt);
+        stoppedAt = nowAt();
     }
 
     void skip(long fromAt, long untilAt) {
@@ -72,8 +94,15 @@ public final class Availability {
 
     /** Requests were kept from this member until then, for so long that their sources may be backing off. */
     void shutOut(long untilAt) {
+        if (untilAt - shutOutAt > PeerWatch.FAILURE_MILLIS) shutOuts++;
+        else skip(shutOutAt, untilAt);
         shutOutAt = Math.max(shutOutAt, untilAt);
         noteTrouble();
+    }
+
+    /** How many separate times that has happened. */
+    int shutOuts() {
+        return shutOuts;
     }
 
     long shutOutAt() {

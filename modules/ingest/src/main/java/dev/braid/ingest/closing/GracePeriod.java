@@ -7,7 +7,9 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,8 @@ public final class GracePeriod {
     /** How often a waiting member measures its read-through time, and the longest between two looks at the evidence. */
     private static final long MARKER_MILLIS = 10, LOOK_MILLIS = 50;
 
+    private static final long NOTABLE_WAIT_MILLIS = 1500;
+
     private final Loop loop;
     private final Pulse pulse;
     private final Peers peers;
@@ -41,7 +45,8 @@ public final class GracePeriod {
     private boolean lookIsDue;
     private boolean measuring;
     private Rule rule = Rule.GRACE;
-    private @Nullable Rule loggedRule;
+    private final Set<Rule> loggedRules = EnumSet.noneOf(Rule.class);
+    private long beganAt;
 
     public GracePeriod(
             Loop loop,
@@ -94,7 +99,8 @@ public final class GracePeriod {
         long endedAt = roster.at(Windows.endMillis(window), nowMillis);
         lookAt = endedAt + STALL_MILLIS;
         rule = Rule.GRACE;
-        loggedRule = null;
+        loggedRules.clear();
+        beganAt = availability.nowAt();
         if (!measuring) measureIn(lookAt - availability.nowAt());
     }
 
@@ -123,8 +129,7 @@ public final class GracePeriod {
             return ids(uncovered);
         }
         rule = verdict.rule();
-        if (nowMillis > Windows.deadlineMillis(window) && rule != loggedRule) {
-            loggedRule = rule;
+        if (availability.nowAt() - beganAt > NOTABLE_WAIT_MILLIS && loggedRules.add(rule)) {
             LOG.info(
                     "Window {} is waiting for {} of {} sources, such as {}. They get {}",
                     window,

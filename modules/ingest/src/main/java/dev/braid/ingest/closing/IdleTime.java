@@ -6,22 +6,29 @@ package dev.braid.ingest.closing;
  * gains on the present. So a source with a backlog is waited for, and a slow clock uses up its grace.
  */
 final class IdleTime {
+    /** So many failures start the count again. Any more only stop it, or a dead source could be waited for without end. */
+    private static final int MOST_RESTARTS = 2;
+
     private final Availability availability;
     private long idleMillis;
     private long countedUntilAt;
     private long restartedAt;
     private long worstLagMillis;
+    private long idleAtAdvanceMillis;
+    private int failovers;
+    private int shutOutsAtRestart;
     private boolean gained;
     private int heldRequests;
 
     IdleTime(Availability availability) {
         this.availability = availability;
-        restartedAt = countedUntilAt = availability.nowAt();
+        restart(availability.nowAt());
     }
 
     /** As of a moment that has been read through. */
     long millis(long throughAt) {
-        if (availability.shutOutAt() > restartedAt) restart(availability.shutOutAt());
+        if (availability.shutOutAt() > restartedAt && availability.shutOuts() - shutOutsAtRestart <= MOST_RESTARTS)
+            countFrom(availability.shutOutAt());
         return idleMillis + (heldRequests > 0 ? 0 : availability.countedMillis(countedUntilAt, throughAt));
     }
 
@@ -53,16 +60,24 @@ final class IdleTime {
      *
      * @param lagMillis how far that now ends before the present
      * @param dueAt when the first window that it hasn't covered ends
-     * @param leastGainMillis what jitter can't pass for
      */
-    void advance(long lagMillis, long dueAt, long leastGainMillis) {
+    void advance(long lagMillis, long dueAt, long graceMillis) {
         count();
-        gained = dueAt > availability.nowAt() || lagMillis <= worstLagMillis - leastGainMillis;
+        gained = dueAt > availability.nowAt() || lagMillis <= worstLagMillis - jitterMillis(graceMillis);
+        worstLagMillis = gained ? lagMillis : Math.max(worstLagMillis, lagMillis);
         if (gained) {
             restart(availability.nowAt());
             countedUntilAt = Math.max(restartedAt, dueAt);
-            worstLagMillis = lagMillis;
-        } else worstLagMillis = Math.max(worstLagMillis, lagMillis);
+        } else if (idleMillis - idleAtAdvanceMillis > graceMillis && failovers++ < MOST_RESTARTS) {
+            // Only a member's failure lets a source outlast its grace, and the source has now found another.
+            countFrom(availability.nowAt());
+        }
+        idleAtAdvanceMillis = idleMillis;
+    }
+
+    /** A smaller change in a source's lag is neither a gain nor a loss. */
+    static long jitterMillis(long graceMillis) {
+        return graceMillis / 5;
     }
 
     /** A peer has held the source's request for so long, which this member couldn't see. */
@@ -72,7 +87,13 @@ final class IdleTime {
     }
 
     void restart(long at) {
-        idleMillis = 0;
+        shutOutsAtRestart = availability.shutOuts();
+        failovers = 0;
+        countFrom(at);
+    }
+
+    private void countFrom(long at) {
+        idleMillis = idleAtAdvanceMillis = 0;
         restartedAt = at;
         countedUntilAt = Math.max(countedUntilAt, at);
     }

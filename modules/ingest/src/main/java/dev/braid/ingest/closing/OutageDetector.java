@@ -1,5 +1,6 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.ingest.store.Page;
 import dev.braid.wire.Windows;
 
 /**
@@ -31,13 +32,15 @@ final class OutageDetector {
         int missing = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
         for (Source source : roster.awaited()) {
             long grace = source.stream.graceMillis();
-            long overdue = source.overdueMillis(at);
+            // A source that is far ahead may be silent because the wait for this window has filled the index.
+            boolean isFarAhead = source.newestUntil > Windows.startMillis(window + Page.WINDOWS);
+            long overdue = isFarAhead ? 0 : Math.min(source.overdueMillis(at), at - availability.refusedDueAt());
             if (overdue > 2 * grace) silent++;
             if (at > endedAt && source.newestUntil < Windows.endMillis(window) && !source.covers(window)) missing++;
             if (!source.reliesOn(Roster.SELF)) continue;
             own++;
             // Those that stay silent for longer are the other members' to hear, or they have died.
-            if (overdue > grace / 5 && overdue <= grace + grace / 5) {
+            if (overdue > grace / 5 && overdue <= grace + grace / 5 && at - availability.requestAt() > grace / 5) {
                 ownHeldUp++;
                 if (overdue > grace - grace / 5) ownShutOut++;
             }

@@ -38,6 +38,7 @@ public final class PeerWatch {
     private long seenAt;
     private long settledAt = ReadThrough.NEVER;
     private boolean able;
+    private boolean merged;
 
     public PeerWatch(Peers peers, Roster roster, Availability availability, Consumer<Peer> onPeerLost) {
         this.peers = peers;
@@ -52,13 +53,15 @@ public final class PeerWatch {
         long beforeAt = seenAt;
         seenAt = availability.nowAt();
         long gap = seenAt - beforeAt;
-        if (!able || gap > FAILURE_MILLIS) availability.wasDown(beforeAt);
+        if (!able) availability.wasDown(beforeAt);
+        if (!merged) availability.shutOut(seenAt);
         if (gap <= STALL_MILLIS) return;
         for (Peer peer : peers) {
             peer.stalled(gap * 1_000_000);
             peer.send(Item.STATUS);
         }
         if (gap <= FAILURE_MILLIS) return;
+        availability.wasStopped(beforeAt);
         settledAt = seenAt + SETTLING_MILLIS;
         LOG.warn("This node stood still for {} ms", gap);
     }
@@ -94,6 +97,7 @@ public final class PeerWatch {
             if (peer.status().ready() && !side.ready) side.session++;
             side.ready = peer.status().ready();
         }
+        merged |= storing;
         able = storing && (sides[0].storing || sides[1].storing);
     }
 

@@ -293,11 +293,11 @@ public final class Roster {
         long progress = source.progress(ledger.judgedBefore());
         long lag = nowMillis - progress;
         long due = Windows.endMillis(Windows.of(progress));
-        long jitter = source.stream.graceMillis() / 5;
-        source.idle.advance(lag, at(due, nowMillis), jitter);
-        // A lag that has lasted for the whole failover grace is the source's own.
-        if (source.idle.millis(ReadThrough.NEVER) >= source.stream.failoverGraceMillis()) source.usualLagMillis = lag;
-        boolean asUsual = Math.abs(lag - source.usualLagMillis) < jitter;
+        long grace = source.stream.graceMillis();
+        source.idle.advance(lag, at(due, nowMillis), grace);
+        // Whatever was lost so long ago has been sent again since.
+        source.upToDateAt = Math.max(source.upToDateAt, availability.nowAt() - source.stream.failoverGraceMillis());
+        boolean asUsual = Math.abs(lag - source.usualLagMillis) < IdleTime.jitterMillis(grace);
         source.usualLagMillis = Math.min(source.usualLagMillis, lag);
         if (due <= nowMillis && !asUsual) return;
         source.upToDateAt =

@@ -51,10 +51,12 @@ public final class Witness {
      */
     public Consumer<SaveOutcome> follow(
             String stream, Batch batch, int failoverMillis, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
+        availability.heardRequest();
         var id = new SourceId(stream, batch.source());
         if (id.isOneOff() || !roster.hasRoomFor(id)) return reply;
         Source source = roster.source(id);
         if (batch.until() >= source.newestUntil) declare(source, failoverMillis);
+        source.heardAt = Math.max(source.heardAt, availability.nowAt());
         if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())) return reply;
         source.idle.hold();
         if (forwarder != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
@@ -127,6 +129,8 @@ public final class Witness {
         if (forwarder != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
         if (outcome instanceof SaveOutcome.Overloaded || outcome instanceof SaveOutcome.Unavailable) {
             source.refusedAt = now;
+            source.heardAt = now + Availability.RETRY_AFTER_MILLIS;
+            source.use(1 << Roster.SELF, now);
             source.idle.restart(now);
             availability.noteTrouble();
         } else if (heldMillis > PeerWatch.FAILURE_MILLIS) source.answeredLateAt = now;
