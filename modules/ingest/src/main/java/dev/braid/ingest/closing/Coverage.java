@@ -38,6 +38,12 @@ final class Coverage {
         return size == 0 ? 0 : bounds[size - 2];
     }
 
+    /** Where the first stretch from this moment on begins, or this moment if there is none. */
+    long nextStart(long from) {
+        for (int i = 0; i < size; i += 2) if (bounds[i + 1] > from) return Math.max(from, bounds[i]);
+        return from;
+    }
+
     /** How far time is covered without a gap from this moment on. */
     long reach(long from) {
         for (int i = 0; i < size && bounds[i] <= from; i += 2) if (bounds[i + 1] >= from) return bounds[i + 1];

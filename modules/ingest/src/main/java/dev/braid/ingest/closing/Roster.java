@@ -272,7 +272,9 @@ public final class Roster {
             if (batch.last()) source.stopsUntil = batch.until();
         }
         if (batch.until() >= progress) source.use(taker == UNKNOWN ? EVERY_MEMBER : 1 << taker, availability.nowAt());
-        source.coverage.add(batch.from(), batch.until(), openMillis());
+        // A source owes nothing between its last batch and its next run, whichever of the two arrives first.
+        long coveredUntil = batch.last() ? source.coverage.nextStart(batch.until()) : batch.until();
+        source.coverage.add(batch.from(), coveredUntil, openMillis());
         source.heardAt = availability.nowAt();
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, nowMillis);
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
