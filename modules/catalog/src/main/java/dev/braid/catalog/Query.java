@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param trios those whose rows count, sorted
  * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
  * @param inheritedTables the first window of each table that an earlier version began, by {@link LatestTable#id}
+ * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
  */
 public record Query(
         long id,
@@ -33,7 +34,7 @@ public record Query(
         List<String> trios,
         List<String> leftOutSites,
         Priority priority,
-        SortedMap<String, Long> inheritedTables) {
+        SortedMap<String, Long> inheritedTables, @Nullable String pausedBecause) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
     /** Stands for the id of a version that is still to be made. */
@@ -67,7 +68,7 @@ public record Query(
                 trios,
                 leftOutSites,
                 Priority.NORMAL,
-                Collections.emptySortedMap());
+                Collections.emptySortedMap(), null);
     }
 
     /** A query with no past and no end, over every trio that it can need. */
@@ -99,8 +100,7 @@ public record Query(
                 inputFromWindow,
                 trios,
                 leftOutSites,
-                priority,
-                inheritedTables);
+                priority, inheritedTables, pausedBecause);
     }
 
     /** This version with its end fixed, and nothing held any more. */
@@ -117,8 +117,7 @@ public record Query(
                 inputFromWindow,
                 trios,
                 leftOutSites,
-                priority,
-                inheritedTables);
+                priority, inheritedTables, pausedBecause);
     }
 
     public Query with(Priority changed, SortedMap<String, Long> tables) {
@@ -134,8 +133,11 @@ public record Query(
                 inputFromWindow,
                 trios,
                 leftOutSites,
-                changed,
-                tables);
+                changed, tables, pausedBecause);
+    }
+
+    public Query pausedBecause(@Nullable String reason) {
+        return new Query(id, name, sql, plan, firstWindow, endWindow, stoppedBecause, holdWindow, inputFromWindow, trios, leftOutSites, priority, inheritedTables, reason);
     }
 
     public Query with(Priority changed) {

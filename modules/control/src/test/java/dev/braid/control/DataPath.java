@@ -2,6 +2,7 @@ package dev.braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.replica.Failure;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -124,7 +125,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     100,
                     rig.failures.containsKey(self) ? 0 : rig.stateBytes / partition.slices(),
                     Math.max(0, next - 30),
-                    rig.outgrown.test(partition) ? "too big" : rig.failures.get(self)));
+                    rig.outgrown.test(partition) ? new Failure(Failure.Kind.OVER_LIMIT, "too big") : rig.failures.containsKey(self) ? Failure.broken(rig.failures.get(self)) : null));
         });
         return reports;
     }

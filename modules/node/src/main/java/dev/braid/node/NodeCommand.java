@@ -4,7 +4,7 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Member;
 import dev.braid.node.shell.EscapingLog;
-import dev.braid.node.shell.Fatal;
+import dev.braid.node.shell.LastWords;
 import dev.braid.platform.Tool;
 import dev.braid.sql.SqlPlanner;
 import dev.braid.wire.MalformedException;
@@ -32,18 +32,19 @@ public final class NodeCommand implements Tool {
         if (!cluster.topology().contains(self))
             throw new MalformedException(clusterFile + " has no node named " + name);
         System.setErr(new EscapingLog(System.err));
-        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> Fatal.halt(cause));
+        var lastWords = new LastWords(data);
+        Thread.setDefaultUncaughtExceptionHandler((_, cause) -> lastWords.halt(cause));
+        Runtime.getRuntime().addShutdownHook(new Thread(lastWords::exiting));
         try (var node = new RunningNode(
                 cluster,
                 self,
                 data,
-                RunningNode.Shell.ofThisProcess(),
-                platform -> Member.start(
-                        platform,
-                        cluster,
-                        self,
-                        new SqlPlanner(),
-                        Runtime.getRuntime().maxMemory()))) {
+                RunningNode.Shell.ofThisProcess(lastWords::halt),
+                platform -> {
+                    Member member = Member.start(platform, cluster, self, new SqlPlanner(), Runtime.getRuntime().maxMemory());
+                    lastWords.watch(member.replicas());
+                    return member;
+                })) {
             node.awaitStop();
         }
         return 0;

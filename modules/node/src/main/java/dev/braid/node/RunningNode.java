@@ -13,7 +13,6 @@ import dev.braid.gateway.http.HttpLimits;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.node.shell.DataDirectory;
-import dev.braid.node.shell.Fatal;
 import dev.braid.node.shell.HostPort;
 import dev.braid.node.shell.NettyLoop;
 import dev.braid.node.shell.Sockets;
@@ -45,10 +44,10 @@ public final class RunningNode implements AutoCloseable {
 
     /** What a node takes from its process. {@code fatal} gets any exception that escapes on the node's threads. */
     public record Shell(Sockets sockets, HttpLimits limits, WarmUp warmUp, Consumer<Throwable> fatal) {
-        public static Shell ofThisProcess() throws IOException {
+        public static Shell ofThisProcess(Consumer<Throwable> fatal) throws IOException {
             String classList = System.getProperty("braid.warmUp");
             WarmUp warmUp = classList == null ? WarmUp.none() : WarmUp.of(Path.of(classList));
-            return new Shell(Sockets.best(), HttpLimits.forThisProcess(), warmUp, Fatal::halt);
+            return new Shell(Sockets.best(), HttpLimits.forThisProcess(), warmUp, fatal);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.braid.replica;
 
+import dev.braid.replica.flow.LoadShedder;
+import dev.braid.replica.flow.WorkMeter;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -19,7 +21,6 @@ import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.MemoryBudget;
 import dev.braid.replica.flow.QueryCode;
-import dev.braid.replica.flow.SpareLane;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.stage.InputBudget;
 import dev.braid.replica.stage.SiteStages;
@@ -66,8 +67,11 @@ public final class ReplicaHost implements Replicas {
     private final Map<String, SiteStages> trios = new TreeMap<>();
     private final TableHost tables;
     private final Failures failures;
+    private final LoadShedder shedder;
     private Set<String> directories = new HashSet<>(List.of(""));
     private @Nullable Dataflow dataflow;
+    private @Nullable CrashNote crashNote;
+    private volatile List<QueryCode> runningCode = List.of();
     private boolean beating;
 
     public ReplicaHost(
@@ -84,20 +88,24 @@ public final class ReplicaHost implements Replicas {
         this.compiler = compiler;
         failures = new Failures(platform.loop(), self);
         var inquiry = new Inquiry(platform.loop(), messenger, Messenger.Channel.REPLICA);
-        var memory = new MemoryBudget(heapBytes, this::outgrow);
+        var memory = new MemoryBudget(
+                platform.loop(), heapBytes, (partition, bytes, reason) -> giveUp(partition, new Failure(Failure.Kind.SHORT_OF_MEMORY, reason), bytes));
+        shedder = new LoadShedder(platform.loop());
+        crashNote = CrashNote.read(platform.disk());
         around = new Surroundings(
-                platform, self, messenger, streams, inquiry, new SpareLane(platform.loop()), new InputBudget(), memory);
+                platform, self, messenger, streams, inquiry, new WorkMeter(platform.loop()), new InputBudget(), memory);
         tables = new TableHost(
                 platform,
                 self,
                 streams,
-                around.spareLane(),
+                around.meter(),
                 ingest,
                 () -> platform.loop().defer(this::stopReadersOfLostTables));
         messenger.listen(Messenger.Channel.REPLICA, this::receive);
         streams.serve(this::open);
         platform.metrics().gauge("braid_replicas", "Stage replicas on this node", replicas::size);
         platform.metrics().gauge("braid_query_memory_bytes", "What all queries hold on this node", memory::heldBytes);
+        platform.metrics().gauge("braid_queries_paused", "Queries of which this node has paused some work", failures::pausedQueries);
     }
 
     public void catalog(Catalog catalog) {
@@ -106,8 +114,13 @@ public final class ReplicaHost implements Replicas {
         if (before != null) failures.follow(before, dataflow);
         Dataflow flow = dataflow;
         code.keySet().removeIf(id -> !(flow.query(id) instanceof Query query && TableHost.keeps(flow, query)));
+        runningCode = catalog.queries().stream().filter(query -> running(query.id())).map(this::codeOf).toList();
+        shedder.forgetAllBut(runningCode);
+        followShedder();
+        heedCrashNote();
         tables.follow(flow, this::codeOf);
         follow(flow);
+        if (!beating) scheduleBeat();
         stopReadersOfLostTables();
         retired.keySet().removeIf(partition -> !running(partition.query()));
     }
@@ -117,24 +130,56 @@ public final class ReplicaHost implements Replicas {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
         failures.addReports(reports);
-        retired.forEach((partition, next) -> reports.add(Report.ofRetired(partition, next)));
+        retired.forEach((partition, next) -> reports.add(Report.ofIdle(partition, next, 0, failures.of(partition))));
         return reports;
     }
 
     @Override
     public List<Warning> warnings() {
         var warnings = new ArrayList<Warning>();
-        if (dataflow != null) failures.addWarnings(dataflow, warnings);
+        failures.addWarnings(warnings);
         for (StageReplica replica : replicas.values()) replica.addWarnings(warnings);
         return warnings;
     }
 
+    @Override
+    public @Nullable CrashNote blameForFullHeap() {
+        return CrashNote.ofFullHeap(around.meter().underWay().values(), around.memory().largestUnprotected(), runningCode);
+    }
+
+    @Override
+    public @Nullable CrashNote blameForExit() {
+        return CrashNote.ofExit(around.meter().underWay());
+    }
+
+    /** The note stays for as long as its version runs, so that no later start runs that either. */
+    private void heedCrashNote() {
+        if (crashNote == null) return;
+        for (QueryCode suspect : runningCode) {
+            Query query = suspect.query();
+            if (!Dataflow.fileName(query).equals(crashNote.version())) continue;
+            if (failures.of(query.finalPartition()) == null)
+                failures.add(query, query.finalPartition(), Failure.broken(crashNote.reason() + ": " + self), 0);
+            return;
+        }
+        platform.disk().delete(CrashNote.FILE);
+        crashNote = null;
+    }
+
+    private void followShedder() {
+        failures.shed(shedder.paused().stream().map(QueryCode::query).toList());
+    }
+
     private void follow(Dataflow flow) {
         var assigned = new LinkedHashMap<Partition, Query>();
+        var kept = new HashSet<String>();
         if (flow.catalog().topology().contains(self))
             for (Replica replica : flow.catalog().replicas()) {
-                Query query = replica.node().equals(self) ? usable(replica.partition()) : null;
-                if (query != null) assigned.put(replica.partition(), query);
+                Query query = replica.node().equals(self) ? flow.query(replica.partition().query()) : null;
+                if (query == null) continue;
+                // A paused replica goes on from its files.
+                kept.add(StageReplica.directory(query, replica.partition()));
+                if (usable(replica.partition()) != null) assigned.put(replica.partition(), query);
             }
         for (Partition partition : List.copyOf(standIns)) {
             Query query = usable(partition);
@@ -145,7 +190,6 @@ public final class ReplicaHost implements Replicas {
         }
         for (Partition partition : List.copyOf(replicas.keySet()))
             if (!assigned.containsKey(partition)) retire(partition);
-        var kept = new HashSet<String>();
         assigned.forEach((partition, query) -> {
             kept.add(StageReplica.directory(query, partition));
             StageReplica replica = replicas.get(partition);
@@ -163,25 +207,28 @@ public final class ReplicaHost implements Replicas {
                 flow,
                 partition,
                 codeOf(query),
-                reason -> fail(partition, reason),
-                reason -> outgrow(partition, reason));
+                failure -> giveUp(partition, failure));
         replicas.put(partition, replica);
-        if (!beating) scheduleBeat();
         return replica;
     }
 
     private void scheduleBeat() {
-        beating = !replicas.isEmpty();
+        beating = !runningCode.isEmpty();
         long millis = 1 + Math.floorMod(BEAT_AT_MILLIS - platform.loop().wallMillis() - 1, Windows.LENGTH_MILLIS);
         if (beating) platform.loop().schedule(millis * 1_000_000, this::beat);
     }
 
     /** One wake-up a second serves all the replicas that are on time. */
     private void beat() {
-        boolean dismissed = false;
+        around.memory().enforce();
+        boolean changed = failures.retry(around.memory().limitBytes() - around.memory().heldBytes());
+        if (shedder.review(around.meter().takeSample(), runningCode)) {
+            followShedder();
+            changed = true;
+        }
         for (Partition partition : standIns)
-            dismissed |= !Objects.requireNonNull(replicas.get(partition)).isCalled();
-        if (dismissed) follow(Objects.requireNonNull(dataflow));
+            changed |= !Objects.requireNonNull(replicas.get(partition)).isCalled();
+        if (changed) follow(Objects.requireNonNull(dataflow));
         for (StageReplica replica : List.copyOf(replicas.values())) replica.beat();
         scheduleBeat();
     }
@@ -217,7 +264,7 @@ public final class ReplicaHost implements Replicas {
                 for (int stage = 0; stage < query.plan().stages().size(); stage++) {
                     var partition = new Partition(query.id(), stage, trio.name(), 0, 1);
                     if (usable(partition) != null && flow.isSitePartition(query, partition))
-                        stages.add(query, partition, codeOf(query), reason -> fail(partition, reason));
+                        stages.add(query, partition, codeOf(query), failure -> giveUp(partition, failure));
                 }
         }
     }
@@ -238,29 +285,32 @@ public final class ReplicaHost implements Replicas {
         StageReplica replica = replicas.get(message.partition());
         if (replica != null) replica.receive(from, message);
         else if (message instanceof Message.StandIn) standIn(message.partition());
+        else if (message instanceof Message.Ask ask && failures.of(ask.partition()) instanceof Failure failure && failure.isPause()) {
+            // Silence would have a stand-in called, which would only bring the same work to another node.
+            var status = new Message.Status(ask.partition(), 0, false, Message.Status.NO_SNAPSHOT, List.of());
+            around.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
+        }
     }
 
     private void stopReadersOfLostTables() {
         for (Query query : Objects.requireNonNull(dataflow).catalog().queries())
             if (running(query.id()) && tables.failure(query, codeOf(query).tables()) instanceof String reason)
-                fail(query.finalPartition(), reason);
+                giveUp(query.finalPartition(), Failure.broken(reason));
     }
 
-    private void fail(Partition partition, String reason) {
-        if (!(usable(partition) instanceof Query query)) return;
-        failures.stop(query, partition, reason);
-        follow(Objects.requireNonNull(dataflow));
+    private void giveUp(Partition partition, Failure failure) {
+        giveUp(partition, failure, around.memory().heldBy(partition));
     }
 
-    private void outgrow(Partition partition, String reason) {
+    private void giveUp(Partition partition, Failure failure, long heldBytes) {
         if (!(usable(partition) instanceof Query query)) return;
-        failures.outgrow(query, partition, reason);
+        failures.add(query, partition, failure, heldBytes);
         follow(Objects.requireNonNull(dataflow));
     }
 
     /** The partition's query, unless that is unknown or over, or this node has given the partition up. */
     private @Nullable Query usable(Partition partition) {
-        boolean usable = running(partition.query()) && !failures.bars(partition);
+        boolean usable = running(partition.query()) && failures.of(partition) == null;
         return usable ? Objects.requireNonNull(dataflow).query(partition.query()) : null;
     }
 
@@ -269,6 +319,8 @@ public final class ReplicaHost implements Replicas {
     }
 
     private QueryCode codeOf(Query query) {
-        return code.computeIfAbsent(query.id(), _ -> new QueryCode(query.plan(), compiler));
+        QueryCode shared = code.computeIfAbsent(query.id(), _ -> new QueryCode(query, compiler));
+        shared.follow(query);
+        return shared;
     }
 }

@@ -17,7 +17,7 @@ public interface Replicas {
      * @param caughtUp whether its output is right and it is waiting for input, not working through a backlog
      * @param digests of its last few frames, by window
      * @param safeBeforeWindow it could restart from its own disk without input from before this window
-     * @param failure why it has given up, if it has
+     * @param failure why it has given up or is paused, if so
      */
     record Report(
             Partition partition,
@@ -29,29 +29,10 @@ public interface Replicas {
             long outputBytesPerWindow,
             long stateBytes,
             long safeBeforeWindow,
-            @Nullable String failure) {
-        static Report ofRetired(Partition partition, long nextWindow) {
-            return idle(partition, nextWindow, 0, null);
-        }
-
-        static Report ofStopped(Partition partition, String reason) {
-            return idle(partition, 0, 0, reason);
-        }
-
-        static Report ofOutgrown(Partition partition, String reason) {
-            return idle(partition, 0, 1, reason);
-        }
-
-        private static Report idle(Partition partition, long nextWindow, long stateBytes, @Nullable String failure) {
+            @Nullable Failure failure) {
+        /** Of a partition that doesn't run here now. */
+        static Report ofIdle(Partition partition, long nextWindow, long stateBytes, @Nullable Failure failure) {
             return new Report(partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, stateBytes, 0, failure);
-        }
-
-        /**
-         * Whether the failure is only of size, so that more slices may cure it. Only such a failure comes with a state, and a
-         * placer that doesn't know of this stops the query.
-         */
-        public boolean outgrown() {
-            return failure != null && stateBytes > 0;
         }
     }
 
@@ -59,4 +40,14 @@ public interface Replicas {
     List<Report> reports();
 
     List<Warning> warnings();
+
+    /** The query that has most likely filled the heap, if one may have. Any thread may ask. */
+    default @Nullable CrashNote blameForFullHeap() {
+        return null;
+    }
+
+    /** The query whose Java function is ending the process, if one is. Any thread may ask. */
+    default @Nullable CrashNote blameForExit() {
+        return null;
+    }
 }

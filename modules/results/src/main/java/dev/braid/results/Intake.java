@@ -14,6 +14,8 @@ final class Intake implements FrameStreams.Sink {
     /** A frame this small takes less time to render than to pass to another thread and back. */
     private static final int SMALL_BYTES = 8192;
 
+    private static final long RETRY_NANOS = 1_000_000_000;
+
     /** Takes what comes. */
     interface Listener {
         /** Windows from this one on wait in the intake. */
@@ -47,7 +49,11 @@ final class Intake implements FrameStreams.Sink {
         this.live = live;
         this.listener = listener;
         next = from;
-        worker = new Worker(around.spareLane, listener::failed);
+        worker = new Worker(around.meter, code, failure -> {
+            busy = false;
+            if (failure.isPause()) around.loop.schedule(RETRY_NANOS, retry);
+            else listener.failed(failure.reason());
+        });
         subscription =
                 around.streams.subscribe(StreamName.whole(producer.partition()).key(), from, producer.senders(), this);
         if (!live) subscription.neededFrom(Long.MAX_VALUE);
@@ -85,6 +91,7 @@ final class Intake implements FrameStreams.Sink {
             byte[] frame = Objects.requireNonNull(frames.get(window));
             if (warm && frame.length <= SMALL_BYTES) {
                 worker.runHere(() -> Shelf.render(code, frame), stored -> hand(window, stored));
+                if (window == next) return;
                 continue;
             }
             busy = true;

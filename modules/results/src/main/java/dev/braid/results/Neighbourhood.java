@@ -12,7 +12,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Producer;
-import dev.braid.replica.flow.SpareLane;
+import dev.braid.replica.flow.WorkMeter;
 import dev.braid.replica.talk.Inquiry;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ final class Neighbourhood {
     final NodeId self;
     final FrameStreams streams;
     final Inquiry inquiry;
-    final SpareLane spareLane;
+    final WorkMeter meter;
 
     private final Messenger messenger;
     private final Gate gate;
@@ -40,7 +40,7 @@ final class Neighbourhood {
         this.messenger = messenger;
         this.streams = streams;
         loop = platform.loop();
-        spareLane = new SpareLane(loop);
+        meter = new WorkMeter(loop);
         inquiry = new Inquiry(loop, messenger, Messenger.Channel.RESULTS);
     }
 

@@ -16,6 +16,11 @@ public interface ResultFeed {
     @Nullable
     String endedBecause();
 
+    /** Why nodes have paused the query, if that holds up {@link #nextWindow()}. It then goes on later, with no gap. */
+    default @Nullable String pausedBecause() {
+        return null;
+    }
+
     /**
      * Replies with one or more consecutive windows, starting at one below {@link #nextWindow()}: at once for recent
      * ones, and later if they must be read from disk or fetched. Calls {@code gone} instead if it is no longer kept.

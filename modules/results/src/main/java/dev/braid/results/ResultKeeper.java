@@ -126,7 +126,7 @@ public final class ResultKeeper implements Results {
         if (present != null) return present.version();
         VersionChain chain = feeds.get(query.name());
         if (chain == null || !chain.continuesWith(query)) chain = new VersionChain();
-        var version = new Version(around, query, new QueryCode(query.plan(), compiler), chain::changed);
+        var version = new Version(around, query, new QueryCode(query, compiler), chain::changed);
         chain.add(version);
         feeds.put(query.name(), chain);
         kept.put(query.id(), new Kept(version, chain));
@@ -148,6 +148,7 @@ public final class ResultKeeper implements Results {
 
     private void keepHouse() {
         for (Kept each : kept.values()) each.version().keepHouse();
+        around.meter.takeSample();
         around.loop.schedule(HOUSEKEEPING_NANOS, this::keepHouse);
     }
 

@@ -106,6 +106,7 @@ final class Version implements Intake.Listener {
     /** Takes a new catalog's word, and calls nobody. */
     void learn(Query newer) {
         query = newer;
+        code.follow(newer);
         boolean disputed = takeBackDisputed(query.stoppedBecause());
         overran |= !disputed && next > query.endWindow();
         if (next > end() || (around.finalStage(query) == null && !query.isOpen())) next = end();

@@ -66,6 +66,11 @@ final class VersionChain implements ResultFeed {
     }
 
     @Override
+    public @Nullable String pausedBecause() {
+        return versions.isEmpty() ? null : current().query().pausedBecause();
+    }
+
+    @Override
     public void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
         for (Version version : versions) {
             if (from >= version.oldestKept() && from < version.next()) {

@@ -1,5 +1,6 @@
 package dev.braid.control.placer;
 
+import dev.braid.replica.Failure;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.Node;
@@ -175,8 +176,8 @@ public final class Handovers {
             NodeReport report = view.report(node.id());
             if (report == null) continue;
             for (Replicas.Report replica : report.replicas())
-                if (replica.failure() != null && !replica.outgrown())
-                    stop(state, draft, replica.partition().query(), replica.failure());
+                if (replica.failure() instanceof Failure(var kind, String reason) && kind == Failure.Kind.BROKEN)
+                    stop(state, draft, replica.partition().query(), reason);
             for (Results.Standing standing : report.standings())
                 if (standing.failure() != null) stop(state, draft, standing.query(), standing.failure());
         }

@@ -1,5 +1,6 @@
 package dev.braid.control.placer;
 
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -33,7 +34,7 @@ final class Heat {
     private static final long HOT_FOR_NANOS = Seconds.nanos(30);
     private static final long COLD_FOR_NANOS = Seconds.nanos(900);
     private static final long PROBATION_NANOS = Seconds.nanos(600);
-    private static final int MOST_SLICES = 64;
+    static final int MOST_SLICES = 64;
 
     /** A zone, named by one of its partitions, that should run as so many slices. */
     record Reslice(Query query, Partition partition, int slices, double heat, String reason) {}
@@ -114,7 +115,7 @@ final class Heat {
 
     private void noteNewQueries(ClusterState state) {
         for (Query query : state.catalog().queries())
-            if (query.id() >= knownBeforeId && query.inputFromWindow() == query.firstWindow())
+            if (query.id() >= knownBeforeId && query.priority() != Priority.PROTECTED && query.inputFromWindow() == query.firstWindow())
                 createdNanos.put(query.id(), loop.nanos());
         knownBeforeId = state.nextQueryId();
         createdNanos.values().removeIf(nanos -> loop.nanos() - nanos > PROBATION_NANOS);

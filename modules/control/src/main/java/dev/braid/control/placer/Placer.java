@@ -34,6 +34,7 @@ public final class Placer {
         final Migrations migrations = new Migrations(loop, view, fitness, gains, pacing, handovers);
         final Steering steering = new Steering(loop, view, fitness, trouble, pacing, heat, Placer.this::workSoon);
         final Rescues rescues = new Rescues(loop, view, fitness, heat, pacing, handovers, Placer.this::workSoon);
+        final Pauses pauses = new Pauses(loop, view, handovers);
         final Upkeep upkeep = new Upkeep(loop, view, fitness, succession);
     }
 
@@ -141,6 +142,7 @@ public final class Placer {
                         now.heat.measure(state, draft);
                         now.rescues.review(state, draft);
                         now.upkeep.advance(state, draft);
+                        now.pauses.review(state, draft);
                     }
                     if (!draft.differsFrom(state)) return;
                     draft.mishaps.clear();

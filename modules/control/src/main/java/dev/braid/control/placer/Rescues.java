@@ -1,5 +1,7 @@
 package dev.braid.control.placer;
 
+import dev.braid.catalog.Priority;
+import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -64,21 +66,23 @@ final class Rescues {
         this.planned = planned;
     }
 
-    /** Plans the splits off the loop. A new query is stopped instead, since it never fitted and may be meant not to. */
+    /** Plans the splits off the loop. A new query is not split, since it never fitted and would only fill more heaps. */
     void review(ClusterState state, Draft draft) {
         var needs = new ArrayList<Need>();
-        Map<Copy, String> outgrown = outgrown(state);
+        Map<Copy, Replicas.Report> outgrown = outgrown(state);
         for (Move move : List.copyOf(draft.moves)) callOffIfTooBig(state, draft, move, outgrown.keySet());
         for (Replica replica : List.copyOf(draft.replicas)) {
             Partition partition = replica.partition();
-            String reason = outgrown.get(Copy.of(replica));
-            if (reason == null || !draft.replicas.contains(replica)) continue;
+            Replicas.Report report = outgrown.get(Copy.of(replica));
+            if (report == null || !draft.replicas.contains(replica)) continue;
+            Failure failure = Objects.requireNonNull(report.failure());
+            String reason = failure.reason();
             Query query = state.findQuery(partition.query());
             if (query == null || hastenSplit(state, draft, partition)) continue;
-            int slices = Math.min(Heat.mostSlices(state), SPLIT_FACTOR * partition.slices());
-            if (slices <= partition.slices() || heat.isOnProbation(query.id()))
-                handovers.stop(state, draft, query.id(), reason);
-            else if (needs.stream().noneMatch(need -> Draft.sameZone(need.partition(), partition)))
+            int slices = Math.min(mostSlices(state, query, replica, report), SPLIT_FACTOR * partition.slices());
+            if (slices <= partition.slices()) {
+                if (!failure.isPause() && query.priority() != Priority.PROTECTED) handovers.stop(state, draft, query.id(), reason);
+            } else if (needs.stream().noneMatch(need -> Draft.sameZone(need.partition(), partition)))
                 needs.add(new Need(query, partition, slices, reason));
         }
         if (needs.isEmpty() || planning || !plan.isEmpty()) return;
@@ -109,16 +113,23 @@ final class Rescues {
         plan = List.of();
     }
 
+    /** More slices than the nodes can hold at once take turns, which is slow, but gets a protected query through. */
+    private int mostSlices(ClusterState state, Query query, Replica replica, Replicas.Report report) {
+        if (!query.plan().stages().get(replica.partition().stage()).canBeResliced() || heat.isOnProbation(query.id())) return 1;
+        NodeReport node = view.report(replica.node());
+        boolean fillsItsNode = node != null && report.stateBytes() > node.heapBytes() / 3;
+        return query.priority() == Priority.PROTECTED && fillsItsNode ? Heat.MOST_SLICES : Heat.mostSlices(state);
+    }
+
     /** A node that has not heard of the last rescue may still hold what that has freed. */
-    private Map<Copy, String> outgrown(ClusterState state) {
-        var reasons = new HashMap<Copy, String>();
+    private Map<Copy, Replicas.Report> outgrown(ClusterState state) {
+        var reports = new HashMap<Copy, Replicas.Report>();
         for (Node node : state.topology().nodes())
             if (view.report(node.id()) instanceof NodeReport report && report.version() >= rescuedInVersion)
                 for (Replicas.Report replica : report.replicas())
-                    if (replica.outgrown())
-                        reasons.put(
-                                new Copy(replica.partition(), node.id()), Objects.requireNonNull(replica.failure()));
-        return reasons;
+                    if (replica.failure() instanceof Failure failure && failure.isOfSize())
+                        reports.putIfAbsent(new Copy(replica.partition(), node.id()), replica);
+        return reports;
     }
 
     private static List<Move> plan(Survey survey, long now, List<Need> needs) {

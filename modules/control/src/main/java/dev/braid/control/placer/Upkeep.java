@@ -122,8 +122,9 @@ final class Upkeep {
         if (results.length > 0) safe = Math.min(safe, results[Math.max(0, results.length - 2)]);
         for (Replica replica : state.catalog().replicas()) {
             Replicas.Report report = view.report(Copy.of(replica));
-            if (report == null) return;
-            safe = Math.min(safe, report.safeBeforeWindow());
+            // Any other replica needs only what the results that are not yet safe look back on.
+            if (report == null && state.findQuery(replica.partition().query()) instanceof Query query && query.hasUnboundedHistory()) return;
+            if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
         }
         long lookBack = 0;
         for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));

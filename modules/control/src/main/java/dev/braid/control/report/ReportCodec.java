@@ -1,5 +1,6 @@
 package dev.braid.control.report;
 
+import dev.braid.replica.Failure;
 import dev.braid.control.state.Fields;
 import dev.braid.control.witness.Testimony;
 import dev.braid.overlay.Routes;
@@ -78,7 +79,7 @@ final class ReportCodec {
                 .varint(report.inputBytesPerWindow())
                 .varint(report.outputBytesPerWindow());
         out.varint(report.stateBytes()).varint(report.safeBeforeWindow());
-        Fields.writeOptional(out, report.failure(), WireWriter::text);
+        Fields.writeOptional(out, report.failure(), (_, failure) -> out.varint(failure.kind().ordinal()).text(failure.reason()));
     }
 
     private static Replicas.Report readReplica(WireReader in) {
@@ -92,7 +93,7 @@ final class ReportCodec {
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                Fields.readOptional(in, WireReader::text));
+                Fields.readOptional(in, _ -> new Failure(in.oneOf(Failure.Kind.values()), in.text())));
     }
 
     private static void writeDetails(WireWriter out, NodeReport.Details details) {

@@ -55,6 +55,7 @@ public final class QueryCodec {
         out.list(
                 List.copyOf(query.inheritedTables().entrySet()),
                 (_, table) -> out.text(table.getKey()).varint(table.getValue()));
+        Fields.writeOptional(out, query.pausedBecause(), WireWriter::text);
     }
 
     /** The reader must end where the query does. Fields added since 0.2 follow the base, while bytes remain. */
@@ -65,7 +66,7 @@ public final class QueryCodec {
         Priority priority = in.oneOf(Priority.values());
         var tables = new TreeMap<String, Long>();
         for (int left = in.bounded(in.remaining()); left > 0; left--) tables.put(in.text(), in.varint());
-        return base.with(priority, tables);
+        return base.with(priority, tables).pausedBecause(Fields.readOptional(in, WireReader::text));
     }
 
     /** The fields that 0.2 wrote. */

@@ -116,7 +116,9 @@ sealed class Tally extends Accumulator permits ExactSum {
 
     @Override
     final long extraBytes() {
-        return entries.bytes() + (long) Long.BYTES * weights.length + (long) Integer.BYTES * nexts.length;
+        long held = entries.bytes() + (long) Long.BYTES * weights.length + (long) Integer.BYTES * nexts.length;
+        // A fetch lists a chunk of groups' entries, and copies them twice to sort them. With few groups that is all of them.
+        return held + 2 * held * Chunk.ROWS / Math.max(Chunk.ROWS, firsts.length);
     }
 
     final int liveEntries() {

@@ -24,6 +24,11 @@ public record Stage(
         byte[] program) {
     public static final int UNBOUNDED = Integer.MAX_VALUE;
 
+    /** Whether new slices could take over from those that run, by replaying its history. */
+    public boolean canBeResliced() {
+        return splittable && historyWindows != UNBOUNDED;
+    }
+
     /** How many partitions a stage has, before slicing. */
     public enum Scope {
         /** One for each trio in reach that ingests the stream. */

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a stage, running. */
 final class Pipeline implements StageRunner {
-    private static final long METER_STEP_BYTES = 64 << 10;
-
     private final Context context;
     private final List<Node> nodes;
     private final Map<Integer, InputNode> inputs;
@@ -29,7 +27,6 @@ final class Pipeline implements StageRunner {
     private final boolean replicated;
     private byte @Nullable [] frame;
     private @Nullable LongConsumer meter;
-    private long meteredBytes;
     private int unmeasuredRows;
 
     Pipeline(Context context, Builder builder, Node output, @Nullable ResultLimitNode limit, Coding coding) {
@@ -124,7 +121,6 @@ final class Pipeline implements StageRunner {
     @Override
     public void meter(LongConsumer given) {
         meter = given;
-        meteredBytes = -METER_STEP_BYTES;
         for (Node node : nodes) node.emitted = this::emitted;
         measure();
     }
@@ -155,9 +151,6 @@ final class Pipeline implements StageRunner {
         long working = writer.bytes();
         for (Node node : nodes) working += node.workingBytes();
         // A window's tables have spare room, and are copied when they are sorted.
-        long bytes = stateBytes() + 2 * working;
-        if (Math.abs(bytes - meteredBytes) < METER_STEP_BYTES) return;
-        meteredBytes = bytes;
-        meter.accept(bytes);
+        meter.accept(stateBytes() + 2 * working);
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.operators.vector;
 
+import java.util.function.Supplier;
 import dev.braid.operators.TooBigException;
 
 /**
@@ -23,26 +24,33 @@ public final class Limits {
 
     public static final long RESULT_BYTES = 4L << 20;
 
+    private static final ScopedValue<Boolean> LIFTED = ScopedValue.newInstance();
+
     private Limits() {}
 
+    /** Runs work that only its meter may stop for its size. What a result holds is the same either way. */
+    public static <T> T lifted(Supplier<T> work) {
+        return ScopedValue.where(LIFTED, true).call(work::get);
+    }
+
     public static void checkTable(long weight, String what) {
-        if (weight > TABLE_BYTES) throw tooBig(what, TABLE_BYTES, "Filter earlier, or use fewer keys or columns.");
+        if (weight > TABLE_BYTES && !LIFTED.isBound()) throw tooBig(what, TABLE_BYTES, "Filter earlier, or use fewer keys or columns.");
     }
 
     public static void checkHistory(long weight) {
-        if (weight > HISTORY_BYTES)
+        if (weight > HISTORY_BYTES && !LIFTED.isBound())
             throw tooBig(
                     "the past windows that the query keeps", HISTORY_BYTES, "Look less far back, or use fewer keys.");
     }
 
     public static void checkJoin(long pairs) {
-        if (pairs > JOIN_PAIRS)
+        if (pairs > JOIN_PAIRS && !LIFTED.isBound())
             throw new TooBigException("a join pairs over " + JOIN_PAIRS
                     + " rows in one window. Join on more columns, or aggregate first.");
     }
 
     public static void checkFrame(long bytes) {
-        if (bytes > FRAME_BYTES)
+        if (bytes > FRAME_BYTES && !LIFTED.isBound())
             throw tooBig("what one stage sends in a window", FRAME_BYTES, "Filter or aggregate earlier.");
     }
 

@@ -1,32 +1,63 @@
 package dev.braid.replica.flow;
 
+import dev.braid.catalog.Priority;
+import dev.braid.catalog.Query;
 import dev.braid.operators.CompiledQuery;
+import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A plan that is compiled when a worker thread first needs it, so never on the loop. */
+/** What all the work of one version on this node shares. Its plan is compiled when a worker thread first needs it. */
 public final class QueryCode {
-    private final QueryPlan plan;
+    /** The order in which queries give way: by priority, and then the newest, since the others did fit without it. */
+    public static final Comparator<QueryCode> LEAST_IMPORTANT_FIRST = Comparator.comparing((QueryCode code) -> code.query.priority())
+            .thenComparingLong(code -> -code.query.inputFromWindow())
+            .thenComparingLong(code -> -code.query.id());
+
     private final Function<QueryPlan, CompiledQuery> compiler;
+    private final boolean callsJava;
+    private volatile Query query;
     private @Nullable CompiledQuery compiled;
     private @Nullable List<LatestTable> tables;
 
-    public QueryCode(QueryPlan plan, Function<QueryPlan, CompiledQuery> compiler) {
-        this.plan = plan;
+    public QueryCode(Query query, Function<QueryPlan, CompiledQuery> compiler) {
+        this.query = query;
         this.compiler = compiler;
+        callsJava = query.plan().stages().stream()
+                .anyMatch(stage -> new String(stage.program(), StandardCharsets.ISO_8859_1).contains(Expr.UserCall.class.getSimpleName()));
+    }
+
+    /** As the newest catalog has it. Any thread may ask. */
+    public Query query() {
+        return query;
+    }
+
+    public void follow(Query newer) {
+        query = newer;
+    }
+
+    public boolean isProtected() {
+        return query.priority() == Priority.PROTECTED;
+    }
+
+    /** Whether it calls a user's function, whose memory no meter sees. */
+    public boolean callsJava() {
+        return callsJava;
     }
 
     /** Call on the loop. */
     public List<LatestTable> tables() {
-        if (tables == null) tables = LatestTable.of(plan);
+        if (tables == null) tables = LatestTable.of(query.plan());
         return tables;
     }
 
     public synchronized CompiledQuery get() {
-        if (compiled == null) compiled = compiler.apply(plan);
+        if (compiled == null) compiled = compiler.apply(query.plan());
         return compiled;
     }
 }

@@ -2,7 +2,10 @@ package dev.braid.replica.flow;
 
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.TooBigException;
+import dev.braid.operators.vector.Limits;
 import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
+import dev.braid.wire.Windows;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -10,55 +13,43 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one partition's work off the loop. It keeps a costly query out of the live lane, and a broken one in bounds. */
+/** Runs one partition's work off the loop, at its query's priority, and keeps a failure of that work from harming the node. */
 public final class Worker {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
-    /** A window that takes this long would use up most of another query's slack if they shared a thread. */
-    private static final long COSTLY_NANOS = 300_000_000;
+    /** Further behind than this, a query that isn't protected catches up in the background. */
+    private static final int LIVE_WINDOWS = 10;
 
-    private static final long UNKNOWN = Long.MAX_VALUE;
+    private record Outcome<T>(@Nullable T value, @Nullable Throwable error, long nanos) {}
 
-    private record Outcome<T>(@Nullable T value, @Nullable RuntimeException error, long nanos) {}
-
-    private final SpareLane spareLane;
+    private final WorkMeter meter;
     private final Loop loop;
-    private final Consumer<String> failed;
-    private final Consumer<String> tooBig;
-    private final long[] recentNanos = {UNKNOWN, UNKNOWN, UNKNOWN};
-    private int turn;
+    private final QueryCode code;
+    private final Consumer<Failure> failed;
     private long windowNanos;
     private long meanNanos;
-    private boolean stopped;
+    private volatile boolean stopped;
 
-    /** For work that can't be divided, so that its size is a failure like any other. */
-    public Worker(SpareLane spareLane, Consumer<String> failed) {
-        this(spareLane, failed, failed);
-    }
-
-    public Worker(SpareLane spareLane, Consumer<String> failed, Consumer<String> tooBig) {
-        this.tooBig = tooBig;
-        this.spareLane = spareLane;
-        loop = spareLane.loop();
+    public Worker(WorkMeter meter, QueryCode code, Consumer<Failure> failed) {
+        this.meter = meter;
+        this.code = code;
         this.failed = failed;
+        loop = meter.loop;
     }
 
-    /** Work runs in the live lane only if it is urgent and known to be cheap. */
-    public <T> void run(boolean urgent, Supplier<T> work, Consumer<T> done) {
-        Supplier<Outcome<T>> attempt = () -> attempt(work);
-        Consumer<Outcome<T>> conclude = outcome -> conclude(outcome, done);
-        if (urgent)
-            loop.offload(
-                    leastNanos() < COSTLY_NANOS ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY,
-                    attempt,
-                    conclude);
-        else spareLane.run(attempt, conclude);
+    /** Whether work on a window may count as live, if somebody waits for it. */
+    public boolean mayBeLive(long window) {
+        return code.isProtected() || window >= Windows.of(loop.wallMillis()) - LIVE_WINDOWS;
     }
 
-    /** One slow window may be the collector's doing or a pause, but not three in a row. */
-    public boolean isCostly() {
-        long least = leastNanos();
-        return least != UNKNOWN && least >= COSTLY_NANOS;
+    /** Work that isn't {@code live} gets only what the machine has left. */
+    public <T> void run(boolean live, Supplier<T> work, Consumer<T> done) {
+        Loop.Priority priority = code.isProtected() ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
+        long askedNanos = loop.nanos();
+        loop.offload(live ? priority : Loop.Priority.BACKGROUND, () -> attempt(work), outcome -> {
+            if (live && !stopped) meter.noteLive(code.query().id(), outcome.nanos(), loop.nanos() - askedNanos);
+            conclude(outcome, done);
+        });
     }
 
     public boolean isStopped() {
@@ -72,8 +63,6 @@ public final class Worker {
 
     /** Charges the work since the last call to one window. */
     public void endWindow() {
-        recentNanos[turn] = windowNanos;
-        turn = (turn + 1) % recentNanos.length;
         meanNanos += (windowNanos - meanNanos) / 4;
         windowNanos = 0;
     }
@@ -82,42 +71,44 @@ public final class Worker {
         return meanNanos;
     }
 
-    /** Drops the outcome of whatever is under way. */
+    /** Skips the work that is still waiting, and drops the outcome of whatever is under way. */
     public void stop() {
         stopped = true;
-    }
-
-    private long leastNanos() {
-        return Math.min(recentNanos[0], Math.min(recentNanos[1], recentNanos[2]));
     }
 
     private <T> void conclude(Outcome<T> outcome, Consumer<T> done) {
         if (stopped) return;
         windowNanos += outcome.nanos();
-        RuntimeException error = outcome.error();
+        Throwable error = outcome.error();
         if (error == null) done.accept(Objects.requireNonNull(outcome.value()));
-        else if (!(error instanceof MemoryBudget.Abandoned)) fail(error);
+        else if (!(error instanceof MemoryBudget.Abandoned)) failed.accept(failureOf(error));
     }
 
+    // An operator's bug or appetite would strike every replica alike, so stopping the node would take all queries with it.
     private <T> Outcome<T> attempt(Supplier<T> work) {
+        if (stopped) return new Outcome<>(null, null, 0);
         long start = loop.nanos();
+        meter.underWay.put(Thread.currentThread(), code);
         try {
-            T value = work.get();
+            T value = code.isProtected() ? Limits.lifted(work) : work.get();
             return new Outcome<>(value, null, loop.nanos() - start);
-        } catch (RuntimeException error) {
-            return new Outcome<>(null, error, 0);
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError error) {
+            return new Outcome<>(null, error, loop.nanos() - start);
+        } finally {
+            meter.underWay.remove(Thread.currentThread());
         }
     }
 
-    // An operator's bug would strike every replica alike, so stopping the node would take the other queries with it.
-    private void fail(RuntimeException error) {
-        if (error instanceof TooBigException) {
-            tooBig.accept(String.valueOf(error.getMessage()));
-        } else if (error instanceof QueryLimitException) {
-            failed.accept(String.valueOf(error.getMessage()));
-        } else {
-            LOG.error("An operator failed", error);
-            failed.accept("an operator failed: " + error);
-        }
+    private static Failure failureOf(Throwable error) {
+        String message = String.valueOf(error.getMessage());
+        return switch (error) {
+            case TooBigException _ -> new Failure(Failure.Kind.OVER_LIMIT, message);
+            case QueryLimitException _ -> Failure.broken(message);
+            case OutOfMemoryError _ -> new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
+            default -> {
+                LOG.error("An operator failed", error);
+                yield Failure.broken("an operator failed: " + error);
+            }
+        };
     }
 }

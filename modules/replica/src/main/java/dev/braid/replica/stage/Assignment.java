@@ -1,5 +1,6 @@
 package dev.braid.replica.stage;
 
+import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
@@ -35,8 +36,7 @@ final class Assignment {
             Partition partition,
             QueryCode code,
             LongConsumer wanted,
-            Consumer<String> failed,
-            Consumer<String> tooBig) {
+Consumer<Failure> failed) {
         this.around = around;
         this.dataflow = dataflow;
         this.partition = partition;
@@ -46,7 +46,7 @@ final class Assignment {
         tables = code.tables().stream()
                 .filter(table -> table.stage() == partition.stage())
                 .toList();
-        worker = new Worker(around.spareLane(), failed, tooBig);
+        worker = new Worker(around.meter(), code, failed);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
     }
 

@@ -112,7 +112,7 @@ final class Outlets {
         if (!dividing.add(frame.window())) return;
         List<Integer> counts = partCounts();
         worker.run(
-                needed(frame.window()),
+                needed(frame.window()) && worker.mayBeLive(frame.window()),
                 () -> Frame.divided(frame.window(), Envelope.decode(frame.whole()), code, stage, counts),
                 divided -> {
                     dividing.remove(frame.window());

@@ -76,9 +76,10 @@ final class Run implements Input.Listener, TableFetch.Listener {
 
         this.listener = listener;
         loop = assignment.around.loop();
-        memory = assignment.around.memory().open(assignment.partition);
+        memory = assignment.around.memory().open(assignment.partition, assignment.code);
         computation = new Computation(assignment.code, assignment.partition, origin, memory);
         first = next = origin.window();
+        memory.reached(gives());
         finishedNanos = loop.nanos();
         List<Stage.Edge> edges = assignment.stage.inputs();
         for (int i = 0; i < edges.size(); i++) {
@@ -301,7 +302,7 @@ final class Run implements Input.Listener, TableFetch.Listener {
         boolean finish = step.ending() != Computation.Ending.STAY_OPEN;
         busy = true;
         finishing = step.ending() == Computation.Ending.FINISH;
-        assignment.worker.run(pace.urgent(), () -> computation.perform(step), result -> performed(result, finish));
+        assignment.worker.run(pace.urgent() && assignment.worker.mayBeLive(gives()), () -> computation.perform(step), result -> performed(result, finish));
     }
 
     private List<Computation.Delivery> takeReady() {
@@ -319,7 +320,7 @@ final class Run implements Input.Listener, TableFetch.Listener {
     }
 
     private void performed(Computation.Result result, boolean finished) {
-        assignment.around.memory().enforce(loop);
+        assignment.around.memory().enforce();
         if (closed) return;
         assignment.stateBytes = result.stateBytes();
         if (finished) finished(result);
@@ -339,6 +340,7 @@ final class Run implements Input.Listener, TableFetch.Listener {
             throw new IllegalStateException("finished " + frame.window() + ", not " + next);
 
         next++;
+        memory.reached(gives());
         finishing = false;
         advanceOwed = true;
         finishedNanos = loop.nanos();

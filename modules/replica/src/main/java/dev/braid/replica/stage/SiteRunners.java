@@ -67,7 +67,7 @@ final class SiteRunners {
     }
 
     private synchronized MemoryBudget.Account openAccount() {
-        MemoryBudget.Account account = memory.open(partition);
+        MemoryBudget.Account account = memory.open(partition, code);
         if (closed) account.close();
         accounts.add(account);
         return account;

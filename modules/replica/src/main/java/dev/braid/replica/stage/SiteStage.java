@@ -1,5 +1,6 @@
 package dev.braid.replica.stage;
 
+import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
@@ -44,14 +45,14 @@ final class SiteStage {
             QueryCode code,
             LongConsumer wanted,
             Runnable idle,
-            Consumer<String> failed) {
+            Consumer<Failure> failed) {
         this.around = around;
         this.partition = partition;
         this.code = code;
         this.idle = idle;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
         limit = Horizons.limit(query, partition.stage());
-        worker = new Worker(around.spareLane(), failed);
+        worker = new Worker(around.meter(), code, failed);
         outlets = new Outlets(code, partition.stage(), worker, wanted);
         firstNeeded = Horizons.firstNeeded(query, partition.stage());
         runners = new SiteRunners(code, partition, site, around.memory());
@@ -89,11 +90,15 @@ final class SiteStage {
 
     /** Whether consoles may be waiting for an old window. */
     boolean isNeeded(long window) {
-        return outlets.needed(window);
+        return outlets.needed(window) && worker.mayBeLive(window);
     }
 
-    boolean isCostly() {
-        return worker.isCostly();
+    boolean isProtected() {
+        return code.isProtected();
+    }
+
+    long nanosPerWindow() {
+        return worker.nanosPerWindow();
     }
 
     void close() {
@@ -149,7 +154,7 @@ final class SiteStage {
         }
 
         private void finish() {
-            around.memory().enforce(around.loop());
+            around.memory().enforce();
             busy = false;
             letGo();
             idle.run();

@@ -1,5 +1,10 @@
 package dev.braid.replica.stage;
 
+import java.util.stream.LongStream;
+import java.util.function.IntConsumer;
+import java.util.SequencedMap;
+import java.util.EnumMap;
+import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
@@ -24,17 +29,27 @@ public final class SiteStages {
     /** However far ingest is ahead, only this many windows that consoles wait for are in memory, beside the newest. */
     private static final int MOST_OLD_WINDOWS = 3;
 
-    /** Costly stages read apart, since they would keep cheap ones from their share of those windows. */
-    private record Read(long window, String stream, boolean costly) {}
+    /** Who waits for an old window. Each has its own share of those windows, so that none can keep another from it. */
+    private enum Demand {
+        PROTECTED(MOST_OLD_WINDOWS),
+        OTHER(MOST_OLD_WINDOWS),
+        NOBODY(1);
+
+        final int mostWindows;
+
+        Demand(int mostWindows) {
+            this.mostWindows = mostWindows;
+        }
+    }
+
+    private record Read(long window, String stream) {}
 
     private final Surroundings around;
     private final Site site;
     private final SealedLog log;
-    private final Map<Partition, SiteStage> stages = new LinkedHashMap<>();
-    private int cheapWindows;
-    private int costlyWindows;
+    private final SequencedMap<Partition, SiteStage> stages = new LinkedHashMap<>();
+    private final Map<Demand, Integer> heldWindows = new EnumMap<>(Demand.class);
     private boolean pumpDue;
-    private boolean spareDue;
 
     public SiteStages(Surroundings around, Site site, SealedLog log) {
         this.around = around;
@@ -48,7 +63,7 @@ public final class SiteStages {
     }
 
     /** Starts a stage, unless it runs already. */
-    public void add(Query query, Partition partition, QueryCode code, Consumer<String> failed) {
+    public void add(Query query, Partition partition, QueryCode code, Consumer<Failure> failed) {
         SiteStage present = stages.get(partition);
         if (present != null) present.update(query);
         else
@@ -67,6 +82,11 @@ public final class SiteStages {
     public FrameStreams.@Nullable Source open(StreamName name, FrameStreams.Outlet outlet) {
         SiteStage stage = stages.get(name.partition());
         return stage == null ? null : stage.open(name, outlet);
+    }
+
+    /** What each stage that this member computes takes for a window. */
+    public LongStream nanosPerWindow() {
+        return stages.values().stream().mapToLong(SiteStage::nanosPerWindow).filter(nanos -> nanos > 0);
     }
 
     private void wanted(long window) {
@@ -89,68 +109,61 @@ public final class SiteStages {
         for (SiteStage stage : stages.values()) {
             long window = stage.nextLive(sealedBefore);
             if (window == Outlets.NONE) continue;
-            live.computeIfAbsent(new Read(window, stage.stream, false), _ -> new ArrayList<>())
+            live.computeIfAbsent(new Read(window, stage.stream), _ -> new ArrayList<>())
                     .add(stage.live);
         }
         for (Map.Entry<Read, List<SiteStage.Track>> read : live.entrySet())
-            start(read.getKey(), read.getValue(), true, false);
-        boolean started = true;
-        while (started) started = startOld(true);
-        if (spareDue || oldest(false) == null) return;
-        spareDue = true;
-        around.spareLane().prepare(() -> {
-            spareDue = false;
-            startOld(false);
-            pumpSoon();
-        });
+            start(read.getKey(), read.getValue(), true, _ -> {});
+        for (Demand demand : Demand.values()) {
+            boolean started = true;
+            while (started) started = startOld(demand);
+        }
     }
 
-    private boolean startOld(boolean needed) {
-        Read read = oldest(needed);
+    private boolean startOld(Demand demand) {
+        Read read = heldWindows.getOrDefault(demand, 0) < demand.mostWindows ? nextRead(demand) : null;
         if (read == null) return false;
-        var tracks = new ArrayList<SiteStage.Track>();
-        for (SiteStage stage : stages.values()) if (read.equals(nextOld(stage, needed))) tracks.add(stage.old);
-        start(read, tracks, needed, needed);
-        // Spare work takes turns, or one stage's long rebuild would hold up every other's catch-up.
-        if (!needed)
-            for (Partition partition : List.copyOf(stages.keySet()))
-                if (tracks.contains(Objects.requireNonNull(stages.get(partition)).old))
-                    stages.put(partition, Objects.requireNonNull(stages.remove(partition)));
+        var readers = new LinkedHashMap<Partition, SiteStage>();
+        stages.forEach((partition, stage) -> {
+            if (read.equals(nextOld(stage, demand))) readers.put(partition, stage);
+        });
+        // Work that nobody waits for takes turns, or one stage's long rebuild would hold up every other's catch-up.
+        if (demand == Demand.NOBODY) readers.forEach(stages::putLast);
+        List<SiteStage.Track> tracks = readers.values().stream().map(stage -> stage.old).toList();
+        start(read, tracks, demand != Demand.NOBODY, change -> heldWindows.merge(demand, change, Integer::sum));
         return true;
     }
 
-    private @Nullable Read oldest(boolean needed) {
+    private @Nullable Read nextRead(Demand demand) {
         Read oldest = null;
         for (SiteStage stage : stages.values()) {
-            Read read = nextOld(stage, needed);
-            if (read == null || (needed && (read.costly ? costlyWindows : cheapWindows) >= MOST_OLD_WINDOWS)) continue;
-            if (oldest == null || (needed && read.window < oldest.window)) oldest = read;
+            Read read = nextOld(stage, demand);
+            if (read != null && demand == Demand.NOBODY) return read;
+            if (read != null && (oldest == null || read.window < oldest.window)) oldest = read;
         }
         return oldest;
     }
 
-    private @Nullable Read nextOld(SiteStage stage, boolean needed) {
+    private @Nullable Read nextOld(SiteStage stage, Demand demand) {
         long window = stage.nextOld(log.sealedBefore());
-        boolean matches = window != Outlets.NONE && stage.isNeeded(window) == needed;
-        return matches ? new Read(window, stage.stream, stage.isCostly()) : null;
+        if (window == Outlets.NONE) return null;
+        Demand its = !stage.isNeeded(window) ? Demand.NOBODY : stage.isProtected() ? Demand.PROTECTED : Demand.OTHER;
+        return its == demand ? new Read(window, stage.stream) : null;
     }
 
-    private void count(Read read, int change) {
-        if (read.costly) costlyWindows += change;
-        else cheapWindows += change;
-    }
-
-    /** A read that waits for a mate's copy holds no batches yet, so it counts only from its reply. */
-    private void start(Read read, List<SiteStage.Track> tracks, boolean urgent, boolean counted) {
+    /** A read that waits for a mate's copy holds no batches yet, so it counts as {@code held} only from its reply. */
+    private void start(Read read, List<SiteStage.Track> tracks, boolean urgent, IntConsumer held) {
         for (SiteStage.Track track : tracks) track.claim(read.window);
         log.read(
                 read.window,
                 read.stream,
                 window -> {
                     int[] holders = {tracks.size()};
-                    if (counted) count(read, 1);
+                    held.accept(1);
                     Runnable released = () -> {
-                        if (--holders[0] == 0 && counted) count(read, -1);
+                        if (--holders[0] > 0) return;
+                        held.accept(-1);
+                        pumpSoon();
                     };
                     for (SiteStage.Track track : tracks) track.compute(window, urgent, released);
                 },

@@ -1,5 +1,6 @@
 package dev.braid.replica.stage;
 
+import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -72,12 +73,11 @@ public final class StageReplica {
             Dataflow dataflow,
             Partition partition,
             QueryCode code,
-            Consumer<String> failed,
-            Consumer<String> tooBig) {
-        this.failed = failed;
+            Consumer<Failure> givenUp) {
+        failed = reason -> givenUp.accept(Failure.broken(reason));
         loop = around.loop();
         producedMillis = loop.wallMillis();
-        assignment = new Assignment(around, dataflow, partition, code, this::wanted, failed, tooBig);
+        assignment = new Assignment(around, dataflow, partition, code, this::wanted, givenUp);
         String directory = directory(assignment.query(), partition);
         var outcomes = new Outcomes();
         spool = new WindowStore(around.platform(), directory);

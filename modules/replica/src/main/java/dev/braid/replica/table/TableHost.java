@@ -16,7 +16,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.QueryCode;
-import dev.braid.replica.flow.SpareLane;
+import dev.braid.replica.flow.WorkMeter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +36,7 @@ public final class TableHost {
     private final Platform platform;
     private final NodeId self;
     private final FrameStreams streams;
-    private final SpareLane spareLane;
+    private final WorkMeter meter;
     private final Ingest ingest;
     private final Runnable lost;
     private final Map<TableName, TrioTable> tables = new LinkedHashMap<>();
@@ -45,11 +45,11 @@ public final class TableHost {
 
     /** {@code lost} runs when some table has a new {@link #failure}. */
     public TableHost(
-            Platform platform, NodeId self, FrameStreams streams, SpareLane spareLane, Ingest ingest, Runnable lost) {
+            Platform platform, NodeId self, FrameStreams streams, WorkMeter meter, Ingest ingest, Runnable lost) {
         this.platform = platform;
         this.self = self;
         this.streams = streams;
-        this.spareLane = spareLane;
+        this.meter = meter;
         this.ingest = ingest;
         this.lost = lost;
     }
@@ -111,7 +111,7 @@ public final class TableHost {
         TrioTable table = tables.get(name);
         if (table != null && table.log.equals(log)) return table;
         if (table != null) table.close();
-        table = new TrioTable(platform, streams, spareLane, name, source, log, _ -> lost.run());
+        table = new TrioTable(platform, streams, meter, name, source, log, _ -> lost.run());
         tables.put(name, table);
         return table;
     }

@@ -6,7 +6,7 @@ import dev.braid.ingest.SealedLog;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
-import dev.braid.replica.flow.SpareLane;
+import dev.braid.replica.flow.WorkMeter;
 import dev.braid.replica.flow.Worker;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +39,7 @@ final class TrioTable {
 
     private final Loop loop;
     private final FrameStreams streams;
-    private final SpareLane spareLane;
+    private final WorkMeter meter;
     private final TableName name;
     private final TableSource source;
     private final Consumer<String> lost;
@@ -57,14 +57,14 @@ final class TrioTable {
     TrioTable(
             Platform platform,
             FrameStreams streams,
-            SpareLane spareLane,
+            WorkMeter meter,
             TableName name,
             TableSource source,
             SealedLog log,
             Consumer<String> lost) {
         loop = platform.loop();
         this.streams = streams;
-        this.spareLane = spareLane;
+        this.meter = meter;
         this.name = name;
         this.source = source;
         this.log = log;
@@ -142,7 +142,7 @@ final class TrioTable {
 
     private void checkpoint(long base, long window) {
         writer = checkpoints.write(window);
-        compaction = new Compaction(source, checkpoints, log, newWorker(), base, window, false, this::endWriting);
+        compaction = new Compaction(source, checkpoints, log, newWorker(this::endWriting), base, window, false, this::endWriting);
         for (int part = 0; part < TableName.PARTS; part++) compaction.request(part, this::write);
     }
 
@@ -187,8 +187,12 @@ final class TrioTable {
         endWriting();
     }
 
-    private Worker newWorker() {
-        return new Worker(spareLane, reason -> fail("its table can't be kept at " + name.trio() + ", since " + reason));
+    /** A compaction that found the heap full is begun again, since whatever filled it gives way. */
+    private Worker newWorker(Runnable again) {
+        return new Worker(meter, source.code(), cause -> {
+            if (cause.isPause()) again.run();
+            else fail("its table can't be kept at " + name.trio() + ", since " + cause.reason());
+        });
     }
 
     private void fail(String what) {
@@ -266,7 +270,7 @@ final class TrioTable {
             long base = failure == null ? baseFor(window) : NONE;
             if (compaction == null && base != NONE)
                 compaction = new Compaction(
-                        source, checkpoints, log, newWorker(), base, window, outlet.needed(number), this::startAgain);
+                        source, checkpoints, log, newWorker(this::startAgain), base, window, outlet.needed(number), this::startAgain);
             if (compaction == null) {
                 wants.remove(number);
                 outlet.gone(number);

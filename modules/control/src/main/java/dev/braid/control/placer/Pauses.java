@@ -1,0 +1,74 @@
+package dev.braid.control.placer;
+
+import dev.braid.catalog.Priority;
+import dev.braid.catalog.Query;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.Site;
+import dev.braid.control.post.Seconds;
+import dev.braid.control.report.ClusterView;
+import dev.braid.control.report.NodeReport;
+import dev.braid.control.state.ClusterState;
+import dev.braid.control.state.Draft;
+import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
+import dev.braid.replica.Replicas;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Notes in the catalog why a query is paused, so that its consoles can be told. Nodes pause and resume work by themselves.
+ * A pause keeps input from expiring, so one that lasts becomes a stop.
+ */
+final class Pauses {
+    private static final int LONGEST_PAUSE_WINDOWS = 3600;
+
+    /** A paused stage is tried again now and then, and its node reports nothing meanwhile. */
+    private static final long TRIAL_NANOS = Seconds.nanos(30);
+
+    private final Loop loop;
+    private final ClusterView view;
+    private final Handovers handovers;
+    private final Map<Long, Long> reportedNanos = new HashMap<>();
+
+    Pauses(Loop loop, ClusterView view, Handovers handovers) {
+        this.loop = loop;
+        this.view = view;
+        this.handovers = handovers;
+    }
+
+    void review(ClusterState state, Draft draft) {
+        Map<Long, String> reasons = reported(state);
+        reportedNanos.values().removeIf(nanos -> loop.nanos() - nanos > TRIAL_NANOS);
+        for (long query : reasons.keySet()) reportedNanos.put(query, loop.nanos());
+        for (Query query : state.catalog().queries()) {
+            String reason = reasons.get(query.id());
+            if (reason == null && query.pausedBecause() == null) continue;
+            // Changing a query that this draft has changed already can wait for the next round.
+            int index = draft.queries.indexOf(query);
+            if (index < 0) continue;
+            long behind = query.stoppedBecause() == null ? windowsBehind(state, query) : 0;
+            boolean paused = behind > Progress.ON_TIME_WINDOWS && reportedNanos.containsKey(query.id());
+            if (paused != (query.pausedBecause() != null)) draft.queries.set(index, query.pausedBecause(paused ? reason : null));
+            else if (reason != null && query.priority() != Priority.PROTECTED && behind > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows))
+                handovers.stop(state, draft, query.id(), "it was paused for too long, since " + reason);
+        }
+    }
+
+    private Map<Long, String> reported(ClusterState state) {
+        var reasons = new HashMap<Long, String>();
+        for (Node node : state.topology().nodes())
+            if (view.report(node.id()) instanceof NodeReport report)
+                for (Replicas.Report replica : report.replicas())
+                    if (replica.failure() instanceof Failure failure && failure.isPause())
+                        reasons.putIfAbsent(replica.partition().query(), "on " + node.id() + ", " + failure.reason());
+        return reasons;
+    }
+
+    private long windowsBehind(ClusterState state, Query query) {
+        return state.topology().sites().stream()
+                .filter(Site::consoles)
+                .flatMapToLong(site -> Progress.resultsBehind(view, site, query).stream())
+                .min()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,57 @@
+package dev.braid.node.shell;
+
+import dev.braid.replica.CrashNote;
+import dev.braid.replica.Replicas;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Leaves a {@link CrashNote} if a query ends the process. Any thread may call it. */
+public final class LastWords {
+    private static final Logger LOG = LoggerFactory.getLogger(LastWords.class);
+
+    /** Enough whole regions of the heap that the note can be written when all the others are full. */
+    private static final int RESERVE_SHARE = 128;
+
+    private final Path file;
+    private volatile @Nullable Replicas replicas;
+
+    @SuppressWarnings("UnusedVariable") // It only holds memory.
+    private volatile byte @Nullable [] reserve = new byte[(int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / RESERVE_SHARE)];
+
+    public LastWords(Path data) {
+        file = data.resolve(CrashNote.FILE);
+    }
+
+    public void watch(Replicas running) {
+        replicas = running;
+    }
+
+    /** In place of {@link Fatal#halt}. */
+    public synchronized void halt(Throwable cause) {
+        try {
+            reserve = null;
+            if (cause instanceof OutOfMemoryError && replicas instanceof Replicas running) write(running.blameForFullHeap());
+        } finally {
+            Fatal.halt(cause);
+        }
+    }
+
+    /** A shutdown hook. */
+    public void exiting() {
+        if (replicas instanceof Replicas running) write(running.blameForExit());
+    }
+
+    private void write(@Nullable CrashNote note) {
+        if (note == null) return;
+        try (var out = new FileOutputStream(file.toFile())) {
+            out.write(note.encode());
+            out.getFD().sync();
+        } catch (IOException e) {
+            LOG.error("Can't note which query ended this node", e);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package dev.braid.replica;
+
+/** Why a node doesn't run some work that it should. */
+public record Failure(Kind kind, String reason) {
+    /** Sent by ordinal. */
+    public enum Kind {
+        /** Running it again would fail again, so its query must stop. */
+        BROKEN,
+        /** It has passed one of the engine's limits on size. Its query must stop unless the stage is split. */
+        OVER_LIMIT,
+        /** It is paused until there is room, which a split may make. */
+        SHORT_OF_MEMORY,
+        /** It is paused while more important work needs the processors. */
+        SHORT_OF_CPU
+    }
+
+    public static Failure broken(String reason) {
+        return new Failure(Kind.BROKEN, reason);
+    }
+
+    public boolean isPause() {
+        return kind == Kind.SHORT_OF_MEMORY || kind == Kind.SHORT_OF_CPU;
+    }
+
+    /** Whether more slices might cure it. */
+    public boolean isOfSize() {
+        return kind == Kind.OVER_LIMIT || kind == Kind.SHORT_OF_MEMORY;
+    }
+}
