@@ -379,6 +379,18 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/priorities/{query}:
+    put:
+      summary: Sets which queries give way first when nodes are short of memory or time
+      x-role: admin
+      parameters:
+        - {name: query, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [priority], properties: {priority: {type: string, enum: [low, normal, protected]}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/retention:
     put:
       summary: Sets how long batches and results are kept
@@ -487,6 +499,7 @@ components:
         query: {type: string}
         stale: {type: boolean}
         waiting_for: {type: array, items: {type: string}}
+        paused_because: {type: string}
     Site:
       type: object
       required: [name, region, nodes]

@@ -1,5 +1,6 @@
 package dev.braid.admin;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -45,21 +46,25 @@ public final class QueryCommand extends Group {
         return cluster.change("DELETE", "queries/" + Connection.escape(name), "");
     }
 
+    @Command(description = "Sets which queries give way first when nodes are short of memory or time. It takes an admin.")
+    int priority(
+            @Mixin Connection cluster,
+            @Parameters(paramLabel = "QUERY") String name,
+            @Parameters(paramLabel = "LEVEL", description = "low, normal or protected.") String level)
+            throws IOException {
+        return cluster.change("PUT", "priorities/" + Connection.escape(name), JsonNodeFactory.instance.objectNode().put("priority", level).toString());
+    }
+
     @Command(description = "Lists the queries.")
     int list(@Mixin Connection cluster) throws IOException {
         cluster.show(
                 cluster.get("queries"),
                 page -> Screen.table(
                         page.path("queries"),
-                        "QUERY,STATE,VERSION SINCE,COLUMNS",
+                        "QUERY,PRIORITY,STATE,VERSION SINCE,COLUMNS",
                         query -> List.of(
                                 query.path("name").asText(),
-                                query.path("state").asText()
-                                        + (query.hasNonNull("stopped_because")
-                                                ? ": "
-                                                        + query.path("stopped_because")
-                                                                .asText()
-                                                : ""),
+query.path("priority").asText(), state(query),
                                 start(query),
                                 String.join(", ", query.path("columns").findValuesAsText("name")))));
         return 0;
@@ -84,6 +89,12 @@ public final class QueryCommand extends Group {
                     page -> page.path("queries").forEach(QueryCommand::print));
         else throw new MalformedException("give either a query's name or --file");
         return 0;
+    }
+
+    private static String state(JsonNode query) {
+        if (query.hasNonNull("stopped_because")) return "stopped: " + query.path("stopped_because").asText();
+        if (query.hasNonNull("paused_because")) return "paused: " + query.path("paused_because").asText();
+        return query.path("state").asText();
     }
 
     private static String start(JsonNode query) {

@@ -46,8 +46,11 @@ class RescueTest {
     }
 
     @Test
-    void aStageThatIsTooBigHoweverItIsSlicedStopsItsQuery() {
+    void aStageThatIsTooBigHoweverItIsSlicedStopsItsQueryUnlessThatIsProtected() {
         rig.outgrown = partition -> partition.query() == 1 && partition.zone().equals("europe");
+        rig.run(30);
+        assertThat(rig.query("anomalies").isOpen()).isTrue();
+        rig.ok("PUT", "priorities/anomalies", "{\"priority\": \"normal\"}");
         rig.await("a stop", 30, () -> !rig.query("anomalies").isOpen());
         assertThat(rig.query("anomalies").stoppedBecause()).isEqualTo("too big");
     }

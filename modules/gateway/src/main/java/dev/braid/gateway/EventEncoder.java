@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import java.util.Objects;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
@@ -15,6 +16,7 @@ final class EventEncoder {
     private boolean lastLate;
     private byte[] windowHead = new byte[0];
     private @Nullable List<String> lastWaitingFor;
+    private @Nullable String lastPausedBecause;
     private boolean lastStale;
     private byte[] status = new byte[0];
 
@@ -36,14 +38,16 @@ final class EventEncoder {
         out.write(WINDOW_TAIL);
     }
 
-    void status(boolean stale, List<String> waitingFor, ReplyStream out) {
-        if (stale != lastStale || !waitingFor.equals(lastWaitingFor)) {
+    void status(boolean stale, List<String> waitingFor, @Nullable String pausedBecause, ReplyStream out) {
+        if (stale != lastStale || !waitingFor.equals(lastWaitingFor) || !Objects.equals(pausedBecause, lastPausedBecause)) {
+ lastPausedBecause = pausedBecause;
             lastStale = stale;
             lastWaitingFor = List.copyOf(waitingFor);
             status = event("status", Json.object(json -> {
                 json.writeStringField("query", query);
                 json.writeBooleanField("stale", stale);
                 Json.texts(json, "waiting_for", waitingFor);
+ if (pausedBecause != null) json.writeStringField("paused_because", pausedBecause);
             }));
         }
         out.write(status);

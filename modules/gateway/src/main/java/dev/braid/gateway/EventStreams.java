@@ -127,7 +127,7 @@ final class EventStreams {
 
         void subscribe(Start start) {
             var subscriber = new QuerySubscriber(
-                    start.query(), encoders.computeIfAbsent(start.feed(), _ -> new EventEncoder(start.query())));
+                    start.query(), start.feed(), encoders.computeIfAbsent(start.feed(), _ -> new EventEncoder(start.query())));
             open.put(start.query(), subscriptions.subscribe(start.feed(), start.window(), subscriber));
         }
 
@@ -156,9 +156,11 @@ final class EventStreams {
 
         private final class QuerySubscriber implements Subscriber {
             private final String query;
+            private final ResultFeed feed;
             private final EventEncoder encoder;
 
-            QuerySubscriber(String query, EventEncoder encoder) {
+            QuerySubscriber(String query, ResultFeed feed, EventEncoder encoder) {
+ this.feed = feed;
                 this.query = query;
                 this.encoder = encoder;
             }
@@ -179,7 +181,7 @@ final class EventStreams {
 
             @Override
             public void status(boolean stale, List<String> waitingFor) {
-                encoder.status(stale, waitingFor, reply);
+                encoder.status(stale, waitingFor, stale ? feed.pausedBecause() : null, reply);
             }
 
             @Override

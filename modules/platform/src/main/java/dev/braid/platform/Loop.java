@@ -53,4 +53,9 @@ public interface Loop {
 
     /** How much of the CPU that this node may use was in use lately, by anyone, from 0 to 1. */
     double load();
+
+    /** How many processors {@link #load()} is a share of. */
+    default int cores() {
+        return 1;
+    }
 }

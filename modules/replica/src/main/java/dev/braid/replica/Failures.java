@@ -1,5 +1,6 @@
 package dev.braid.replica;
 
+import java.util.Objects;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
@@ -111,9 +112,16 @@ final class Failures {
         });
     }
 
-    void addReports(List<Replicas.Report> reports) {
-        for (Entry entry : all())
-            reports.add(Replicas.Report.ofIdle(entry.partition(), 0, entry.heldBytes(), entry.failure()));
+    /** Adds a report for each failure, and for each replica that ran here once, given how far that had come. */
+    void addReports(Map<Partition, Long> retired, List<Replicas.Report> reports) {
+        var rest = new LinkedHashMap<>(retired);
+        for (Entry entry : all()) {
+            long next = Objects.requireNonNullElse(rest.remove(entry.partition()), 0L);
+            reports.add(Replicas.Report.ofIdle(entry.partition(), next, entry.heldBytes(), entry.failure()));
+        }
+        // The placer must not take a paused replica for one that lags.
+        rest.forEach((partition, next) -> reports.add(
+                Replicas.Report.ofIdle(partition, next, 0, shed.containsKey(partition.query()) ? BUSY : null)));
     }
 
     int pausedQueries() {

@@ -50,6 +50,11 @@ public final class ReplicaHost implements Replicas {
     /** Upkeep is done at this time in each second: after the last window has passed, and between probes' batches. */
     private static final long BEAT_AT_MILLIS = 400;
 
+    private static final double FULL_LOAD = 0.85;
+
+    /** A member runs two site stages in three, and the later stages together cost about as much again. */
+    private static final double QUERY_PER_SITE_STAGE = 1.5;
+
     private static final int MOST_STAND_INS = 8;
     private static final double MOST_LOAD_TO_STAND_IN = 0.6;
 
@@ -93,7 +98,7 @@ public final class ReplicaHost implements Replicas {
         shedder = new LoadShedder(platform.loop());
         crashNote = CrashNote.read(platform.disk());
         around = new Surroundings(
-                platform, self, messenger, streams, inquiry, new WorkMeter(platform.loop()), new InputBudget(), memory);
+                platform, self, messenger, streams, inquiry, new WorkMeter(platform.loop(), memory::enforce), new InputBudget(), memory);
         tables = new TableHost(
                 platform,
                 self,
@@ -129,8 +134,8 @@ public final class ReplicaHost implements Replicas {
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
-        failures.addReports(reports);
-        retired.forEach((partition, next) -> reports.add(Report.ofIdle(partition, next, 0, failures.of(partition))));
+        failures.addReports(retired, reports);
+        
         return reports;
     }
 
@@ -140,6 +145,15 @@ public final class ReplicaHost implements Replicas {
         failures.addWarnings(warnings);
         for (StageReplica replica : replicas.values()) replica.addWarnings(warnings);
         return warnings;
+    }
+
+    /** A new stage is taken to cost what the median one does here, since most of that is reading the site's rows. */
+    @Override
+    public int roomForSiteStages() {
+        long[] nanos = trios.values().stream().flatMapToLong(SiteStages::nanosPerWindow).sorted().toArray();
+        if (nanos.length == 0) return Integer.MAX_VALUE;
+        double spareCores = Math.max(0, FULL_LOAD - platform.loop().load()) * platform.loop().cores();
+        return (int) (spareCores * 1e9 / (QUERY_PER_SITE_STAGE * (double) nanos[nanos.length / 2]));
     }
 
     @Override
@@ -220,7 +234,6 @@ public final class ReplicaHost implements Replicas {
 
     /** One wake-up a second serves all the replicas that are on time. */
     private void beat() {
-        around.memory().enforce();
         boolean changed = failures.retry(around.memory().limitBytes() - around.memory().heldBytes());
         if (shedder.review(around.meter().takeSample(), runningCode)) {
             followShedder();

@@ -50,4 +50,9 @@ public interface Replicas {
     default @Nullable CrashNote blameForExit() {
         return null;
     }
+
+    /** About how many more site stages, each with the later stages of its query, this node has the time for. */
+    default int roomForSiteStages() {
+        return Integer.MAX_VALUE;
+    }
 }

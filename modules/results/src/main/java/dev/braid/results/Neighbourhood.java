@@ -40,7 +40,7 @@ final class Neighbourhood {
         this.messenger = messenger;
         this.streams = streams;
         loop = platform.loop();
-        meter = new WorkMeter(loop);
+        meter = new WorkMeter(loop, () -> {});
         inquiry = new Inquiry(loop, messenger, Messenger.Channel.RESULTS);
     }
 

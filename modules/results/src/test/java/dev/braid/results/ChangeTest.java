@@ -2,6 +2,12 @@ package dev.braid.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.Replicas;
+import dev.braid.replica.Failure;
+import dev.braid.replica.CrashNote;
+import java.util.Map;
+import java.util.Arrays;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
@@ -190,7 +196,7 @@ class ChangeTest {
         rig.run(10);
         assertThat(rig.on("a1-1").replicas().reports())
                 .filteredOn(report -> report.failure() != null)
-                .extracting(report -> report.partition().query() + " " + report.failure())
+                .extracting(report -> report.partition().query() + " " + report.failure().reason())
                 .containsExactly("2 too many groups");
         assertThat(rig.on("a1-1").replicas().warnings())
                 .extracting(Warning::code)
@@ -200,7 +206,7 @@ class ChangeTest {
     }
 
     @Test
-    void whenANodeRunsShortOfHeapItsLargestQueryStopsAndNotTheOneThatGrew() {
+    void whenANodeRunsShortOfHeapItsLargestQueryPausesAndNotTheOneThatGrew() {
         rig.create("greedy", ToyQuery.plan(HISTORY, 1), Rig.FIRST + 3);
         rig.knobs.get("a1-1").heapBytesBySalt[1] = 160 << 20;
         rig.run(10);
@@ -209,11 +215,41 @@ class ChangeTest {
         rig.run(10);
         assertThat(rig.on("a1-1").replicas().reports())
                 .filteredOn(report -> report.failure() != null)
-                .extracting(report -> report.partition().query() + " " + report.failure())
-                .singleElement()
-                .asString()
-                .startsWith("2 it holds 160 MiB on a node that has 192 MiB");
+                .extracting(report -> report.partition().query() + " " + report.failure().reason())
+                .containsOnly("2 one of its stages needs over 160 MiB, and the node has 192 MiB for all its queries");
         assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(250);
+    }
+
+    @Test
+    void aPausedQueryGoesOnWithNoGapOnceThereIsRoom() {
+        rig.create("greedy", ToyQuery.plan(HISTORY, 1), Rig.FIRST + 3);
+        rig.run(10);
+        rig.knobs.values().forEach(knobs -> Arrays.fill(knobs.heapBytesBySalt, 100 << 20));
+        rig.run(30);
+        assertThat(rig.on("a1-1").replicas().warnings()).extracting(Warning::code).containsExactly("query-paused");
+        assertThat(rig.on("a1-1").results().feed("greedy").nextWindow()).isLessThan(rig.now() - 25);
+        assertThat(rig.on("a1-1").results().feed("q").nextWindow()).isGreaterThan(rig.now() - 2);
+        rig.knobs.values().forEach(knobs -> knobs.heapBytesBySalt[0] = 1 << 20);
+        rig.run(20);
+        rig.assertCurrent();
+        assertThat(rig.on("a1-1").replicas().warnings()).isEmpty();
+    }
+
+    @Test
+    void aQueryThatEndedANodesProcessIsNotRunThereAgain() {
+        Query fatal = rig.create("fatal", ToyQuery.plan(HISTORY, 1), Rig.FIRST + 3);
+        rig.run(10);
+        Machine machine = rig.world.machine("a1-1");
+        machine.kill();
+        Map<String, byte[]> files = machine.disk().copy();
+        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(fatal), "it ran a node out of memory").encode());
+        machine.disk().restore(files);
+        machine.start();
+        rig.run(5);
+        assertThat(rig.on("a1-1").replicas().reports())
+                .filteredOn(report -> report.partition().query() == fatal.id())
+                .extracting(Replicas.Report::failure)
+                .containsExactly(Failure.broken("it ran a node out of memory: a1-1"));
     }
 
     @Test
@@ -226,7 +262,7 @@ class ChangeTest {
         assertThat(rig.on("b1-2").replicas().reports())
                 .filteredOn(report -> report.failure() != null)
                 .singleElement()
-                .satisfies(report -> assertThat(report.failure()).contains("a2-1", "different frames"));
+                .satisfies(report -> assertThat(report.failure().reason()).contains("a2-1", "different frames"));
         assertThat(rig.on("b1-1").results().feed("broken").nextWindow()).isLessThan(rig.now() - 7);
         assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(250);
     }

@@ -87,25 +87,30 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     @Test
-    void aQueryThatNoSplitMakesRoomForStopsAlone() {
+    void aQueryThatNoSplitMakesRoomForPausesAloneAndStopsBeforeItsInputWouldExpire() {
         start(1, BY_TARGET.formatted(600));
+        send("PUT", "priorities/costly", "{\"priority\": \"normal\"}");
+        send("PUT", "retention", "{\"retention_s\": 60}");
         raiseLoad(2000);
         await(() -> slices() > 1, 25);
         assertStopsAlone("MiB for all its queries");
     }
 
     @Test
-    void aNewQueryThatDoesNotFitIsStoppedAndNotSplit() {
+    void aNewQueryThatDoesNotFitIsPausedAndNotSplitAndCanBeMendedWithNoGap() {
         start(1, "");
         raiseLoad(600);
-        var request = new Control.Request(
-                "POST", List.of("queries"), Map.of(), BY_TARGET.formatted(600).getBytes(StandardCharsets.UTF_8));
-        SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
-        node.loop().schedule(0, () -> node.member().control().handle(request, _ -> {}));
+        send("POST", "queries", BY_TARGET.formatted(600));
         await(() -> cluster.catalog().queries().size() == 2, 5);
         follow(costly());
         cluster.onChange((_, _) -> assertThat(slices()).isLessThan(2));
-        assertStopsAlone("MiB for all its queries");
+        long from = Windows.of(world.millis());
+        await(() -> costly().pausedBecause() != null, 120);
+        assertThat(costly().pausedBecause()).contains("MiB for all its queries");
+        send("POST", "queries", BY_TARGET.formatted(1).replace("CREATE", "CREATE OR REPLACE"));
+        await(() -> consoles.stream().noneMatch(Console::isLagging), 30);
+        assertThat(consoles).allMatch(console -> console.endedBecause() == null);
+        assertThat(deliveries.lateFrom(from)).noneMatch(late -> late.contains("cheap"));
     }
 
     @Test
@@ -127,6 +132,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     @ValueSource(booleans = {false, true})
     void aStoppedQueryTellsItsConsolesWhyAndKeepsItsWindows(boolean nodesInDoubt) {
         start(1, EVERY_PAIR);
+        send("PUT", "priorities/costly", "{\"priority\": \"normal\"}");
         raiseLoad(1500);
         await(() -> cluster.catalog().queries().getLast().holdWindow() != Query.OPEN, 10);
         if (nodesInDoubt)
@@ -145,11 +151,24 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         assertThat(consoles).allMatch(console -> console.nextWindow() == last + 1);
     }
 
+    private void send(String method, String path, String body) {
+        var request = new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+        var statuses = new ArrayList<Integer>();
+        SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
+        node.loop().schedule(0, () -> node.member().control().handle(request, response -> statuses.add(response.status())));
+        await(() -> !statuses.isEmpty(), 20);
+        assertThat(statuses).containsExactly(200);
+    }
+
     private void start(long seed, String costly) {
+        start(seed, costly, 5, HEAP_BYTES);
+    }
+
+    private void start(long seed, String costly, int sites, long heapBytes) {
         world = new World(seed);
-        var file = ClusterFile.of(Geography.draw(5, world.forkRandom()), new byte[32], STREAMS + costly);
+        var file = ClusterFile.of(Geography.draw(sites, world.forkRandom()), new byte[32], STREAMS + costly);
         cluster = new SimulatedCluster(world, file, PLANNER, 150);
-        cluster.heapBytes = HEAP_BYTES;
+        cluster.heapBytes = heapBytes;
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(10));
         addSources(Traffic.USUAL);

@@ -131,6 +131,7 @@ public final class Api {
         add("POST queries", Where.PLACER, call -> queries.apply(call, false));
         add("POST sql", Where.PLACER, call -> queries.apply(call, true));
         add("DELETE queries/*", Where.PLACER, queries::drop);
+        add("PUT priorities/*", Where.PLACER, queries::setPriority);
         add("POST explain", Where.PLACER, explanations::ofScript);
         add("GET queries/*/explain", Where.PLACER_IF_ANY, explanations::ofRunning);
 

@@ -92,7 +92,7 @@ final class CatalogPages {
         Json.putOptional(
                 page, "end_window", query.isOpen() ? OptionalLong.empty() : OptionalLong.of(query.endWindow()));
         page.put("input_from_window", query.inputFromWindow());
-        page.put("priority", query.priority().label());
+        page.put("priority", query.priority().label()).put("paused_because", query.pausedBecause());
         LatestTable.of(query.plan()).stream()
                 .mapToLong(query::firstWindowOf)
                 .max()

@@ -1,5 +1,8 @@
 package dev.braid.control.api;
 
+import java.util.Arrays;
+import dev.braid.cluster.Site;
+import dev.braid.catalog.Priority;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
@@ -91,6 +94,7 @@ final class QueryChanges {
             OptionalLong from) {
         if (!draft.definitions.equals(basis))
             throw new Refusal(409, "the views and streams changed meanwhile; try again");
+        List<Query> before = List.copyOf(draft.queries);
         for (Planner.Declaration declaration : declarations) {
             if (declaration instanceof Planner.DeclaredQuery query) declareQuery(draft, query, from);
             else draft.define(declaration);
@@ -100,6 +104,8 @@ final class QueryChanges {
                         .count()
                 > MOST_QUERIES)
             throw new Refusal(422, "a cluster runs " + MOST_QUERIES + " queries at most; drop one first");
+        long firstNewId = before.stream().mapToLong(Query::id).max().orElse(0) + 1;
+        checkCost(draft.queries.stream().filter(query -> query.id() >= firstNewId).toList());
         if (draft.queries.size() > MOST_VERSIONS || size(draft) > MOST_CATALOG_BYTES)
             throw new Refusal(
                     422, "the catalog is full of definitions and of past versions, which go when their windows expire");
@@ -185,6 +191,42 @@ final class QueryChanges {
                     422,
                     "half of the nodes are over " + MOST_MEDIAN_LOAD_PERCENT
                             + "% busy, so another query would make the rest late; add nodes or drop a query");
+    }
+
+    /** One query always gets its chance, since nodes pause what turns out to cost too much. */
+    private void checkCost(List<Query> added) {
+        if (added.size() < 2) return;
+        for (Trio trio : office.state().topology().trios()) {
+            Site site = office.state().topology().site(trio.site());
+            long stages = added.stream().flatMap(query -> query.plan().stages().stream()).filter(stage -> Zones.reads(stage, site)).count();
+            int room = trio.members().stream()
+                    .map(office.view()::report)
+                    .filter(Objects::nonNull)
+                    .mapToInt(NodeReport::roomForSiteStages)
+                    .max()
+                    .orElse(Integer.MAX_VALUE);
+            if (stages > room)
+                throw new Refusal(
+                        422,
+                        "these " + added.size() + " queries would read the rows of " + site.name() + " " + stages
+                                + " times, and its nodes have the time for about " + room
+                                + " more; create fewer at once, drop some, or add nodes");
+        }
+    }
+
+    void setPriority(Call call) {
+        String text = Json.text(call.json(), "priority");
+        Priority priority = Arrays.stream(Priority.values())
+                .filter(known -> known.label().equals(text))
+                .findFirst()
+                .orElseThrow(() -> new Refusal(400, "`priority` must be low, normal or protected"));
+        office.change(
+                call,
+                draft -> {
+                    String name = Call.query(office.state(), call.name()).name();
+                    draft.queries.replaceAll(query -> query.name().equals(name) ? query.with(priority) : query);
+                },
+                () -> call.confirm("The priority of " + call.name() + " is " + text));
     }
 
     private OptionalLong start(Call call) {

@@ -75,7 +75,10 @@ public final class Handovers {
         long from = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow());
         Query successor =
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
-        hold(state, draft, Handover.planned(successor, from, List.of(), draft.version));
+        // A paused version may never reach an end that lies ahead.
+        if (old.pausedBecause() != null && mayCutShort(state, old.name()))
+            hold(state, draft, Handover.urgent(state.chain(old.name()).getFirst(), successor, null, draft.version));
+        else hold(state, draft, Handover.planned(successor, from, List.of(), draft.version));
     }
 
     public void drop(ClusterState state, Draft draft, Query query) {

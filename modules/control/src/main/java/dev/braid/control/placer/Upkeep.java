@@ -91,7 +91,8 @@ final class Upkeep {
 
     /** Whether the gateways need its replicas no more. One that is away fetches the rest from the others. */
     private boolean isDelivered(ClusterState state, Query query) {
-        if (query.stoppedBecause() != null)
+        boolean droppedWhilePaused = query.pausedBecause() != null && query.equals(state.newest(query.name()));
+        if (query.stoppedBecause() != null || droppedWhilePaused)
             return loop.nanos() - endedNanos.computeIfAbsent(query.id(), _ -> loop.nanos()) > Seconds.nanos(5);
         int gateways = 0;
         int safe = 0;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param details sent less often than the rest
  * @param stallMillis how late its timers have run lately, on average
  * @param upMillis how long its process has run, which is as far back as it remembers for certain
+ * @param roomForSiteStages see {@link Replicas#roomForSiteStages}
  */
 public record NodeReport(
         long version,
@@ -36,7 +37,7 @@ public record NodeReport(
         long stallMillis,
         long heapBytes,
         long upMillis,
-        List<Testimony> testimonies) {
+        List<Testimony> testimonies, int roomForSiteStages) {
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}

@@ -44,7 +44,7 @@ final class ReportCodec {
         return out.varint(report.stallMillis())
                 .varint(report.heapBytes())
                 .varint(report.upMillis())
-                .list(report.testimonies(), Testimony::write)
+                .list(report.testimonies(), Testimony::write).varint(report.roomForSiteStages())
                 .toBytes();
     }
 
@@ -66,7 +66,7 @@ final class ReportCodec {
                 in.remaining() > 0 ? in.varint() : 0,
                 in.remaining() > 0 ? in.varint() : ASSUMED_HEAP_BYTES,
                 in.remaining() > 0 ? in.varint() : 0,
-                in.remaining() > 0 ? in.list(Testimony::read) : List.of());
+                in.list(Testimony::read), Fields.readInt(in));
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

@@ -122,7 +122,7 @@ public final class Vitals {
                 Seconds.toMillis(stallNanos),
                 heapBytes,
                 Seconds.toMillis(platform.loop().nanos() - startNanos),
-                witness.testimonies());
+                witness.testimonies(), replicas.roomForSiteStages());
     }
 
     private NodeReport.Details details() {

@@ -16,6 +16,9 @@ public final class Subscription {
     /** A long replay lets the loop's other work in after so many windows. */
     private static final int WINDOWS_PER_TURN = 64;
 
+    /** Further behind than the windows that a node keeps in memory, a subscription is a replay, and waits for turns. */
+    private static final int LIVE_WINDOWS = 16;
+
     private final Subscriptions owner;
     private final Loop loop;
     private final ResultFeed feed;
@@ -55,10 +58,24 @@ public final class Subscription {
     }
 
     void advance() {
+        advance(!isReplay());
+    }
+
+    /** Sends what it has read, or else reads. True if a read is then under way. */
+    boolean takeTurn() {
+        advance(true);
+        return reading;
+    }
+
+    private boolean isReplay() {
+        return next < feed.nextWindow() - LIVE_WINDOWS;
+    }
+
+    private void advance(boolean mayWork) {
         if (cancelled || advancing || !subscriber.ready()) return;
         advancing = true;
         int sent = 0;
-        while (sent < WINDOWS_PER_TURN && subscriber.ready() && fetch()) {
+        while (mayWork && sent < WINDOWS_PER_TURN && subscriber.ready() && fetch(sent == 0 || !isReplay())) {
             ResultWindow window = fetched.remove();
             if (window.window() != next) throw new IllegalStateException("read " + window.window() + " for " + next);
             subscriber.window(window, overdue());
@@ -75,12 +92,13 @@ public final class Subscription {
         }
         boolean blocked = !subscriber.ready();
         if (sent > 0 || statusIsDue()) sendStatusAndFlush();
-        if (sent == WINDOWS_PER_TURN || (blocked && subscriber.ready())) resume();
+        if (isReplay() && !reading && subscriber.ready()) owner.replays.add(this, !fetched.isEmpty());
+        else if (sent == WINDOWS_PER_TURN || (blocked && subscriber.ready())) resume();
     }
 
     /** Whether the next window is at hand. If it must be read, the reply calls {@link #advance()}. */
-    private boolean fetch() {
-        if (fetched.isEmpty() && !reading && !cancelled && next < feed.nextWindow()) {
+    private boolean fetch(boolean mayRead) {
+        if (mayRead && fetched.isEmpty() && !reading && !cancelled && next < feed.nextWindow()) {
             reading = true;
             feed.read(next, this::onRead, () -> end("window " + next + " is no longer kept"));
         }
@@ -90,6 +108,7 @@ public final class Subscription {
     private void onRead(List<ResultWindow> windows) {
         reading = false;
         if (cancelled) return;
+        owner.replays.remove(this);
         fetched.addAll(windows);
         advance();
     }
@@ -97,7 +116,7 @@ public final class Subscription {
     /** The first status waits a little for the first read, which may yet turn the request into a refusal. */
     private boolean statusIsDue() {
         if (loop.nanos() - statusAtNanos >= STATUS_AFTER_NANOS) return true;
-        return toldAnything ? overdue() != toldStale : !reading;
+        return toldAnything ? overdue() != toldStale : !reading && !isReplay();
     }
 
     private void sendStatusAndFlush() {

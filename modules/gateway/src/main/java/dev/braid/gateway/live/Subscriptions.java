@@ -17,6 +17,8 @@ import java.util.WeakHashMap;
 public final class Subscriptions {
     private static final long TICK_MILLIS = Windows.LENGTH_MILLIS / 2;
 
+    final ReplayQueue replays;
+
     private final Loop loop;
 
     /** A feed can't be unwatched, so its entry stays for as long as the feed itself. */
@@ -27,6 +29,7 @@ public final class Subscriptions {
 
     public Subscriptions(Loop loop) {
         this.loop = loop;
+        replays = new ReplayQueue(loop);
     }
 
     /** Where a subscriber begins that names no window. */
@@ -49,6 +52,7 @@ public final class Subscriptions {
     }
 
     void remove(ResultFeed feed, Subscription subscription) {
+        replays.remove(subscription);
         if (all.remove(subscription)) Objects.requireNonNull(byFeed.get(feed)).remove(subscription);
     }
 
@@ -66,6 +70,7 @@ public final class Subscriptions {
         loop.schedule((TICK_MILLIS - Math.floorMod(loop.wallMillis() - 1, TICK_MILLIS)) * 1_000_000, () -> {
             ticking = false;
             for (Subscription subscription : List.copyOf(all)) subscription.tick();
+            replays.wake();
             if (!all.isEmpty() && !ticking) scheduleTick();
         });
     }

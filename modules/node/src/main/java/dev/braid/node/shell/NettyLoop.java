@@ -115,6 +115,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return load;
     }
 
+    @Override
+    public int cores() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
     public void awaitStop() {
         io.terminationFuture().awaitUninterruptibly();
     }

@@ -15,12 +15,15 @@ public final class WorkMeter {
     public record Sample(Map<Long, Long> nanosByQuery, long slowestNanos) {}
 
     final Loop loop;
+    final Runnable afterWork;
     final Map<Thread, QueryCode> underWay = new ConcurrentHashMap<>();
 
     private Map<Long, Long> nanosByQuery = new HashMap<>();
     private long slowestNanos;
 
-    public WorkMeter(Loop loop) {
+    /** {@code afterWork} runs on the loop after each task, however that ended. */
+    public WorkMeter(Loop loop, Runnable afterWork) {
+        this.afterWork = afterWork;
         this.loop = loop;
     }
 

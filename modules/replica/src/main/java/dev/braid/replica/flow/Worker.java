@@ -48,6 +48,7 @@ public final class Worker {
         long askedNanos = loop.nanos();
         loop.offload(live ? priority : Loop.Priority.BACKGROUND, () -> attempt(work), outcome -> {
             if (live && !stopped) meter.noteLive(code.query().id(), outcome.nanos(), loop.nanos() - askedNanos);
+            meter.afterWork.run();
             conclude(outcome, done);
         });
     }

@@ -320,7 +320,6 @@ final class Run implements Input.Listener, TableFetch.Listener {
     }
 
     private void performed(Computation.Result result, boolean finished) {
-        assignment.around.memory().enforce();
         if (closed) return;
         assignment.stateBytes = result.stateBytes();
         if (finished) finished(result);

@@ -26,7 +26,6 @@ final class SiteStage {
     final Track live;
     final Track old;
 
-    private final Surroundings around;
     private final Partition partition;
     private final QueryCode code;
     private final SiteRunners runners;
@@ -46,7 +45,6 @@ final class SiteStage {
             LongConsumer wanted,
             Runnable idle,
             Consumer<Failure> failed) {
-        this.around = around;
         this.partition = partition;
         this.code = code;
         this.idle = idle;
@@ -154,7 +152,6 @@ final class SiteStage {
         }
 
         private void finish() {
-            around.memory().enforce();
             busy = false;
             letGo();
             idle.run();

@@ -1,71 +1,82 @@
 package dev.braid.replica.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.catalog.Partition;
-import dev.braid.operators.QueryLimitException;
-import dev.braid.operators.TooBigException;
+import dev.braid.catalog.Priority;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetTest {
     private static final long MIB = 1 << 20;
 
-    private final MemoryBudget budget = new MemoryBudget(200 * MIB, (_, _) -> {});
+    private final List<String> evicted = new ArrayList<>();
+    private final Map<Long, QueryCode> queries = new HashMap<>();
+    private final MemoryBudget budget = new MemoryBudget(
+            new TestLoop(), 200 * MIB, (partition, bytes, _) -> evicted.add(partition.query() + partition.zone() + " " + bytes / MIB));
 
     @Test
-    void aQueryIsJudgedByAllItsRunnersTogether() {
-        MemoryBudget.Account other = open(1);
-        MemoryBudget.Account first = open(2);
-        MemoryBudget.Account second = open(2);
-        first.accept(30 * MIB);
-        second.accept(30 * MIB);
-        other.accept(45 * MIB);
-        assertThatThrownBy(() -> first.accept(MIB)).hasMessageContaining("holds 60 MiB");
-        assertThatThrownBy(() -> second.accept(MIB)).isInstanceOf(QueryLimitException.class);
+    void aQueryIsJudgedByAllItsRunnersTogetherAndItsLargestPartitionGivesWay() {
+        MemoryBudget.Account large = hold(1, Priority.NORMAL, "a", 35);
+        hold(1, Priority.NORMAL, "b", 25);
+        hold(2, Priority.NORMAL, "a", 45);
+        assertEvicted("1a 35");
+        assertThatThrownBy(() -> large.accept(35 * MIB)).isInstanceOf(MemoryBudget.Abandoned.class);
     }
 
     @Test
-    void onlyTheLargestPartitionOfAQueryGivesWay() {
-        MemoryBudget.Account large = open(1);
-        MemoryBudget.Account small = budget.open(new Partition(1, 0, "ams", 0, 1));
-        large.accept(90 * MIB);
-        small.accept(20 * MIB);
-        assertThatThrownBy(() -> large.accept(91 * MIB)).isInstanceOf(TooBigException.class);
-    }
-
-    @Test
-    void aNewQueryThatDoesNotFitStopsRatherThanALargerOneThatDid() {
-        MemoryBudget.Account established = open(1);
+    void aNewQueryThatDoesNotFitGivesWayRatherThanALargerOneThatDid() {
+        MemoryBudget.Account established = hold(1, Priority.NORMAL, "a", 30);
+        hold(2, Priority.NORMAL, "a", 35);
+        hold(3, Priority.NORMAL, "a", 25);
+        hold(4, Priority.NORMAL, "a", 1);
         established.accept(45 * MIB);
-        open(2).accept(35 * MIB);
-        MemoryBudget.Account tiny = open(4);
-        tiny.accept(MIB);
-        assertThatThrownBy(() -> open(3).accept(25 * MIB)).hasMessageContaining("holds 25 MiB");
-        assertThatCode(() -> established.accept(46 * MIB)).doesNotThrowAnyException();
-        assertThatCode(() -> tiny.accept(2 * MIB)).doesNotThrowAnyException();
+        assertEvicted("3a 25");
     }
 
     @Test
-    void aSecondLargeQueryCannotFillTheHeapWhileTheFirstIsBeingStopped() {
-        open(1).accept(95 * MIB);
-        MemoryBudget.Account second = open(2);
-        second.accept(40 * MIB);
-        assertThatThrownBy(() -> second.accept(60 * MIB)).isInstanceOf(QueryLimitException.class);
+    void manySmallQueriesGiveWayToALargeProtectedOneTheLowestAndNewestFirst() {
+        MemoryBudget.Account main = hold(1, Priority.PROTECTED, "a", 60);
+        hold(2, Priority.LOW, "a", 1);
+        for (int query = 3; query < 42; query++) hold(query, Priority.NORMAL, "a", 1);
+        main.accept(63 * MIB);
+        assertEvicted("2a 1", "41a 1", "40a 1");
+        assertThat(budget.heldBytes()).isEqualTo(100 * MIB);
+    }
+
+    @Test
+    void ofProtectedSlicesThatDoNotFitTogetherTheOneThatIsAheadGivesWay() {
+        hold(1, Priority.PROTECTED, "a", 40).reached(20);
+        hold(2, Priority.PROTECTED, "a", 1).reached(30);
+        MemoryBudget.Account behind = hold(1, Priority.PROTECTED, "b", 50);
+        behind.reached(10);
+        behind.accept(70 * MIB);
+        assertEvicted("1a 40");
     }
 
     @Test
     void aClosedAccountFreesItsShareAndEndsItsWork() {
-        MemoryBudget.Account closed = open(1);
-        closed.accept(90 * MIB);
+        MemoryBudget.Account closed = hold(1, Priority.NORMAL, "a", 90);
         closed.close();
         assertThatThrownBy(() -> closed.accept(95 * MIB)).isInstanceOf(MemoryBudget.Abandoned.class);
-        open(2).accept(80 * MIB);
+        hold(2, Priority.NORMAL, "a", 80);
+        assertEvicted();
         assertThat(budget.heldBytes()).isEqualTo(80 * MIB);
     }
 
-    private MemoryBudget.Account open(long query) {
-        return budget.open(new Partition(query, 1, "europe", 0, 1));
+    private MemoryBudget.Account hold(long query, Priority priority, String zone, long mebibytes) {
+        QueryCode code = queries.computeIfAbsent(query, _ -> TestLoop.code(query, priority));
+        MemoryBudget.Account account = budget.open(new Partition(query, 1, zone, 0, 1), code);
+        account.accept(mebibytes * MIB);
+        return account;
+    }
+
+    private void assertEvicted(String... partitions) {
+        budget.enforce();
+        assertThat(evicted).containsExactly(partitions);
     }
 }

@@ -2,78 +2,55 @@ package dev.braid.replica.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Priority;
+import dev.braid.operators.vector.Limits;
 import dev.braid.platform.Loop;
-import dev.braid.platform.Loop.Priority;
+import dev.braid.replica.Failure;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class WorkerTest {
-    private final List<Priority> lanes = new ArrayList<>();
-    private final List<String> failures = new ArrayList<>();
-    private long nanos;
-    private final Worker worker = new Worker(new SpareLane(new InstantLoop()), failures::add);
+    private final TestLoop loop = new TestLoop();
+    private final List<Failure> failures = new ArrayList<>();
+    private final Worker normal = worker(Priority.NORMAL);
+    private final Worker guarded = worker(Priority.PROTECTED);
 
     @Test
-    void onlyWorkThatHasLatelyBeenCheapRunsInTheLiveLane() {
-        for (int millis : new int[] {5, 900, 900, 900, 900, 5, 5}) {
-            worker.run(true, () -> nanos += millis * 1_000_000L, _ -> worker.endWindow());
-        }
-        assertThat(lanes)
-                .containsExactly(
-                        Priority.QUERY,
-                        Priority.PROTECTED_QUERY,
-                        Priority.PROTECTED_QUERY,
-                        Priority.PROTECTED_QUERY,
-                        Priority.QUERY,
-                        Priority.QUERY,
-                        Priority.PROTECTED_QUERY);
+    void liveWorkRunsAtItsQuerysPriorityAndOnlyAProtectedQueryCatchesUpAsLiveWork() {
+        loop.nanos = 100_000_000_000L;
+        for (long window : new long[] {99, 50})
+            for (Worker worker : List.of(guarded, normal)) worker.run(worker.mayBeLive(window), () -> 0, _ -> {});
+        assertThat(loop.priorities)
+                .containsExactly(Loop.Priority.PROTECTED_QUERY, Loop.Priority.QUERY, Loop.Priority.PROTECTED_QUERY, Loop.Priority.BACKGROUND);
     }
 
     @Test
     void anOperatorsBugFailsItsQueryAndSparesTheNode() {
-        worker.run(true, () -> List.of().getFirst(), _ -> failures.add("done"));
-        assertThat(failures).singleElement().asString().contains("NoSuchElementException");
+        normal.run(true, () -> List.of().getFirst(), _ -> failures.clear());
+        assertThat(failures).singleElement().asString().contains("BROKEN", "NoSuchElementException");
     }
 
-    private final class InstantLoop implements Loop {
-        @Override
-        public <T> void offload(Priority lane, Supplier<T> work, Consumer<T> done) {
-            lanes.add(lane);
-            done.accept(work.get());
-        }
+    @Test
+    void workThatFindsTheHeapFullIsPaused() {
+        normal.run(true, () -> new long[Integer.MAX_VALUE], _ -> failures.clear());
+        assertThat(failures).extracting(Failure::kind).containsExactly(Failure.Kind.SHORT_OF_MEMORY);
+    }
 
-        @Override
-        public long nanos() {
-            return nanos;
-        }
+    @Test
+    void theEnginesFixedLimitsDoNotBindAProtectedQuery() {
+        Supplier<Long> huge = () -> {
+            Limits.checkTable(1L << 30, "a table");
+            return 0L;
+        };
+        guarded.run(true, huge, _ -> {});
+        assertThat(failures).isEmpty();
+        normal.run(true, huge, _ -> {});
+        assertThat(failures).extracting(Failure::kind).containsExactly(Failure.Kind.OVER_LIMIT);
+    }
 
-        @Override
-        public long wallMillis() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public Timer schedule(long delayNanos, Runnable task) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void defer(Runnable task) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public RandomGenerator random() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public double load() {
-            throw new UnsupportedOperationException();
-        }
+    private Worker worker(Priority priority) {
+        return new Worker(new WorkMeter(loop, () -> {}), TestLoop.code(1, priority), failures::add);
     }
 }
