@@ -34,7 +34,8 @@ public record Query(
         List<String> trios,
         List<String> leftOutSites,
         Priority priority,
-        SortedMap<String, Long> inheritedTables, @Nullable String pausedBecause) {
+        SortedMap<String, Long> inheritedTables,
+        @Nullable String pausedBecause) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
     /** Stands for the id of a version that is still to be made. */
@@ -68,7 +69,8 @@ public record Query(
                 trios,
                 leftOutSites,
                 Priority.NORMAL,
-                Collections.emptySortedMap(), null);
+                Collections.emptySortedMap(),
+                null);
     }
 
     /** A query with no past and no end, over every trio that it can need. */
@@ -100,7 +102,9 @@ public record Query(
                 inputFromWindow,
                 trios,
                 leftOutSites,
-                priority, inheritedTables, pausedBecause);
+                priority,
+                inheritedTables,
+                pausedBecause);
     }
 
     /** This version with its end fixed, and nothing held any more. */
@@ -117,7 +121,9 @@ public record Query(
                 inputFromWindow,
                 trios,
                 leftOutSites,
-                priority, inheritedTables, pausedBecause);
+                priority,
+                inheritedTables,
+                pausedBecause);
     }
 
     public Query with(Priority changed, SortedMap<String, Long> tables) {
@@ -133,11 +139,27 @@ public record Query(
                 inputFromWindow,
                 trios,
                 leftOutSites,
-                changed, tables, pausedBecause);
+                changed,
+                tables,
+                pausedBecause);
     }
 
     public Query pausedBecause(@Nullable String reason) {
-        return new Query(id, name, sql, plan, firstWindow, endWindow, stoppedBecause, holdWindow, inputFromWindow, trios, leftOutSites, priority, inheritedTables, reason);
+        return new Query(
+                id,
+                name,
+                sql,
+                plan,
+                firstWindow,
+                endWindow,
+                stoppedBecause,
+                holdWindow,
+                inputFromWindow,
+                trios,
+                leftOutSites,
+                priority,
+                inheritedTables,
+                reason);
     }
 
     public Query with(Priority changed) {
@@ -183,7 +205,8 @@ public record Query(
                 trios,
                 sites,
                 priority,
-                inheritedTables);
+                inheritedTables,
+                pausedBecause);
     }
 
     /** The name of this query's feed for a region, such as {@code anomalies.europe}. */

@@ -2,7 +2,6 @@ package dev.braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.replica.Failure;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -20,6 +19,7 @@ import dev.braid.overlay.Routes;
 import dev.braid.overlay.link.Link;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
+import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.Results;
@@ -125,7 +125,9 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     100,
                     rig.failures.containsKey(self) ? 0 : rig.stateBytes / partition.slices(),
                     Math.max(0, next - 30),
-                    rig.outgrown.test(partition) ? new Failure(Failure.Kind.OVER_LIMIT, "too big") : rig.failures.containsKey(self) ? Failure.broken(rig.failures.get(self)) : null));
+                    rig.outgrown.test(partition)
+                            ? new Failure(Failure.Kind.OVER_LIMIT, "too big")
+                            : rig.failures.containsKey(self) ? Failure.broken(rig.failures.get(self)) : null));
         });
         return reports;
     }

@@ -18,7 +18,8 @@ public record CrashNote(String version, String reason) {
     private static final int MOST_BYTES = 4096;
 
     /** A function may have filled the heap in an earlier call, so one that isn't running is a suspect too. */
-    static @Nullable CrashNote ofFullHeap(Collection<QueryCode> underWay, @Nullable QueryCode largest, List<QueryCode> running) {
+    static @Nullable CrashNote ofFullHeap(
+            Collection<QueryCode> underWay, @Nullable QueryCode largest, List<QueryCode> running) {
         QueryCode suspect = leastImportantCaller(underWay);
         if (suspect == null) suspect = largest;
         if (suspect == null) suspect = leastImportantCaller(running);
@@ -29,7 +30,8 @@ public record CrashNote(String version, String reason) {
     static @Nullable CrashNote ofExit(Map<Thread, QueryCode> underWay) {
         for (Map.Entry<Thread, QueryCode> work : underWay.entrySet())
             for (StackTraceElement frame : work.getKey().getStackTrace())
-                if (frame.getClassName().equals(Runtime.class.getName()) && frame.getMethodName().equals("exit"))
+                if (frame.getClassName().equals(Runtime.class.getName())
+                        && frame.getMethodName().equals("exit"))
                     return of(work.getValue(), "a Java function of it ended a node's process");
         return null;
     }
@@ -38,7 +40,8 @@ public record CrashNote(String version, String reason) {
         if (!disk.exists(FILE)) return null;
         DiskFile file = disk.open(FILE);
         var bytes = new byte[MOST_BYTES];
-        String[] fields = new String(bytes, 0, file.read(0, bytes, 0, bytes.length), StandardCharsets.UTF_8).split(" ", 2);
+        String[] fields =
+                new String(bytes, 0, file.read(0, bytes, 0, bytes.length), StandardCharsets.UTF_8).split(" ", 2);
         file.close();
         return fields.length == 2 ? new CrashNote(fields[0], fields[1]) : null;
     }
@@ -48,7 +51,10 @@ public record CrashNote(String version, String reason) {
     }
 
     private static @Nullable QueryCode leastImportantCaller(Collection<QueryCode> queries) {
-        return queries.stream().filter(QueryCode::callsJava).min(QueryCode.LEAST_IMPORTANT_FIRST).orElse(null);
+        return queries.stream()
+                .filter(QueryCode::callsJava)
+                .min(QueryCode.LEAST_IMPORTANT_FIRST)
+                .orElse(null);
     }
 
     private static CrashNote of(QueryCode code, String reason) {

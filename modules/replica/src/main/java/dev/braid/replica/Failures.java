@@ -1,6 +1,5 @@
 package dev.braid.replica;
 
-import java.util.Objects;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
@@ -14,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
 final class Failures {
     private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
 
-    private static final Failure BUSY = new Failure(Failure.Kind.SHORT_OF_CPU, "more important work needs the processors");
+    private static final Failure BUSY =
+            new Failure(Failure.Kind.SHORT_OF_CPU, "more important work needs the processors");
     private static final long FIRST_BACKOFF_NANOS = 5_000_000_000L;
     private static final long LONGEST_BACKOFF_NANOS = 300_000_000_000L;
 
@@ -52,7 +53,8 @@ final class Failures {
     /** A failure of size costs only the partition, unless it is sure to come again however the stage is sliced. */
     void add(Query query, Partition partition, Failure failure, long heldBytes) {
         Stage stage = query.plan().stages().get(partition.stage());
-        if (failure.kind() == Failure.Kind.OVER_LIMIT && !stage.canBeResliced()) failure = Failure.broken(failure.reason());
+        if (failure.kind() == Failure.Kind.OVER_LIMIT && !stage.canBeResliced())
+            failure = Failure.broken(failure.reason());
         var entry = new Entry(query, partition, failure, heldBytes, loop.wallMillis());
         if (!failure.isOfSize()) {
             LOG.error("The query {} stops: {}", query.name(), failure.reason());
@@ -70,7 +72,9 @@ final class Failures {
     /** Takes the queries that are now paused for want of CPU. */
     void shed(List<Query> queries) {
         int before = shed.size();
-        shed.values().removeIf(entry -> queries.stream().noneMatch(query -> query.id() == entry.query().id()));
+        shed.values()
+                .removeIf(entry -> queries.stream()
+                        .noneMatch(query -> query.id() == entry.query().id()));
         for (Query query : queries)
             shed.computeIfAbsent(query.id(), _ -> new Entry(query, query.finalPartition(), BUSY, 0, loop.wallMillis()));
         if (shed.size() != before) LOG.warn("{} queries are paused, since {}", shed.size(), BUSY.reason());
@@ -83,7 +87,8 @@ final class Failures {
         for (Map.Entry<Partition, Backoff> backoff : List.copyOf(backoffs.entrySet())) {
             long waited = loop.nanos() - backoff.getValue().sinceNanos();
             Entry entry = evicted.get(backoff.getKey());
-            if (entry == null && waited > (BACKOFFS_WITHOUT_ROOM + 1) * LONGEST_BACKOFF_NANOS) backoffs.remove(backoff.getKey());
+            if (entry == null && waited > (BACKOFFS_WITHOUT_ROOM + 1) * LONGEST_BACKOFF_NANOS)
+                backoffs.remove(backoff.getKey());
             if (entry == null) continue;
             boolean fits = entry.query().priority() == Priority.PROTECTED || entry.heldBytes() / 4 * 5 <= room;
             if (waited < backoff.getValue().nanos() * (fits ? 1 : BACKOFFS_WITHOUT_ROOM)) continue;
@@ -96,7 +101,8 @@ final class Failures {
 
     @Nullable
     Failure of(Partition partition) {
-        Entry entry = stopped.getOrDefault(partition.query(), evicted.getOrDefault(partition, shed.get(partition.query())));
+        Entry entry =
+                stopped.getOrDefault(partition.query(), evicted.getOrDefault(partition, shed.get(partition.query())));
         return entry == null ? null : entry.failure();
     }
 
@@ -106,7 +112,9 @@ final class Failures {
         evicted.values().removeIf(entry -> {
             Partition partition = entry.partition();
             Query query = now.query(partition.query());
-            if (query == null || !now.isPlaced(query.id()) || query.priority() != entry.query().priority()) return true;
+            if (query == null
+                    || !now.isPlaced(query.id())
+                    || query.priority() != entry.query().priority()) return true;
             return !now.isSitePartition(query, partition)
                     && (!now.isHere(partition) || (now.isServed(partition) && !before.isServed(partition)));
         });
@@ -132,7 +140,8 @@ final class Failures {
         for (Entry entry : stopped.values())
             warnings.add(new Warning(
                     "query-stopped",
-                    "the query " + entry.query().name() + " stopped on " + self + ": " + entry.failure().reason(),
+                    "the query " + entry.query().name() + " stopped on " + self + ": "
+                            + entry.failure().reason(),
                     entry.sinceMillis(),
                     "that query gives no more windows",
                     "remove the cause, then replace the query"));
@@ -143,7 +152,8 @@ final class Failures {
     private void addPauses(Collection<Entry> entries, String advice, List<Warning> warnings) {
         if (entries.isEmpty()) return;
         Entry first = entries.iterator().next();
-        List<String> names = entries.stream().map(entry -> entry.query().name()).distinct().toList();
+        List<String> names =
+                entries.stream().map(entry -> entry.query().name()).distinct().toList();
         String named = names.stream().limit(MOST_NAMED).collect(Collectors.joining(", "))
                 + (names.size() > MOST_NAMED ? " and " + (names.size() - MOST_NAMED) + " more" : "");
         warnings.add(new Warning(
@@ -155,7 +165,11 @@ final class Failures {
     }
 
     private List<String> pausedNames() {
-        return all().stream().filter(entry -> entry.failure().isPause()).map(entry -> entry.query().name()).distinct().toList();
+        return all().stream()
+                .filter(entry -> entry.failure().isPause())
+                .map(entry -> entry.query().name())
+                .distinct()
+                .toList();
     }
 
     private List<Entry> all() {

@@ -1,7 +1,5 @@
 package dev.braid.replica;
 
-import dev.braid.replica.flow.LoadShedder;
-import dev.braid.replica.flow.WorkMeter;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -19,9 +17,11 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.LoadShedder;
 import dev.braid.replica.flow.MemoryBudget;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.flow.WorkMeter;
 import dev.braid.replica.stage.InputBudget;
 import dev.braid.replica.stage.SiteStages;
 import dev.braid.replica.stage.StageReplica;
@@ -94,11 +94,21 @@ public final class ReplicaHost implements Replicas {
         failures = new Failures(platform.loop(), self);
         var inquiry = new Inquiry(platform.loop(), messenger, Messenger.Channel.REPLICA);
         var memory = new MemoryBudget(
-                platform.loop(), heapBytes, (partition, bytes, reason) -> giveUp(partition, new Failure(Failure.Kind.SHORT_OF_MEMORY, reason), bytes));
+                platform.loop(),
+                heapBytes,
+                (partition, bytes, reason) ->
+                        giveUp(partition, new Failure(Failure.Kind.SHORT_OF_MEMORY, reason), bytes));
         shedder = new LoadShedder(platform.loop());
         crashNote = CrashNote.read(platform.disk());
         around = new Surroundings(
-                platform, self, messenger, streams, inquiry, new WorkMeter(platform.loop(), memory::enforce), new InputBudget(), memory);
+                platform,
+                self,
+                messenger,
+                streams,
+                inquiry,
+                new WorkMeter(platform.loop(), memory::enforce),
+                new InputBudget(),
+                memory);
         tables = new TableHost(
                 platform,
                 self,
@@ -110,7 +120,11 @@ public final class ReplicaHost implements Replicas {
         streams.serve(this::open);
         platform.metrics().gauge("braid_replicas", "Stage replicas on this node", replicas::size);
         platform.metrics().gauge("braid_query_memory_bytes", "What all queries hold on this node", memory::heldBytes);
-        platform.metrics().gauge("braid_queries_paused", "Queries of which this node has paused some work", failures::pausedQueries);
+        platform.metrics()
+                .gauge(
+                        "braid_queries_paused",
+                        "Queries of which this node has paused some work",
+                        failures::pausedQueries);
     }
 
     public void catalog(Catalog catalog) {
@@ -119,7 +133,10 @@ public final class ReplicaHost implements Replicas {
         if (before != null) failures.follow(before, dataflow);
         Dataflow flow = dataflow;
         code.keySet().removeIf(id -> !(flow.query(id) instanceof Query query && TableHost.keeps(flow, query)));
-        runningCode = catalog.queries().stream().filter(query -> running(query.id())).map(this::codeOf).toList();
+        runningCode = catalog.queries().stream()
+                .filter(query -> running(query.id()))
+                .map(this::codeOf)
+                .toList();
         shedder.forgetAllBut(runningCode);
         followShedder();
         heedCrashNote();
@@ -135,7 +152,7 @@ public final class ReplicaHost implements Replicas {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
         failures.addReports(retired, reports);
-        
+
         return reports;
     }
 
@@ -150,15 +167,20 @@ public final class ReplicaHost implements Replicas {
     /** A new stage is taken to cost what the median one does here, since most of that is reading the site's rows. */
     @Override
     public int roomForSiteStages() {
-        long[] nanos = trios.values().stream().flatMapToLong(SiteStages::nanosPerWindow).sorted().toArray();
+        long[] nanos = trios.values().stream()
+                .flatMapToLong(SiteStages::nanosPerWindow)
+                .sorted()
+                .toArray();
         if (nanos.length == 0) return Integer.MAX_VALUE;
-        double spareCores = Math.max(0, FULL_LOAD - platform.loop().load()) * platform.loop().cores();
+        double spareCores = Math.max(0, FULL_LOAD - platform.loop().load())
+                * platform.loop().cores();
         return (int) (spareCores * 1e9 / (QUERY_PER_SITE_STAGE * (double) nanos[nanos.length / 2]));
     }
 
     @Override
     public @Nullable CrashNote blameForFullHeap() {
-        return CrashNote.ofFullHeap(around.meter().underWay().values(), around.memory().largestUnprotected(), runningCode);
+        return CrashNote.ofFullHeap(
+                around.meter().underWay().values(), around.memory().largestUnprotected(), runningCode);
     }
 
     @Override
@@ -189,7 +211,9 @@ public final class ReplicaHost implements Replicas {
         var kept = new HashSet<String>();
         if (flow.catalog().topology().contains(self))
             for (Replica replica : flow.catalog().replicas()) {
-                Query query = replica.node().equals(self) ? flow.query(replica.partition().query()) : null;
+                Query query = replica.node().equals(self)
+                        ? flow.query(replica.partition().query())
+                        : null;
                 if (query == null) continue;
                 // A paused replica goes on from its files.
                 kept.add(StageReplica.directory(query, replica.partition()));
@@ -216,12 +240,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private StageReplica start(Dataflow flow, Query query, Partition partition) {
-        var replica = new StageReplica(
-                around,
-                flow,
-                partition,
-                codeOf(query),
-                failure -> giveUp(partition, failure));
+        var replica = new StageReplica(around, flow, partition, codeOf(query), failure -> giveUp(partition, failure));
         replicas.put(partition, replica);
         return replica;
     }
@@ -234,7 +253,8 @@ public final class ReplicaHost implements Replicas {
 
     /** One wake-up a second serves all the replicas that are on time. */
     private void beat() {
-        boolean changed = failures.retry(around.memory().limitBytes() - around.memory().heldBytes());
+        boolean changed =
+                failures.retry(around.memory().limitBytes() - around.memory().heldBytes());
         if (shedder.review(around.meter().takeSample(), runningCode)) {
             followShedder();
             changed = true;
@@ -298,7 +318,9 @@ public final class ReplicaHost implements Replicas {
         StageReplica replica = replicas.get(message.partition());
         if (replica != null) replica.receive(from, message);
         else if (message instanceof Message.StandIn) standIn(message.partition());
-        else if (message instanceof Message.Ask ask && failures.of(ask.partition()) instanceof Failure failure && failure.isPause()) {
+        else if (message instanceof Message.Ask ask
+                && failures.of(ask.partition()) instanceof Failure failure
+                && failure.isPause()) {
             // Silence would have a stand-in called, which would only bring the same work to another node.
             var status = new Message.Status(ask.partition(), 0, false, Message.Status.NO_SNAPSHOT, List.of());
             around.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());

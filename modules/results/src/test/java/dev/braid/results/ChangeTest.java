@@ -2,23 +2,23 @@ package dev.braid.results;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.replica.flow.Dataflow;
-import dev.braid.replica.Replicas;
-import dev.braid.replica.Failure;
-import dev.braid.replica.CrashNote;
-import java.util.Map;
-import java.util.Arrays;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.platform.Warning;
+import dev.braid.replica.CrashNote;
+import dev.braid.replica.Failure;
+import dev.braid.replica.Replicas;
+import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -196,7 +196,8 @@ class ChangeTest {
         rig.run(10);
         assertThat(rig.on("a1-1").replicas().reports())
                 .filteredOn(report -> report.failure() != null)
-                .extracting(report -> report.partition().query() + " " + report.failure().reason())
+                .extracting(report ->
+                        report.partition().query() + " " + report.failure().reason())
                 .containsExactly("2 too many groups");
         assertThat(rig.on("a1-1").replicas().warnings())
                 .extracting(Warning::code)
@@ -215,7 +216,8 @@ class ChangeTest {
         rig.run(10);
         assertThat(rig.on("a1-1").replicas().reports())
                 .filteredOn(report -> report.failure() != null)
-                .extracting(report -> report.partition().query() + " " + report.failure().reason())
+                .extracting(report ->
+                        report.partition().query() + " " + report.failure().reason())
                 .containsOnly("2 one of its stages needs over 160 MiB, and the node has 192 MiB for all its queries");
         assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(250);
     }
@@ -226,7 +228,9 @@ class ChangeTest {
         rig.run(10);
         rig.knobs.values().forEach(knobs -> Arrays.fill(knobs.heapBytesBySalt, 100 << 20));
         rig.run(30);
-        assertThat(rig.on("a1-1").replicas().warnings()).extracting(Warning::code).containsExactly("query-paused");
+        assertThat(rig.on("a1-1").replicas().warnings())
+                .extracting(Warning::code)
+                .containsExactly("query-paused");
         assertThat(rig.on("a1-1").results().feed("greedy").nextWindow()).isLessThan(rig.now() - 25);
         assertThat(rig.on("a1-1").results().feed("q").nextWindow()).isGreaterThan(rig.now() - 2);
         rig.knobs.values().forEach(knobs -> knobs.heapBytesBySalt[0] = 1 << 20);

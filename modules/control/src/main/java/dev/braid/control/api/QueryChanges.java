@@ -1,12 +1,11 @@
 package dev.braid.control.api;
 
-import java.util.Arrays;
-import dev.braid.cluster.Site;
-import dev.braid.catalog.Priority;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.report.NodeReport;
@@ -18,6 +17,7 @@ import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -105,7 +105,8 @@ final class QueryChanges {
                 > MOST_QUERIES)
             throw new Refusal(422, "a cluster runs " + MOST_QUERIES + " queries at most; drop one first");
         long firstNewId = before.stream().mapToLong(Query::id).max().orElse(0) + 1;
-        checkCost(draft.queries.stream().filter(query -> query.id() >= firstNewId).toList());
+        checkCost(
+                draft.queries.stream().filter(query -> query.id() >= firstNewId).toList());
         if (draft.queries.size() > MOST_VERSIONS || size(draft) > MOST_CATALOG_BYTES)
             throw new Refusal(
                     422, "the catalog is full of definitions and of past versions, which go when their windows expire");
@@ -198,7 +199,10 @@ final class QueryChanges {
         if (added.size() < 2) return;
         for (Trio trio : office.state().topology().trios()) {
             Site site = office.state().topology().site(trio.site());
-            long stages = added.stream().flatMap(query -> query.plan().stages().stream()).filter(stage -> Zones.reads(stage, site)).count();
+            long stages = added.stream()
+                    .flatMap(query -> query.plan().stages().stream())
+                    .filter(stage -> Zones.reads(Query.NEXT_ID, stage, site))
+                    .count();
             int room = trio.members().stream()
                     .map(office.view()::report)
                     .filter(Objects::nonNull)

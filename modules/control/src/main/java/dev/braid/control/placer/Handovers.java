@@ -1,6 +1,5 @@
 package dev.braid.control.placer;
 
-import dev.braid.replica.Failure;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.Node;
@@ -15,6 +14,7 @@ import dev.braid.control.state.Draft;
 import dev.braid.control.state.Handover;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
@@ -76,8 +76,9 @@ public final class Handovers {
         Query successor =
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
         // A paused version may never reach an end that lies ahead.
-        if (old.pausedBecause() != null && mayCutShort(state, old.name()))
-            hold(state, draft, Handover.urgent(state.chain(old.name()).getFirst(), successor, null, draft.version));
+        var atOnce = Handover.urgent(state.chain(old.name()).getFirst(), successor, null, draft.version);
+        if (old.pausedBecause() != null && obstacle(state, old.name(), atOnce.silentSites(), false) == null)
+            hold(state, draft, atOnce);
         else hold(state, draft, Handover.planned(successor, from, List.of(), draft.version));
     }
 

@@ -1,7 +1,7 @@
 package dev.braid.control.placer;
 
-import dev.braid.catalog.Priority;
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.control.post.Seconds;
@@ -115,8 +115,9 @@ final class Heat {
 
     private void noteNewQueries(ClusterState state) {
         for (Query query : state.catalog().queries())
-            if (query.id() >= knownBeforeId && query.priority() != Priority.PROTECTED && query.inputFromWindow() == query.firstWindow())
-                createdNanos.put(query.id(), loop.nanos());
+            if (query.id() >= knownBeforeId
+                    && query.priority() != Priority.PROTECTED
+                    && query.inputFromWindow() == query.firstWindow()) createdNanos.put(query.id(), loop.nanos());
         knownBeforeId = state.nextQueryId();
         createdNanos.values().removeIf(nanos -> loop.nanos() - nanos > PROBATION_NANOS);
     }

@@ -48,8 +48,11 @@ final class Pauses {
             if (index < 0) continue;
             long behind = query.stoppedBecause() == null ? windowsBehind(state, query) : 0;
             boolean paused = behind > Progress.ON_TIME_WINDOWS && reportedNanos.containsKey(query.id());
-            if (paused != (query.pausedBecause() != null)) draft.queries.set(index, query.pausedBecause(paused ? reason : null));
-            else if (reason != null && query.priority() != Priority.PROTECTED && behind > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows))
+            if (paused != (query.pausedBecause() != null))
+                draft.queries.set(index, query.pausedBecause(paused ? reason : null));
+            else if (reason != null
+                    && query.priority() != Priority.PROTECTED
+                    && behind > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows))
                 handovers.stop(state, draft, query.id(), "it was paused for too long, since " + reason);
         }
     }

@@ -1,8 +1,7 @@
 package dev.braid.control.placer;
 
-import dev.braid.catalog.Priority;
-import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
@@ -15,6 +14,7 @@ import dev.braid.control.state.Copy;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Move;
 import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -81,7 +81,8 @@ final class Rescues {
             if (query == null || hastenSplit(state, draft, partition)) continue;
             int slices = Math.min(mostSlices(state, query, replica, report), SPLIT_FACTOR * partition.slices());
             if (slices <= partition.slices()) {
-                if (!failure.isPause() && query.priority() != Priority.PROTECTED) handovers.stop(state, draft, query.id(), reason);
+                if (!failure.isPause() && query.priority() != Priority.PROTECTED)
+                    handovers.stop(state, draft, query.id(), reason);
             } else if (needs.stream().noneMatch(need -> Draft.sameZone(need.partition(), partition)))
                 needs.add(new Need(query, partition, slices, reason));
         }
@@ -115,7 +116,8 @@ final class Rescues {
 
     /** More slices than the nodes can hold at once take turns, which is slow, but gets a protected query through. */
     private int mostSlices(ClusterState state, Query query, Replica replica, Replicas.Report report) {
-        if (!query.plan().stages().get(replica.partition().stage()).canBeResliced() || heat.isOnProbation(query.id())) return 1;
+        if (!query.plan().stages().get(replica.partition().stage()).canBeResliced() || heat.isOnProbation(query.id()))
+            return 1;
         NodeReport node = view.report(replica.node());
         boolean fillsItsNode = node != null && report.stateBytes() > node.heapBytes() / 3;
         return query.priority() == Priority.PROTECTED && fillsItsNode ? Heat.MOST_SLICES : Heat.mostSlices(state);

@@ -124,7 +124,9 @@ final class Upkeep {
         for (Replica replica : state.catalog().replicas()) {
             Replicas.Report report = view.report(Copy.of(replica));
             // Any other replica needs only what the results that are not yet safe look back on.
-            if (report == null && state.findQuery(replica.partition().query()) instanceof Query query && query.hasUnboundedHistory()) return;
+            if (report == null
+                    && state.findQuery(replica.partition().query()) instanceof Query query
+                    && query.hasUnboundedHistory()) return;
             if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
         }
         long lookBack = 0;

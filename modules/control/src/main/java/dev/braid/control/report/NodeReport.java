@@ -37,7 +37,8 @@ public record NodeReport(
         long stallMillis,
         long heapBytes,
         long upMillis,
-        List<Testimony> testimonies, int roomForSiteStages) {
+        List<Testimony> testimonies,
+        int roomForSiteStages) {
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}

@@ -1,15 +1,14 @@
 package dev.braid.control.report;
 
-import dev.braid.replica.Failure;
 import dev.braid.control.state.Fields;
 import dev.braid.control.witness.Testimony;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Warning;
+import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -44,7 +43,8 @@ final class ReportCodec {
         return out.varint(report.stallMillis())
                 .varint(report.heapBytes())
                 .varint(report.upMillis())
-                .list(report.testimonies(), Testimony::write).varint(report.roomForSiteStages())
+                .list(report.testimonies(), Testimony::write)
+                .varint(report.roomForSiteStages())
                 .toBytes();
     }
 
@@ -66,7 +66,8 @@ final class ReportCodec {
                 in.remaining() > 0 ? in.varint() : 0,
                 in.remaining() > 0 ? in.varint() : ASSUMED_HEAP_BYTES,
                 in.remaining() > 0 ? in.varint() : 0,
-                in.list(Testimony::read), Fields.readInt(in));
+                in.list(Testimony::read),
+                Fields.readInt(in));
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {
@@ -79,7 +80,10 @@ final class ReportCodec {
                 .varint(report.inputBytesPerWindow())
                 .varint(report.outputBytesPerWindow());
         out.varint(report.stateBytes()).varint(report.safeBeforeWindow());
-        Fields.writeOptional(out, report.failure(), (_, failure) -> out.varint(failure.kind().ordinal()).text(failure.reason()));
+        Fields.writeOptional(
+                out,
+                report.failure(),
+                (_, failure) -> out.varint(failure.kind().ordinal()).text(failure.reason()));
     }
 
     private static Replicas.Report readReplica(WireReader in) {

@@ -122,7 +122,8 @@ public final class Vitals {
                 Seconds.toMillis(stallNanos),
                 heapBytes,
                 Seconds.toMillis(platform.loop().nanos() - startNanos),
-                witness.testimonies(), replicas.roomForSiteStages());
+                witness.testimonies(),
+                replicas.roomForSiteStages());
     }
 
     private NodeReport.Details details() {

@@ -117,7 +117,8 @@ sealed class Tally extends Accumulator permits ExactSum {
     @Override
     final long extraBytes() {
         long held = entries.bytes() + (long) Long.BYTES * weights.length + (long) Integer.BYTES * nexts.length;
-        // A fetch lists a chunk of groups' entries, and copies them twice to sort them. With few groups that is all of them.
+        // A fetch lists a chunk of groups' entries, and copies them twice to sort them. With few groups that is all of
+        // them.
         return held + 2 * held * Chunk.ROWS / Math.max(Chunk.ROWS, firsts.length);
     }
 

@@ -1,7 +1,7 @@
 package dev.braid.operators.vector;
 
-import java.util.function.Supplier;
 import dev.braid.operators.TooBigException;
+import java.util.function.Supplier;
 
 /**
  * What one operator may use. The measures depend on the rows alone, never on their order or on a machine, so that every
@@ -34,7 +34,8 @@ public final class Limits {
     }
 
     public static void checkTable(long weight, String what) {
-        if (weight > TABLE_BYTES && !LIFTED.isBound()) throw tooBig(what, TABLE_BYTES, "Filter earlier, or use fewer keys or columns.");
+        if (weight > TABLE_BYTES && !LIFTED.isBound())
+            throw tooBig(what, TABLE_BYTES, "Filter earlier, or use fewer keys or columns.");
     }
 
     public static void checkHistory(long weight) {

@@ -52,7 +52,8 @@ public final class LoadShedder {
         slowSeconds = overloaded ? slowSeconds + 1 : 0;
         calmSeconds = sample.slowestNanos() > SLOW_NANOS / 2 && loop.load() >= ROOMY_LOAD ? 0 : calmSeconds + 1;
         if (slowSeconds >= SLOW_SECONDS) return pauseHalf(sample, running);
-        if (paused.isEmpty() || calmSeconds < (loop.load() < ROOMY_LOAD ? CALM_SECONDS : LONG_CALM_SECONDS)) return false;
+        if (paused.isEmpty() || calmSeconds < (loop.load() < ROOMY_LOAD ? CALM_SECONDS : LONG_CALM_SECONDS))
+            return false;
         paused.sort(QueryCode.LEAST_IMPORTANT_FIRST);
         for (int left = stride; left > 0 && !paused.isEmpty(); left--) paused.removeLast();
         stride = loop.load() < ROOMY_LOAD && !paused.isEmpty() ? 2 * stride : 1;

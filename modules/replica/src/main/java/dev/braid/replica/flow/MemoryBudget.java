@@ -61,12 +61,16 @@ public final class MemoryBudget {
     }
 
     public synchronized long heldBy(Partition partition) {
-        return accounts.stream().filter(account -> account.partition.equals(partition)).mapToLong(account -> account.bytes).sum();
+        return accounts.stream()
+                .filter(account -> account.partition.equals(partition))
+                .mapToLong(account -> account.bytes)
+                .sum();
     }
 
     /** The query that holds most among those that are not protected, if that is a good part of the room. */
     public synchronized @Nullable QueryCode largestUnprotected() {
-        List<Account> unprotected = accounts.stream().filter(account -> !account.code.isProtected()).toList();
+        List<Account> unprotected =
+                accounts.stream().filter(account -> !account.code.isProtected()).toList();
         Map<QueryCode, Long> held = byQuery(unprotected);
         return unprotected.stream()
                 .map(account -> account.code)
@@ -95,13 +99,19 @@ public final class MemoryBudget {
     }
 
     private Account victim() {
-        List<Account> holders = accounts.stream().filter(account -> account.bytes > 0).toList();
-        Priority lowest = Collections.min(holders, Comparator.comparing(Account::priority)).priority();
-        List<Account> candidates = holders.stream().filter(account -> account.priority().compareTo(lowest) <= 0).toList();
+        List<Account> holders =
+                accounts.stream().filter(account -> account.bytes > 0).toList();
+        Priority lowest = Collections.min(holders, Comparator.comparing(Account::priority))
+                .priority();
+        List<Account> candidates = holders.stream()
+                .filter(account -> account.priority().compareTo(lowest) <= 0)
+                .toList();
         if (lowest == Priority.PROTECTED) return furthestAhead(candidates);
         QueryCode culprit = culprit(candidates);
         return Collections.max(
-                candidates.stream().filter(account -> account.code.equals(culprit)).toList(),
+                candidates.stream()
+                        .filter(account -> account.code.equals(culprit))
+                        .toList(),
                 Comparator.comparingLong(account -> account.bytes));
     }
 
@@ -111,14 +121,20 @@ public final class MemoryBudget {
         long most = Collections.max(held.values());
         long least = most > limitBytes / 2 ? most : most / 4;
         return Collections.min(
-                held.keySet().stream().filter(code -> held.getOrDefault(code, 0L) >= least).toList(), QueryCode.LEAST_IMPORTANT_FIRST);
+                held.keySet().stream()
+                        .filter(code -> held.getOrDefault(code, 0L) >= least)
+                        .toList(),
+                QueryCode.LEAST_IMPORTANT_FIRST);
     }
 
     /** Large protected partitions that don't fit together take turns. The one that is furthest behind always gets on. */
     private static Account furthestAhead(List<Account> candidates) {
-        long most = candidates.stream().mapToLong(account -> account.bytes).max().orElseThrow();
+        long most =
+                candidates.stream().mapToLong(account -> account.bytes).max().orElseThrow();
         return Collections.max(
-                candidates.reversed().stream().filter(account -> account.bytes >= most / 4).toList(),
+                candidates.reversed().stream()
+                        .filter(account -> account.bytes >= most / 4)
+                        .toList(),
                 Comparator.comparingLong(account -> account.window));
     }
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** What all the work of one version on this node shares. Its plan is compiled when a worker thread first needs it. */
 public final class QueryCode {
     /** The order in which queries give way: by priority, and then the newest, since the others did fit without it. */
-    public static final Comparator<QueryCode> LEAST_IMPORTANT_FIRST = Comparator.comparing((QueryCode code) -> code.query.priority())
+    public static final Comparator<QueryCode> LEAST_IMPORTANT_FIRST = Comparator.comparing(
+                    (QueryCode code) -> code.query.priority())
             .thenComparingLong(code -> -code.query.inputFromWindow())
             .thenComparingLong(code -> -code.query.id());
 
@@ -29,7 +30,8 @@ public final class QueryCode {
         this.query = query;
         this.compiler = compiler;
         callsJava = query.plan().stages().stream()
-                .anyMatch(stage -> new String(stage.program(), StandardCharsets.ISO_8859_1).contains(Expr.UserCall.class.getSimpleName()));
+                .anyMatch(stage -> new String(stage.program(), StandardCharsets.ISO_8859_1)
+                        .contains(Expr.UserCall.class.getSimpleName()));
     }
 
     /** As the newest catalog has it. Any thread may ask. */

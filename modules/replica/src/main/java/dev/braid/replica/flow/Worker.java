@@ -85,7 +85,8 @@ public final class Worker {
         else if (!(error instanceof MemoryBudget.Abandoned)) failed.accept(failureOf(error));
     }
 
-    // An operator's bug or appetite would strike every replica alike, so stopping the node would take all queries with it.
+    // An operator's bug or appetite would strike every replica alike, so stopping the node would take all queries with
+    // it.
     private <T> Outcome<T> attempt(Supplier<T> work) {
         if (stopped) return new Outcome<>(null, null, 0);
         long start = loop.nanos();
@@ -105,7 +106,8 @@ public final class Worker {
         return switch (error) {
             case TooBigException _ -> new Failure(Failure.Kind.OVER_LIMIT, message);
             case QueryLimitException _ -> Failure.broken(message);
-            case OutOfMemoryError _ -> new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
+            case OutOfMemoryError _ ->
+                new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
             default -> {
                 LOG.error("An operator failed", error);
                 yield Failure.broken("an operator failed: " + error);

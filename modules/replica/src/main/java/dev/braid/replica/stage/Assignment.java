@@ -1,11 +1,11 @@
 package dev.braid.replica.stage;
 
-import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
+import dev.braid.replica.Failure;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
@@ -36,7 +36,7 @@ final class Assignment {
             Partition partition,
             QueryCode code,
             LongConsumer wanted,
-Consumer<Failure> failed) {
+            Consumer<Failure> failed) {
         this.around = around;
         this.dataflow = dataflow;
         this.partition = partition;

@@ -57,6 +57,7 @@ final class Run implements Input.Listener, TableFetch.Listener {
     private long completeNanos;
     private long windowBytes;
     private boolean advanceOwed;
+    private boolean settled;
     private boolean busy;
     private boolean finishing;
     private boolean closed;
@@ -109,6 +110,11 @@ final class Run implements Input.Listener, TableFetch.Listener {
     /** Whether the frame of {@link #next()} is being made. */
     boolean finishing() {
         return finishing;
+    }
+
+    /** Whether it has finished a window at the pace of one that is on time. */
+    boolean settled() {
+        return settled;
     }
 
     boolean right() {
@@ -302,7 +308,10 @@ final class Run implements Input.Listener, TableFetch.Listener {
         boolean finish = step.ending() != Computation.Ending.STAY_OPEN;
         busy = true;
         finishing = step.ending() == Computation.Ending.FINISH;
-        assignment.worker.run(pace.urgent() && assignment.worker.mayBeLive(gives()), () -> computation.perform(step), result -> performed(result, finish));
+        assignment.worker.run(
+                pace.urgent() && assignment.worker.mayBeLive(gives()),
+                () -> computation.perform(step),
+                result -> performed(result, finish));
     }
 
     private List<Computation.Delivery> takeReady() {
@@ -339,6 +348,7 @@ final class Run implements Input.Listener, TableFetch.Listener {
             throw new IllegalStateException("finished " + frame.window() + ", not " + next);
 
         next++;
+        settled = pace == Pace.STEADY;
         memory.reached(gives());
         finishing = false;
         advanceOwed = true;

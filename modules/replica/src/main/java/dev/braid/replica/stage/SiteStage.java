@@ -1,12 +1,12 @@
 package dev.braid.replica.stage;
 
-import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.ingest.SealedLog;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.replica.Coverage;
+import dev.braid.replica.Failure;
 import dev.braid.replica.flow.Envelope;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;

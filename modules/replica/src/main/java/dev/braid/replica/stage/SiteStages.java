@@ -1,24 +1,24 @@
 package dev.braid.replica.stage;
 
-import java.util.stream.LongStream;
-import java.util.function.IntConsumer;
-import java.util.SequencedMap;
-import java.util.EnumMap;
-import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.ingest.SealedLog;
 import dev.braid.overlay.FrameStreams;
+import dev.braid.replica.Failure;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +129,8 @@ public final class SiteStages {
         });
         // Work that nobody waits for takes turns, or one stage's long rebuild would hold up every other's catch-up.
         if (demand == Demand.NOBODY) readers.forEach(stages::putLast);
-        List<SiteStage.Track> tracks = readers.values().stream().map(stage -> stage.old).toList();
+        List<SiteStage.Track> tracks =
+                readers.values().stream().map(stage -> stage.old).toList();
         start(read, tracks, demand != Demand.NOBODY, change -> heldWindows.merge(demand, change, Integer::sum));
         return true;
     }

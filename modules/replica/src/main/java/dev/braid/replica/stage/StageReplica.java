@@ -1,6 +1,5 @@
 package dev.braid.replica.stage;
 
-import dev.braid.replica.Failure;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -10,6 +9,7 @@ import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
+import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.QueryCode;
@@ -69,11 +69,7 @@ public final class StageReplica {
     private boolean closed;
 
     public StageReplica(
-            Surroundings around,
-            Dataflow dataflow,
-            Partition partition,
-            QueryCode code,
-            Consumer<Failure> givenUp) {
+            Surroundings around, Dataflow dataflow, Partition partition, QueryCode code, Consumer<Failure> givenUp) {
         failed = reason -> givenUp.accept(Failure.broken(reason));
         loop = around.loop();
         producedMillis = loop.wallMillis();
@@ -192,7 +188,8 @@ public final class StageReplica {
     /** Consumers take up to two windows to notice that a replica has restarted, and until then its twin is alone. */
     private boolean isProven(Run live) {
         boolean idle = live.next() > assignment.around.liveEdge() || live.next() >= assignment.limit();
-        return idle || (digests.size() >= PROVING_WINDOWS && loop.nanos() - startNanos >= PROVING_NANOS);
+        return idle
+                || (live.settled() && digests.size() >= PROVING_WINDOWS && loop.nanos() - startNanos >= PROVING_NANOS);
     }
 
     private void wanted(long window) {

@@ -1,12 +1,12 @@
 package dev.braid.replica.stage;
 
-import dev.braid.replica.flow.WorkMeter;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.MemoryBudget;
+import dev.braid.replica.flow.WorkMeter;
 import dev.braid.replica.talk.Inquiry;
 import dev.braid.replica.talk.Message;
 import dev.braid.wire.Windows;

@@ -142,7 +142,8 @@ final class TrioTable {
 
     private void checkpoint(long base, long window) {
         writer = checkpoints.write(window);
-        compaction = new Compaction(source, checkpoints, log, newWorker(this::endWriting), base, window, false, this::endWriting);
+        compaction = new Compaction(
+                source, checkpoints, log, newWorker(this::endWriting), base, window, false, this::endWriting);
         for (int part = 0; part < TableName.PARTS; part++) compaction.request(part, this::write);
     }
 
@@ -270,7 +271,14 @@ final class TrioTable {
             long base = failure == null ? baseFor(window) : NONE;
             if (compaction == null && base != NONE)
                 compaction = new Compaction(
-                        source, checkpoints, log, newWorker(this::startAgain), base, window, outlet.needed(number), this::startAgain);
+                        source,
+                        checkpoints,
+                        log,
+                        newWorker(this::startAgain),
+                        base,
+                        window,
+                        outlet.needed(number),
+                        this::startAgain);
             if (compaction == null) {
                 wants.remove(number);
                 outlet.gone(number);

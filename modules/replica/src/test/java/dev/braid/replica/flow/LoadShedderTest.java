@@ -44,7 +44,8 @@ class LoadShedderTest {
         loop.load = load;
         for (int second = 0; second < seconds; second++) {
             var nanos = new HashMap<Long, Long>();
-            for (QueryCode code : running) if (!shedder.paused().contains(code)) nanos.put(code.query().id(), 100_000_000L);
+            for (QueryCode code : running)
+                if (!shedder.paused().contains(code)) nanos.put(code.query().id(), 100_000_000L);
             shedder.review(new WorkMeter.Sample(nanos, slowestMillis * 1_000_000), running);
         }
     }

@@ -17,7 +17,9 @@ class MemoryBudgetTest {
     private final List<String> evicted = new ArrayList<>();
     private final Map<Long, QueryCode> queries = new HashMap<>();
     private final MemoryBudget budget = new MemoryBudget(
-            new TestLoop(), 200 * MIB, (partition, bytes, _) -> evicted.add(partition.query() + partition.zone() + " " + bytes / MIB));
+            new TestLoop(),
+            200 * MIB,
+            (partition, bytes, _) -> evicted.add(partition.query() + partition.zone() + " " + bytes / MIB));
 
     @Test
     void aQueryIsJudgedByAllItsRunnersTogetherAndItsLargestPartitionGivesWay() {

@@ -23,7 +23,11 @@ class WorkerTest {
         for (long window : new long[] {99, 50})
             for (Worker worker : List.of(guarded, normal)) worker.run(worker.mayBeLive(window), () -> 0, _ -> {});
         assertThat(loop.priorities)
-                .containsExactly(Loop.Priority.PROTECTED_QUERY, Loop.Priority.QUERY, Loop.Priority.PROTECTED_QUERY, Loop.Priority.BACKGROUND);
+                .containsExactly(
+                        Loop.Priority.PROTECTED_QUERY,
+                        Loop.Priority.QUERY,
+                        Loop.Priority.PROTECTED_QUERY,
+                        Loop.Priority.BACKGROUND);
     }
 
     @Test
