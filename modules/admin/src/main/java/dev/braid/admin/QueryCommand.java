@@ -1,7 +1,7 @@
 package dev.braid.admin;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,13 +46,18 @@ public final class QueryCommand extends Group {
         return cluster.change("DELETE", "queries/" + Connection.escape(name), "");
     }
 
-    @Command(description = "Sets which queries give way first when nodes are short of memory or time. It takes an admin.")
+    @Command(
+            description =
+                    "Sets which queries give way first when nodes are short of memory or time. It takes an admin.")
     int priority(
             @Mixin Connection cluster,
             @Parameters(paramLabel = "QUERY") String name,
             @Parameters(paramLabel = "LEVEL", description = "low, normal or protected.") String level)
             throws IOException {
-        return cluster.change("PUT", "priorities/" + Connection.escape(name), JsonNodeFactory.instance.objectNode().put("priority", level).toString());
+        return cluster.change(
+                "PUT",
+                "priorities/" + Connection.escape(name),
+                JsonNodeFactory.instance.objectNode().put("priority", level).toString());
     }
 
     @Command(description = "Lists the queries.")
@@ -64,7 +69,8 @@ public final class QueryCommand extends Group {
                         "QUERY,PRIORITY,STATE,VERSION SINCE,COLUMNS",
                         query -> List.of(
                                 query.path("name").asText(),
-query.path("priority").asText(), state(query),
+                                query.path("priority").asText(),
+                                state(query),
                                 start(query),
                                 String.join(", ", query.path("columns").findValuesAsText("name")))));
         return 0;
@@ -92,8 +98,10 @@ query.path("priority").asText(), state(query),
     }
 
     private static String state(JsonNode query) {
-        if (query.hasNonNull("stopped_because")) return "stopped: " + query.path("stopped_because").asText();
-        if (query.hasNonNull("paused_because")) return "paused: " + query.path("paused_because").asText();
+        if (query.hasNonNull("stopped_because"))
+            return "stopped: " + query.path("stopped_because").asText();
+        if (query.hasNonNull("paused_because"))
+            return "paused: " + query.path("paused_because").asText();
         return query.path("state").asText();
     }
 

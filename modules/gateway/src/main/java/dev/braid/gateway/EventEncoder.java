@@ -1,12 +1,12 @@
 package dev.braid.gateway;
 
-import java.util.Objects;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.results.ResultWindow;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one query's windows and statuses into server-sent events, once for all connections that are up to date. */
@@ -39,15 +39,17 @@ final class EventEncoder {
     }
 
     void status(boolean stale, List<String> waitingFor, @Nullable String pausedBecause, ReplyStream out) {
-        if (stale != lastStale || !waitingFor.equals(lastWaitingFor) || !Objects.equals(pausedBecause, lastPausedBecause)) {
- lastPausedBecause = pausedBecause;
+        if (stale != lastStale
+                || !waitingFor.equals(lastWaitingFor)
+                || !Objects.equals(pausedBecause, lastPausedBecause)) {
+            lastPausedBecause = pausedBecause;
             lastStale = stale;
             lastWaitingFor = List.copyOf(waitingFor);
             status = event("status", Json.object(json -> {
                 json.writeStringField("query", query);
                 json.writeBooleanField("stale", stale);
                 Json.texts(json, "waiting_for", waitingFor);
- if (pausedBecause != null) json.writeStringField("paused_because", pausedBecause);
+                if (pausedBecause != null) json.writeStringField("paused_because", pausedBecause);
             }));
         }
         out.write(status);

@@ -127,7 +127,9 @@ final class EventStreams {
 
         void subscribe(Start start) {
             var subscriber = new QuerySubscriber(
-                    start.query(), start.feed(), encoders.computeIfAbsent(start.feed(), _ -> new EventEncoder(start.query())));
+                    start.query(),
+                    start.feed(),
+                    encoders.computeIfAbsent(start.feed(), _ -> new EventEncoder(start.query())));
             open.put(start.query(), subscriptions.subscribe(start.feed(), start.window(), subscriber));
         }
 
@@ -160,7 +162,7 @@ final class EventStreams {
             private final EventEncoder encoder;
 
             QuerySubscriber(String query, ResultFeed feed, EventEncoder encoder) {
- this.feed = feed;
+                this.feed = feed;
                 this.query = query;
                 this.encoder = encoder;
             }

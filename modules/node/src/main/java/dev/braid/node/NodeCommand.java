@@ -35,13 +35,14 @@ public final class NodeCommand implements Tool {
         var lastWords = new LastWords(data);
         Thread.setDefaultUncaughtExceptionHandler((_, cause) -> lastWords.halt(cause));
         Runtime.getRuntime().addShutdownHook(new Thread(lastWords::exiting));
-        try (var node = new RunningNode(
-                cluster,
-                self,
-                data,
-                RunningNode.Shell.ofThisProcess(lastWords::halt),
-                platform -> {
-                    Member member = Member.start(platform, cluster, self, new SqlPlanner(), Runtime.getRuntime().maxMemory());
+        try (var node =
+                new RunningNode(cluster, self, data, RunningNode.Shell.ofThisProcess(lastWords::halt), platform -> {
+                    Member member = Member.start(
+                            platform,
+                            cluster,
+                            self,
+                            new SqlPlanner(),
+                            Runtime.getRuntime().maxMemory());
                     lastWords.watch(member.replicas());
                     return member;
                 })) {

@@ -60,7 +60,11 @@ class TlsTest {
         ClusterFile cluster = TestNode.clusterFile(
                 directory, "", "http: '127.0.0.1:%d', http_bind: '0.0.0.0:%<d'".formatted(TestNode.freePort()));
         assertThatThrownBy(() -> new RunningNode(
-                        cluster, new NodeId("ams-1"), directory, RunningNode.Shell.ofThisProcess(), _ -> null))
+                        cluster,
+                        new NodeId("ams-1"),
+                        directory,
+                        RunningNode.Shell.ofThisProcess(Throwable::printStackTrace),
+                        _ -> null))
                 .hasMessageContaining("plaintext_http");
     }
 

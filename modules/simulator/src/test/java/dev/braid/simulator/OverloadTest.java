@@ -152,10 +152,13 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     private void send(String method, String path, String body) {
-        var request = new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+        var request =
+                new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
         var statuses = new ArrayList<Integer>();
         SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
-        node.loop().schedule(0, () -> node.member().control().handle(request, response -> statuses.add(response.status())));
+        node.loop()
+                .schedule(
+                        0, () -> node.member().control().handle(request, response -> statuses.add(response.status())));
         await(() -> !statuses.isEmpty(), 20);
         assertThat(statuses).containsExactly(200);
     }

@@ -92,7 +92,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         // An error such as a full heap may have left the node's state half changed.
-        if (cause instanceof Error) Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
+        if (cause instanceof Error)
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
         if (!(cause instanceof IOException || cause instanceof DecoderException))
             LOG.warn("Closing a client's connection", cause);
         channel.close();

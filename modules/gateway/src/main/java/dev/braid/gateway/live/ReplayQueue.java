@@ -64,7 +64,8 @@ final class ReplayQueue {
 
     private void giveTurn() {
         long start = loop.nanos();
-        Subscription next = !wantingToSend.isEmpty() ? wantingToSend.removeFirst() : mayRead() ? wantingToRead.removeFirst() : null;
+        Subscription next =
+                !wantingToSend.isEmpty() ? wantingToSend.removeFirst() : mayRead() ? wantingToRead.removeFirst() : null;
         if (next != null && next.takeTurn()) readingSince.put(next, start);
         restNanos += REST_PER_WORK * Math.min(loop.nanos() - start, READ_NANOS);
         due = false;

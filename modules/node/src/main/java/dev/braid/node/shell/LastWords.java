@@ -20,7 +20,8 @@ public final class LastWords {
     private volatile @Nullable Replicas replicas;
 
     @SuppressWarnings("UnusedVariable") // It only holds memory.
-    private volatile byte @Nullable [] reserve = new byte[(int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / RESERVE_SHARE)];
+    private volatile byte @Nullable [] reserve =
+            new byte[(int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / RESERVE_SHARE)];
 
     public LastWords(Path data) {
         file = data.resolve(CrashNote.FILE);
@@ -34,7 +35,8 @@ public final class LastWords {
     public synchronized void halt(Throwable cause) {
         try {
             reserve = null;
-            if (cause instanceof OutOfMemoryError && replicas instanceof Replicas running) write(running.blameForFullHeap());
+            if (cause instanceof OutOfMemoryError && replicas instanceof Replicas running)
+                write(running.blameForFullHeap());
         } finally {
             Fatal.halt(cause);
         }

@@ -3,7 +3,6 @@ package dev.braid.replica.table;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
-import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -78,7 +77,8 @@ public final class TableHost {
             for (Query query : catalog.queries())
                 for (LatestTable table : keeps(flow, query) ? code.apply(query).tables() : List.<LatestTable>of()) {
                     Stage stage = query.plan().stages().get(table.siteStage());
-                    if (!Zones.reads(query.id(), stage, site)) continue;
+                    // A site that doesn't ingest the stream keeps an empty share, which it needs if it ever does.
+                    if (!stage.reach().includes(site.region(), site.name())) continue;
                     var name = TableName.of(query, table, trio.name());
                     long first = Math.max(name.firstWindow(), flow.firstSeal(trio.name()));
                     var source = new TableSource(
