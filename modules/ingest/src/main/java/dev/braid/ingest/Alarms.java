@@ -47,6 +47,15 @@ final class Alarms {
                             + " are damaged, and no peer has supplied them yet.",
                     "Exports and replays of their windows wait at this node.",
                     "Bring the other members up, and check this disk.");
+        for (Peer peer : member.peers)
+            if (member.fencing.keepsWaiting(peer) && !member.peers.other(peer).isOpen())
+                found.add(
+                        "ingest-fence-stuck",
+                        trio,
+                        peer.id() + " of " + trio + " is back, but was fenced off, and "
+                                + member.peers.other(peer).id() + " is not here to agree to its return.",
+                        "The site saves nothing, and results are stale.",
+                        "Start " + member.peers.other(peer).id() + ", on an empty disk if need be, or replace it.");
         if (!member.recovery.isReady()) {
             found.add(
                     "ingest-merging",
@@ -65,7 +74,7 @@ final class Alarms {
                         trio + peer.id(),
                         peer.id() + " of " + trio + " is silent, restarting or out of disk.",
                         member.peers.anyStoring()
-                                ? "The trio can't survive another failure, and a member that restarts has to wait for it."
+                                ? "The trio can't survive another failure. " + (member.fencing.excuses(peer) ? "It is fenced off, so either of the others may restart." : "A member that restarts has to wait for it.")
                                 : "This node is alone, and refuses batches.",
                         "Start or reconnect " + peer.id() + ", or replace it.");
         if (!member.history.isWhole())

@@ -179,7 +179,8 @@ public final class TrioIngest implements Ingest {
     public List<NodeId> stopWaitingForDeadMembers() {
         var skipped = new ArrayList<NodeId>();
         for (TrioMember member : members.values()) {
-            NodeId peer = member.recovery.stopWaiting();
+            NodeId peer = member.fencing.liftAlone();
+if (peer == null) peer = member.recovery.stopWaiting();
             if (peer != null) skipped.add(peer);
         }
         return skipped;

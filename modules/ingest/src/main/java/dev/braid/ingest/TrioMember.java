@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.ingest.copy.Fencing;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
@@ -70,6 +71,7 @@ final class TrioMember implements Peer.Handler {
     final Recovery recovery;
     final Availability availability;
     final GracePeriod grace;
+final Fencing fencing;
     final SealedWindows sealed;
     final Store store;
     final ParsedBodies parsedBodies;
@@ -132,7 +134,8 @@ final class TrioMember implements Peer.Handler {
         history = new History(loop, peers, ledger, reconciler);
         peerWatch = new PeerWatch(peers, roster, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
-        recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history);
+fencing = new Fencing(loop, self, peers, store, ledger, reconciler);
+        recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing);
         var forwarders = new Forwarders(calls, name, readThrough);
         witness = new Witness(peers, ledger, roster, availability, forwarders, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, readThrough, holdings::supply);
@@ -235,6 +238,8 @@ final class TrioMember implements Peer.Handler {
     void receive(NodeId from, WireReader envelope) {
         Peer peer = peers.find(from);
         if (peer == null) return;
+fencing.heardFrom(peer);
+if (fencing.shutsOut(peer)) {pulse.wake(); return;}
         peerWatch.heard();
         peer.receive(envelope);
     }
@@ -254,7 +259,7 @@ final class TrioMember implements Peer.Handler {
 
     @Override
     public Status status() {
-        return new Status(recovery.isReady(), isStoring(), ledger.syncedSealsBefore(), ledger.settledBefore());
+        return new Status(recovery.isReady(), isStoring(), ledger.syncedSealsBefore(), ledger.settledBefore(), peers.knowsSiteClock() ? peers.siteMillis() : 0);
     }
 
     @Override
@@ -267,6 +272,7 @@ final class TrioMember implements Peer.Handler {
     @Override
     public void closed(Peer peer) {
         recovery.forget(peer);
+fencing.forget(peer);
         agreement.forget(peer);
         disputes.forget(peer);
         receipts.forget(peer);
@@ -290,6 +296,7 @@ final class TrioMember implements Peer.Handler {
             case SPELL_OUT -> agreement.receiveSpellOut(peer, in.varint());
             case POLL -> polls.receivePoll(peer, in);
             case SPARE -> holdings.receiveSpare(in, recovery.isReady());
+case FENCE -> fencing.receive(peer, in);
             case DISPUTE -> disputes.receive(peer, in);
             case EVIDENCE -> polls.receiveEvidence(peer, in);
             case JUDGED -> closer.receiveJudged(peer, in);
@@ -303,6 +310,8 @@ final class TrioMember implements Peer.Handler {
         if (retired) return;
         peerWatch.wake();
         ledger.settle(peers);
+peers.learnSiteClock();
+fencing.step();
         recovery.step();
         peerWatch.step(isStoring());
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
@@ -331,7 +340,8 @@ final class TrioMember implements Peer.Handler {
         loop.schedule(PeerWatch.TICK_NANOS, this::tick);
         peerWatch.wake();
         peerWatch.sendHeartbeats(nextPeer().slot(), grace.isRunning());
-        for (Peer peer : peers) peer.tick();
+        for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick();
+fencing.tick(recovery.isReady() && history.isWhole());
         receipts.tick();
         recovery.tick();
         if (recovery.isReady()) history.tick();

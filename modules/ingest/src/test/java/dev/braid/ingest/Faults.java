@@ -19,6 +19,7 @@ final class Faults {
     private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
     private int doubtedDisk = -1;
     private boolean racing;
+    private boolean longAbsences;
     private boolean sparesDisks;
 
     Faults(TestSite site) {
@@ -38,12 +39,51 @@ final class Faults {
         long meanGap = random.nextLong(500, 5000);
         for (long end = site.world.millis() + millis; site.world.millis() < end; ) {
             site.run(random.nextLong(2 * meanGap));
+            if (longAbsences && random.nextInt(3) == 0) loseAMemberForLong();
             inject(random.nextInt(3), random.nextInt(3) == 0 ? random.nextLong(800) : random.nextLong(9000));
         }
         site.run(10_000);
         site.wires.lossShare = 0;
         if (racing && !sparesDisks) site.run(20_000).races.askAgain();
         if (random.nextBoolean() && !sparesDisks) overloadAndLoseAMember();
+    }
+
+    Faults withLongAbsences() {
+        longAbsences = true;
+        return this;
+    }
+
+    /** The other two fail as they fence it off, while the fence stands, and as they lift it. */
+    private void loseAMemberForLong() {
+        int node = random.nextInt(3);
+        Machine absent = site.run(9000).machine(node);
+        int how = random.nextInt(3);
+        if (how == 0) site.isolate(node);
+        else if (how == 1) absent.pause();
+        else absent.losePower();
+        site.run(10_000 + random.nextLong(3000));
+        for (int left = random.nextInt(4); left > 0; left--) strikeAFencer(node, 3000);
+        site.heal();
+        absent.resume();
+        absent.start();
+        strikeAFencer(node, 0);
+    }
+
+    private void strikeAFencer(int absent, long restMillis) {
+        int node = (absent + 1 + random.nextInt(2)) % 3;
+        Machine machine = site.machine(node);
+        if (random.nextBoolean()) backups.put(node, machine.disk().copy());
+        site.run(random.nextLong(random.nextBoolean() ? 10 : 300));
+        switch (random.nextInt(3)) {
+            case 0 -> during(random.nextLong(1000), () -> harmDisk(node), machine::start);
+            case 1 -> during(random.nextLong(1000), machine::losePower, machine::start);
+            default -> {
+                during(random.nextLong(1000), () -> harmDisk(node), machine::start);
+                Machine mate = site.machine(3 - node - absent);
+                during(random.nextLong(1000), mate::losePower, mate::start);
+            }
+        }
+        site.run(random.nextLong(restMillis + 1));
     }
 
     /** On a starved machine every node stalls again and again. Two must recover from that without the third. */

@@ -25,6 +25,13 @@ class RandomFaultsTest {
                 .mapToObj(seed -> DynamicTest.dynamicTest("racing seed " + seed, () -> race(seed)));
     }
 
+    @TestFactory
+    Stream<DynamicTest> everyPromiseHoldsAroundFences() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 50))
+                .mapToObj(seed -> DynamicTest.dynamicTest("fencing seed " + seed, () -> fence(seed)));
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7).world.eventCount()).isEqualTo(run(7).world.eventCount());
@@ -35,7 +42,14 @@ class RandomFaultsTest {
         boolean harmsDisks = seed % 2 == 0;
         new Faults(site).withRaces(harmsDisks).runFor(60_000);
         Promises.check(site);
-        if (!harmsDisks) assertThat(site.races.withWinners(1)).isEqualTo(site.races.count());
+        if (!harmsDisks) assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
+        return site;
+    }
+
+    static TestSite fence(long seed) {
+        var site = new TestSite(seed);
+        new Faults(site).withLongAbsences().runFor(120_000);
+        Promises.check(site);
         return site;
     }
 

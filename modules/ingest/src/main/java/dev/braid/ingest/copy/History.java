@@ -90,7 +90,8 @@ public final class History {
         if (running || loop.nanos() - restUntilNanos < 0) return;
         for (int tried = 0; tried < 2 && !running; tried++) {
             Peer peer = peers.get(turn ^= 1);
-            if (due[turn] && peer.isCaughtUp()) merge(peer);
+            // A member that was fenced off has no session until both fencers agree, and copies meanwhile what it can.
+            if (due[turn] && (peer.isCaughtUp() || isAlone())) merge(peer);
         }
     }
 
@@ -103,12 +104,16 @@ public final class History {
                 .ask(peers.get(peers.get(0).isPrompt() || !peers.get(1).isPrompt() ? 0 : 1));
     }
 
+    private boolean isAlone() {
+        return !peers.get(0).isOpen() && !peers.get(1).isOpen();
+    }
+
     private void merge(Peer peer) {
         running = true;
         due[peer.slot()] = false;
         long doubted = doubtBefore;
         long first = ledger.oldestKept() - Ledger.MARGIN_WINDOWS;
-        reconciler.compare(peer, Reconciler.Purpose.HISTORY, first, ledger.sealedBefore(), result -> {
+        reconciler.compare(peer, Reconciler.Purpose.HISTORY, first, isAlone() ? Reconciler.ALL_LATER : ledger.sealedBefore(), result -> {
             running = false;
             if (result == Reconciler.Result.FAILED) due(peer);
             else mergedOnce[peer.slot()] = true;

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings a member up to date with the live windows. At every start it merges from both peers, because its own disk may
- * be empty or old, and look current to a peer that missed its writes. Later it catches up whenever a session begins.
+ * be empty or old, and look current to a peer that missed its writes. Only a standing fence excuses one of them. Later it catches up whenever a session begins.
  */
 public final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -52,10 +52,11 @@ public final class Recovery {
     private final Agreement agreement;
     private final Reconciler reconciler;
     private final History history;
+    private final Fencing fencing;
     private final Side[] sides;
     private final boolean[] merged = new boolean[2];
     private List<NodeId> members = List.of();
-    private boolean fenced;
+    private boolean inherited;
     private boolean ready;
     private long readyTicket;
     private long mergedFrom;
@@ -70,7 +71,9 @@ public final class Recovery {
             Roster roster,
             Agreement agreement,
             Reconciler reconciler,
-            History history) {
+            History history,
+Fencing fencing) {
+this.fencing = fencing;
         this.loop = loop;
         this.peers = peers;
         this.store = store;
@@ -88,7 +91,7 @@ public final class Recovery {
 
     /** Whether this member knows which windows it may have closed, and so may store batches. */
     public boolean mayStore() {
-        return fenced;
+        return inherited;
     }
 
     /** Whether it has merged, and so may close, vote and answer. */
@@ -99,7 +102,7 @@ public final class Recovery {
     /** The peers that the merge is still waiting for. */
     public List<NodeId> waitingFor() {
         var waiting = new ArrayList<NodeId>();
-        for (Peer peer : peers) if (!merged[peer.slot()] && (fenced || !isGreeted(peer))) waiting.add(peer.id());
+        for (Peer peer : peers) if (!merged[peer.slot()] && (inherited || !isGreeted(peer))) waiting.add(peer.id());
         return waiting;
     }
 
@@ -110,8 +113,7 @@ public final class Recovery {
                     || merged[peer.slot()]
                     || peer.isOpen()
                     || !peers.other(peer).isOpen()) continue;
-            merged[peer.slot()] = true;
-            history.doWithout(peer);
+            doWithout(peer);
             return peer.id();
         }
         return null;
@@ -136,10 +138,12 @@ public final class Recovery {
             return;
         }
         if (!store.startSynced()) return;
+        for (Peer peer : peers)
+            if (!merged[peer.slot()] && fencing.excuses(peer) && isGreeted(peers.other(peer))) doWithout(peer);
         // A peer that has fallen silent since its greeting may have closed a window whose batches died with it.
-        for (Peer peer : peers) if (!fenced && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
-        for (Peer peer : peers) if (!fenced && !merged[peer.slot()] && !inherit(peer)) return;
-        fenced = true;
+        for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
+        for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
+        inherited = true;
         for (Peer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
         if (!merged[0] || !merged[1]) return;
         agreement.advance();
@@ -162,7 +166,7 @@ public final class Recovery {
 
     public void tick() {
         // Silence shows only when an answer is owed.
-        for (Peer peer : peers) if (!fenced && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
+        for (Peer peer : peers) if (!inherited && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
         boolean behind = false;
         for (Peer peer : peers) behind |= peer.status().syncedSealsBefore() > ledger.sealedBefore();
         behindTicks = ready && behind && sealedAtTick == ledger.sealedBefore() ? behindTicks + 1 : 0;
@@ -172,10 +176,15 @@ public final class Recovery {
         for (Peer peer : peers) if (peer.status().syncedSealsBefore() > ledger.sealedBefore()) peer.caughtUp(false);
     }
 
+    private void doWithout(Peer peer) {
+        merged[peer.slot()] = true;
+        history.doWithout(peer);
+    }
+
     /** A peer that knows other members may still be talking to the one that this member replaces. */
     private boolean isGreeted(Peer peer) {
         Greeting greeting = sides[peer.slot()].greeting;
-        return greeting != null && Set.copyOf(greeting.members()).equals(Set.copyOf(members));
+        return greeting != null && fencing.agreesWith(peer) && Set.copyOf(greeting.members()).equals(Set.copyOf(members));
     }
 
     private boolean inherit(Peer peer) {

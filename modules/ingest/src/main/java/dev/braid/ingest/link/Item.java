@@ -37,7 +37,9 @@ public enum Item {
     /** The sender lacks the bytes of such a copy. */
     LACKING(false),
     /** The fingerprint of the request body that a batch came from. */
-    PARSED(false);
+    PARSED(false),
+    /** How far the sender has come in shutting a dead member out. */
+    FENCE(false);
 
     private static final Item[] ALL = values();
 

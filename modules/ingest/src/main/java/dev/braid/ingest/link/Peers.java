@@ -17,9 +17,15 @@ public final class Peers implements Iterable<Peer> {
     /** If two clocks are set back by more than this, the site's time was wrong, and it follows them. */
     private static final long LONGEST_STANDSTILL_MILLIS = 60_000;
 
+    private static final long UNKNOWN = Long.MIN_VALUE;
+
     private final Loop loop;
     private final List<Peer> both = new ArrayList<>(2);
     private long latestMillis;
+
+    /** The site's clock as a peer first gave it, less our monotonic one. It stands in for a member that was never heard. */
+    private long standInMillis = UNKNOWN;
+
 
     public Peers(Loop loop) {
         this.loop = loop;
@@ -74,6 +80,14 @@ public final class Peers implements Iterable<Peer> {
         return knowsSiteClock(own, peerMillis(0, own), peerMillis(1, own));
     }
 
+    /** Call it as messages come. A member that starts beside a dead one has only two clocks, and either may be wrong. */
+    public void learnSiteClock() {
+        if (standInMillis != UNKNOWN) return;
+        for (Peer peer : both)
+            if (peer.status().siteMillis() != 0)
+                standInMillis = peer.status().siteMillis() - Math.floorDiv(loop.nanos(), 1_000_000);
+    }
+
     public long ownClockErrorMillis() {
         return loop.wallMillis() - siteMillis();
     }
@@ -86,10 +100,12 @@ public final class Peers implements Iterable<Peer> {
     private boolean knowsSiteClock(long own, long first, long second) {
         if (get(0).clock.isKnown() && get(1).clock.isKnown()) return true;
         return (get(0).clock.isKnown() || get(1).clock.isKnown())
-                && Math.abs(first - own + second - own) < Windows.LENGTH_MILLIS;
+                && (standInMillis != UNKNOWN || Math.abs(first - own + second - own) < Windows.LENGTH_MILLIS);
     }
 
     private long peerMillis(int slot, long own) {
-        return get(slot).clock.nearestTo(own, Math.floorDiv(loop.nanos(), 1_000_000));
+        long monotonicMillis = Math.floorDiv(loop.nanos(), 1_000_000);
+        if (!get(slot).clock.isKnown() && get(1 - slot).clock.isKnown() && standInMillis != UNKNOWN) return standInMillis + monotonicMillis;
+        return get(slot).clock.nearestTo(own, monotonicMillis);
     }
 }

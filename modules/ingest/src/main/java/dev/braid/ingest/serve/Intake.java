@@ -74,6 +74,10 @@ public final class Intake {
     public void save(String stream, Batch batch, Consumer<SaveOutcome> reply) {
         long now = peers.siteMillis();
         String outOfTime = outOfTime(batch, now);
+        if (outOfTime != null && !peers.knowsSiteClock()) {
+            reply.accept(new SaveOutcome.Unavailable("this node can't tell the site's time: " + outOfTime));
+            return;
+        }
         if (outOfTime != null) {
             reply.accept(
                     peers.knowsSiteClock()

@@ -170,6 +170,12 @@ public final class Log {
         frame(NOTHING);
     }
 
+    void append(Fence fence) {
+        active.fence = fence;
+        fence.write(head.clear().u8(Segment.RecordType.FENCE.ordinal()));
+        frame(NOTHING);
+    }
+
     /** Hands what was appended to the file, where it can be read. */
     void write() {
         if (unwritten.size() == 0) return;
@@ -222,11 +228,13 @@ public final class Log {
             return false;
         }
         Progress progress = active.progress;
+        Fence fence = active.fence;
         active = next;
         allocated = ZEROS.length;
         rollWanted = false;
         retryGrowth();
         append(progress);
+        if (!fence.equals(Fence.NONE)) append(fence);
         return true;
     }
 

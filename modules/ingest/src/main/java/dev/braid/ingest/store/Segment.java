@@ -23,7 +23,8 @@ final class Segment {
         ENTRY,
         PROGRESS,
         INDEX,
-        FOOTER
+        FOOTER,
+        FENCE
     }
 
     /** The index of the entries that touch one page. */
@@ -49,6 +50,7 @@ final class Segment {
     final long number;
     final TreeMap<Long, Part> parts = new TreeMap<>();
     Progress progress = Progress.NONE;
+    Fence fence = Fence.NONE;
     long begunInWindow;
     int end;
     int syncedEnd;
@@ -153,6 +155,7 @@ final class Segment {
             records().frame(out, part.position, Objects.requireNonNull(part.lines), NOTHING);
             footer.varint(part.page).i64(part.keySum).varint(part.position);
         }
+        fence.write(footer);
         int footerAt = end + out.size();
         records().frame(out, footerAt, footer, NOTHING);
         out.i32(footerAt);
@@ -174,6 +177,7 @@ final class Segment {
             part.position = in.bounded(Integer.MAX_VALUE);
             parts.put(part.page, part);
         }
+        if (in.remaining() > 0) fence = Fence.read(in);
         finished = true;
         return true;
     }
@@ -188,7 +192,7 @@ final class Segment {
         scan((position, in) -> {
             if (position != end) gaps.add(end);
             switch (in.oneOf(TYPES)) {
-                case ENTRY -> {}
+                case ENTRY, FENCE -> {}
                 case PROGRESS -> syncedEnd[0] = Math.max(syncedEnd[0], in.i32());
                 case INDEX, FOOTER -> syncedEnd[0] = position;
             }
@@ -205,6 +209,7 @@ final class Segment {
                     in.i32();
                     progress = progress.max(Progress.read(in));
                 }
+                case FENCE -> fence = fence.max(Fence.read(in));
                 case INDEX, FOOTER -> {}
             }
         });

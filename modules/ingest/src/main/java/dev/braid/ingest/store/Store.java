@@ -55,6 +55,7 @@ public final class Store {
     private final int firstPositionOfRun;
     private final boolean startedWithLoss;
     private Progress progress = Progress.NONE;
+    private Fence fence = Fence.NONE;
     private long cachedBytes;
     private long liveFromWindow;
     private long uses;
@@ -77,10 +78,13 @@ public final class Store {
         }
         for (Segment segment : segments) adopt(segment, onSynced);
         segments.getLast().progress = progress;
+        segments.getLast().fence = fence;
         liveFromWindow = progress.settledBefore();
         firstSegmentOfRun = segments.getLast().number;
         firstPositionOfRun = segments.getLast().end;
         log = new Log(platform, directory, segments.getLast(), onSynced);
+// The segment that holds the fence may expire before this one is finished.
+if (!fence.equals(Fence.NONE)) note(fence);
     }
 
     public Log log() {
@@ -110,6 +114,18 @@ public final class Store {
         if (newer.equals(progress)) return;
         progress = newer;
         log.append(progress);
+    }
+
+    public Fence fence() {
+        return fence;
+    }
+
+    /** False if there is no room. */
+    public boolean note(Fence newer) {
+        if (!log.hasRoom(0)) return false;
+        fence = newer;
+        log.append(fence);
+        return true;
     }
 
     /** Appends a record, for which the log must have room. */
@@ -270,6 +286,7 @@ public final class Store {
 
     private void adopt(Segment segment, Runnable onSynced) {
         progress = progress.max(segment.progress);
+        fence = fence.max(segment.fence);
         damage.add(segment.damagedSpans);
         for (Segment.Part part : segment.parts.values()) {
             Shelf shelf = shelves.computeIfAbsent(part.page, _ -> new Shelf());

@@ -1,5 +1,6 @@
 package dev.braid.ingest.model;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.ingest.overlap.Verdict;
@@ -42,5 +43,19 @@ class ModelTest {
     void overlappingBatchesGoWrongWithout(OverlapModel.Rule rule) {
         assertThat(new OverlapModel(EnumSet.complementOf(EnumSet.of(rule)), 1, 1).explore())
                 .isNotNull();
+    }
+
+    @Test
+    void aRestartBesideAFencedMemberGoesBackOnNothing() {
+        var model = new FenceModel(EnumSet.allOf(FenceModel.Rule.class));
+        assertThat(model.explore()).isNull();
+        assertThat(model.outcomes())
+                .containsExactly("regained from one peer in epoch 1", "regained from one peer in epoch 2");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aFenceIsUnsafeWithout(FenceModel.Rule rule) {
+        assertThat(new FenceModel(EnumSet.complementOf(EnumSet.of(rule))).explore()).isNotNull();
     }
 }

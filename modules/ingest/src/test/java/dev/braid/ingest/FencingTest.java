@@ -1,0 +1,115 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.world.Machine;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FencingTest {
+    private final TestSite site = new TestSite(1, 4).start();
+    private Map<String, byte[]> diskBeforeTheFence;
+
+    @BeforeEach
+    void loseAMember() {
+        site.addProbes(8, false);
+        diskBeforeTheFence = site.run(3000).machine(0).disk().copy();
+        site.run(2000).machine(2).kill();
+        site.run(13_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"own", "old", "empty"})
+    void aMemberRestartsBesideADeadOneOnAnyDisk(String disk) {
+        for (int node : new int[] {0, 1, 0}) {
+            Machine machine = site.machine(node);
+            machine.losePower();
+            if (disk.equals("empty")) machine.disk().wipe();
+            if (disk.equals("old") && node == 0) machine.disk().restore(diskBeforeTheFence);
+            site.run(3000).machine(node).start();
+            assertThat(site.run(300).ingest(node).ready()).isTrue();
+            assertThat(site.run(5000).warnings(node)).containsExactly("ingest-member-down");
+        }
+        assertThat(site.worstDelayMillis(TestSite.FIRST_WINDOW)).isLessThan(4000);
+        Promises.check(site);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void aMemberThatRestartsWithAWrongClockLearnsTheSitesTime(long stepMillis) {
+        site.machine(0).kill();
+        site.machine(0).stepClock(stepMillis);
+        site.machine(0).start();
+        long window = site.run(1000).window();
+        assertThat(site.run(10_000).worstDelayMillis(window)).isLessThan(1000);
+        Promises.check(site);
+    }
+
+    @Test
+    void bothFencersRestartTogetherWithOneDiskLost() {
+        site.machine(0).losePower();
+        site.machine(1).losePower();
+        site.machine(1).disk().wipe();
+        site.run(2000).machine(0).start();
+        site.machine(1).start();
+        Promises.check(site);
+    }
+
+    @Test
+    void theFenceOutlivesTheSegmentThatHeldIt() {
+        site.keepWindows = 60;
+        site.publish();
+        site.run(500_000).machine(0).losePower();
+        site.machine(1).losePower();
+        site.machine(0).start();
+        site.machine(1).start();
+        assertThat(site.run(1000).ingest(0).ready()).isTrue();
+    }
+
+    @Test
+    void aMemberThatIsBackCountsAgainAndNoOldFenceExcusesIt() {
+        Map<String, byte[]> fencedDisk = site.machine(0).disk().copy();
+        site.machine(2).start();
+        site.run(3000).isolate(1);
+        long window = site.window();
+        assertThat(site.run(3000).worstDelayMillis(window)).isLessThan(1000);
+        site.machine(0).kill();
+        site.machine(0).disk().restore(fencedDisk);
+        site.machine(2).pause();
+        site.heal();
+        site.machine(0).start();
+        assertThat(site.run(5000).ingest(0).ready()).isFalse();
+        site.machine(2).resume();
+        Promises.check(site);
+    }
+
+    @Test
+    void theDeadMemberIsReplacedAfterARestart() {
+        site.machine(0).losePower();
+        site.machine(0).start();
+        assertThat(site.run(3000).ingest(0).trios().getFirst().whole()).isTrue();
+        site.trios.set(0, site.trio(TestSite.SITE, 0, 1, 3));
+        site.publish();
+        site.run(5000).machine(1).kill();
+        Promises.check(site);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFencerThatDiesIsReplacedOrOverridden(boolean replaced) {
+        site.machine(1).kill();
+        site.machine(2).start();
+        assertThat(site.run(5000).warnings(0)).contains("ingest-fence-stuck");
+        if (replaced) {
+            site.trios.set(0, site.trio(TestSite.SITE, 0, 3, 2));
+            site.publish();
+        } else {
+            assertThat(site.ingest(0).stopWaitingForDeadMembers()).containsExactly(site.ids.get(1));
+            assertThat(site.run(1000).ingest(2).stopWaitingForDeadMembers()).containsExactly(site.ids.get(1));
+        }
+        Promises.check(site);
+    }
+}
