@@ -74,7 +74,10 @@ final class Alarms {
                         trio + peer.id(),
                         peer.id() + " of " + trio + " is silent, restarting or out of disk.",
                         member.peers.anyStoring()
-                                ? "The trio can't survive another failure. " + (member.fencing.excuses(peer) ? "It is fenced off, so either of the others may restart." : "A member that restarts has to wait for it.")
+                                ? "The trio can't survive another failure. "
+                                        + (member.fencing.excuses(peer)
+                                                ? "It is fenced off, so either of the others may restart."
+                                                : "A member that restarts has to wait for it.")
                                 : "This node is alone, and refuses batches.",
                         "Start or reconnect " + peer.id() + ", or replace it.");
         if (!member.history.isWhole())

@@ -180,7 +180,7 @@ public final class TrioIngest implements Ingest {
         var skipped = new ArrayList<NodeId>();
         for (TrioMember member : members.values()) {
             NodeId peer = member.fencing.liftAlone();
-if (peer == null) peer = member.recovery.stopWaiting();
+            if (peer == null) peer = member.recovery.stopWaiting();
             if (peer != null) skipped.add(peer);
         }
         return skipped;

@@ -1,6 +1,5 @@
 package dev.braid.ingest;
 
-import dev.braid.ingest.copy.Fencing;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
@@ -15,6 +14,7 @@ import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.closing.Witness;
 import dev.braid.ingest.copy.Copies;
+import dev.braid.ingest.copy.Fencing;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.copy.Greeting;
 import dev.braid.ingest.copy.History;
@@ -71,7 +71,7 @@ final class TrioMember implements Peer.Handler {
     final Recovery recovery;
     final Availability availability;
     final GracePeriod grace;
-final Fencing fencing;
+    final Fencing fencing;
     final SealedWindows sealed;
     final Store store;
     final ParsedBodies parsedBodies;
@@ -134,7 +134,7 @@ final Fencing fencing;
         history = new History(loop, peers, ledger, reconciler);
         peerWatch = new PeerWatch(peers, roster, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
-fencing = new Fencing(loop, self, peers, store, ledger, reconciler);
+        fencing = new Fencing(loop, self, peers, store, ledger, reconciler);
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing);
         var forwarders = new Forwarders(calls, name, readThrough);
         witness = new Witness(peers, ledger, roster, availability, forwarders, peerWatch);
@@ -238,8 +238,11 @@ fencing = new Fencing(loop, self, peers, store, ledger, reconciler);
     void receive(NodeId from, WireReader envelope) {
         Peer peer = peers.find(from);
         if (peer == null) return;
-fencing.heardFrom(peer);
-if (fencing.shutsOut(peer)) {pulse.wake(); return;}
+        fencing.heardFrom(peer);
+        if (fencing.shutsOut(peer)) {
+            pulse.wake();
+            return;
+        }
         peerWatch.heard();
         peer.receive(envelope);
     }
@@ -259,7 +262,12 @@ if (fencing.shutsOut(peer)) {pulse.wake(); return;}
 
     @Override
     public Status status() {
-        return new Status(recovery.isReady(), isStoring(), ledger.syncedSealsBefore(), ledger.settledBefore(), peers.knowsSiteClock() ? peers.siteMillis() : 0);
+        return new Status(
+                recovery.isReady(),
+                isStoring(),
+                ledger.syncedSealsBefore(),
+                ledger.settledBefore(),
+                peers.knowsSiteClock() ? peers.siteMillis() : 0);
     }
 
     @Override
@@ -272,7 +280,7 @@ if (fencing.shutsOut(peer)) {pulse.wake(); return;}
     @Override
     public void closed(Peer peer) {
         recovery.forget(peer);
-fencing.forget(peer);
+        fencing.forget(peer);
         agreement.forget(peer);
         disputes.forget(peer);
         receipts.forget(peer);
@@ -296,7 +304,7 @@ fencing.forget(peer);
             case SPELL_OUT -> agreement.receiveSpellOut(peer, in.varint());
             case POLL -> polls.receivePoll(peer, in);
             case SPARE -> holdings.receiveSpare(in, recovery.isReady());
-case FENCE -> fencing.receive(peer, in);
+            case FENCE -> fencing.receive(peer, in);
             case DISPUTE -> disputes.receive(peer, in);
             case EVIDENCE -> polls.receiveEvidence(peer, in);
             case JUDGED -> closer.receiveJudged(peer, in);
@@ -310,8 +318,8 @@ case FENCE -> fencing.receive(peer, in);
         if (retired) return;
         peerWatch.wake();
         ledger.settle(peers);
-peers.learnSiteClock();
-fencing.step();
+        peers.learnSiteClock();
+        fencing.step();
         recovery.step();
         peerWatch.step(isStoring());
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
@@ -341,7 +349,7 @@ fencing.step();
         peerWatch.wake();
         peerWatch.sendHeartbeats(nextPeer().slot(), grace.isRunning());
         for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick();
-fencing.tick(recovery.isReady() && history.isWhole());
+        fencing.tick(recovery.isReady() && history.isWhole());
         receipts.tick();
         recovery.tick();
         if (recovery.isReady()) history.tick();

@@ -42,7 +42,8 @@ class RandomFaultsTest {
         boolean harmsDisks = seed % 2 == 0;
         new Faults(site).withRaces(harmsDisks).runFor(60_000);
         Promises.check(site);
-        if (!harmsDisks) assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
+        if (!harmsDisks)
+            assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
         return site;
     }
 

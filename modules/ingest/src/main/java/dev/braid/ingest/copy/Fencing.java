@@ -92,7 +92,9 @@ public final class Fencing {
 
     /** Whether a start may do without a peer, because the other one holds all that this member may have lost. */
     public boolean excuses(Peer peer) {
-        return fence.phase() == Phase.STANDING && shutsOut(peer) && heard[peers.other(peer).slot()] != null;
+        return fence.phase() == Phase.STANDING
+                && shutsOut(peer)
+                && heard[peers.other(peer).slot()] != null;
     }
 
     /** Whether a peer has the same fence on its disk. A start waits for that, or the peer might vouch for an earlier one. */
@@ -169,13 +171,16 @@ public final class Fencing {
                 && copiedFor == notice.absence;
         if (theirs.isAfter(fence)) {
             // This member may have talked to the third since the peer prepared.
-            boolean declines = theirs.phase() == Phase.PREPARED && !(copied && theirs.attempt() == absence + notice.absence);
+            boolean declines =
+                    theirs.phase() == Phase.PREPARED && !(copied && theirs.attempt() == absence + notice.absence);
             fence = declines ? theirs.in(Phase.LIFTING) : theirs;
         } else if (!isSynced()) return;
         else if (theirs.equals(fence) && fence.phase() == Phase.PREPARED) fence = fence.in(Phase.STANDING);
         else if (theirs.equals(fence) && fence.phase() == Phase.LIFTING) fence = fence.in(Phase.LIFTED);
-        else if (copied && theirs.equals(fence) && fence.phase() == Phase.LIFTED && isSettledBefore(notice.closedBefore))
-            fence = fence.next(absence + notice.absence, self, peer.id());
+        else if (copied
+                && theirs.equals(fence)
+                && fence.phase() == Phase.LIFTED
+                && isSettledBefore(notice.closedBefore)) fence = fence.next(absence + notice.absence, self, peer.id());
     }
 
     /** Once the windows that either had closed are sealed on both, no promise or mark that only the third knows of matters. */
@@ -226,6 +231,8 @@ public final class Fencing {
 
     private @Nullable NodeId mateIn(Fence current) {
         int index = current.fencers().indexOf(self);
-        return current.phase() == Phase.LIFTED || index < 0 ? null : current.fencers().get(1 - index);
+        return current.phase() == Phase.LIFTED || index < 0
+                ? null
+                : current.fencers().get(1 - index);
     }
 }

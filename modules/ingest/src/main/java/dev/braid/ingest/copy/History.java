@@ -113,13 +113,19 @@ public final class History {
         due[peer.slot()] = false;
         long doubted = doubtBefore;
         long first = ledger.oldestKept() - Ledger.MARGIN_WINDOWS;
-        reconciler.compare(peer, Reconciler.Purpose.HISTORY, first, isAlone() ? Reconciler.ALL_LATER : ledger.sealedBefore(), result -> {
-            running = false;
-            if (result == Reconciler.Result.FAILED) due(peer);
-            else mergedOnce[peer.slot()] = true;
-            if (result != Reconciler.Result.FAILED && isWhole() && doubted == doubtBefore) doubtBefore = Long.MIN_VALUE;
-            if (isWhole() || result == Reconciler.Result.FAILED) restUntilNanos = loop.nanos() + REST_NANOS;
-        });
+        reconciler.compare(
+                peer,
+                Reconciler.Purpose.HISTORY,
+                first,
+                isAlone() ? Reconciler.ALL_LATER : ledger.sealedBefore(),
+                result -> {
+                    running = false;
+                    if (result == Reconciler.Result.FAILED) due(peer);
+                    else mergedOnce[peer.slot()] = true;
+                    if (result != Reconciler.Result.FAILED && isWhole() && doubted == doubtBefore)
+                        doubtBefore = Long.MIN_VALUE;
+                    if (isWhole() || result == Reconciler.Result.FAILED) restUntilNanos = loop.nanos() + REST_NANOS;
+                });
     }
 
     private final class Vouching {

@@ -72,8 +72,8 @@ public final class Recovery {
             Agreement agreement,
             Reconciler reconciler,
             History history,
-Fencing fencing) {
-this.fencing = fencing;
+            Fencing fencing) {
+        this.fencing = fencing;
         this.loop = loop;
         this.peers = peers;
         this.store = store;
@@ -184,7 +184,9 @@ this.fencing = fencing;
     /** A peer that knows other members may still be talking to the one that this member replaces. */
     private boolean isGreeted(Peer peer) {
         Greeting greeting = sides[peer.slot()].greeting;
-        return greeting != null && fencing.agreesWith(peer) && Set.copyOf(greeting.members()).equals(Set.copyOf(members));
+        return greeting != null
+                && fencing.agreesWith(peer)
+                && Set.copyOf(greeting.members()).equals(Set.copyOf(members));
     }
 
     private boolean inherit(Peer peer) {

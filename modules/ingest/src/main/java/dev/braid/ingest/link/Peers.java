@@ -26,7 +26,6 @@ public final class Peers implements Iterable<Peer> {
     /** The site's clock as a peer first gave it, less our monotonic one. It stands in for a member that was never heard. */
     private long standInMillis = UNKNOWN;
 
-
     public Peers(Loop loop) {
         this.loop = loop;
     }
@@ -105,7 +104,8 @@ public final class Peers implements Iterable<Peer> {
 
     private long peerMillis(int slot, long own) {
         long monotonicMillis = Math.floorDiv(loop.nanos(), 1_000_000);
-        if (!get(slot).clock.isKnown() && get(1 - slot).clock.isKnown() && standInMillis != UNKNOWN) return standInMillis + monotonicMillis;
+        if (!get(slot).clock.isKnown() && get(1 - slot).clock.isKnown() && standInMillis != UNKNOWN)
+            return standInMillis + monotonicMillis;
         return get(slot).clock.nearestTo(own, monotonicMillis);
     }
 }

@@ -42,12 +42,18 @@ public record Fence(long epoch, long attempt, List<NodeId> fencers, Phase phase)
     }
 
     public void write(WireWriter out) {
-        out.varint(epoch).i64(attempt).list(fencers, (to, node) -> to.text(node.name())).u8(phase.ordinal());
+        out.varint(epoch)
+                .i64(attempt)
+                .list(fencers, (to, node) -> to.text(node.name()))
+                .u8(phase.ordinal());
     }
 
     public Fence next(long newAttempt, NodeId one, NodeId other) {
         return new Fence(
-                epoch + 1, newAttempt, one.compareTo(other) < 0 ? List.of(one, other) : List.of(other, one), Phase.PREPARED);
+                epoch + 1,
+                newAttempt,
+                one.compareTo(other) < 0 ? List.of(one, other) : List.of(other, one),
+                Phase.PREPARED);
     }
 
     public Fence in(Phase later) {

@@ -83,8 +83,8 @@ public final class Store {
         firstSegmentOfRun = segments.getLast().number;
         firstPositionOfRun = segments.getLast().end;
         log = new Log(platform, directory, segments.getLast(), onSynced);
-// The segment that holds the fence may expire before this one is finished.
-if (!fence.equals(Fence.NONE)) note(fence);
+        // The segment that holds the fence may expire before this one is finished.
+        if (!fence.equals(Fence.NONE)) note(fence);
     }
 
     public Log log() {

@@ -78,8 +78,8 @@ final class FenceModel {
                 one.agreed = own & 1;
             }
             state.doubtedDisk = (int) bits & 3;
-state.backupOf = (int) bits >> 2 & 3;
-state.backup = (int) bits >> 4;
+            state.backupOf = (int) bits >> 2 & 3;
+            state.backup = (int) bits >> 4;
             return state;
         }
     }
@@ -146,8 +146,8 @@ state.backup = (int) bits >> 4;
         Member me = state.members[self];
         Member peer = state.members[other];
         // By symmetry the first fence shuts out member 2. The second shuts out that one again, or one of its fencers.
-boolean mayFence = me.fence >> 4 < EPOCHS && (third == 2 || (third == 0 && me.fence != NO_FENCE));
-if (mayFence && me.isReady() && phase(me.fence) == LIFTED && me.misses != third)
+        boolean mayFence = me.fence >> 4 < EPOCHS && (third == 2 || (third == 0 && me.fence != NO_FENCE));
+        if (mayFence && me.isReady() && phase(me.fence) == LIFTED && me.misses != third)
             step(next -> {
                 next.members[self].misses = third;
                 next.members[self].copied = 0;
@@ -160,7 +160,9 @@ if (mayFence && me.isReady() && phase(me.fence) == LIFTED && me.misses != third)
             });
             if (has(Rule.COPY_DURING_THE_ABSENCE)) return;
         }
-        boolean copied = me.misses == third && peer.misses == third && (me.copied + peer.copied == 2 || !has(Rule.COPY_BEFORE_PREPARING));
+        boolean copied = me.misses == third
+                && peer.misses == third
+                && (me.copied + peer.copied == 2 || !has(Rule.COPY_BEFORE_PREPARING));
         if (peer.fence > me.fence) {
             boolean declines = phase(peer.fence) == PREPARED && !copied;
             step(next -> next.members[self].fence = declines ? in(peer.fence, LIFTING) : peer.fence);
@@ -180,10 +182,12 @@ if (mayFence && me.isReady() && phase(me.fence) == LIFTED && me.misses != third)
                 next.members[self].holds |= peer.holds;
                 next.members[other].copied = 1;
             });
-        if (!me.isReady() && (peer.fence == me.fence || (peer.fence < me.fence && !has(Rule.MERGE_AT_EQUAL_FENCES)))) merge(me, self, peer, side, third);
+        if (!me.isReady() && (peer.fence == me.fence || (peer.fence < me.fence && !has(Rule.MERGE_AT_EQUAL_FENCES))))
+            merge(me, self, peer, side, third);
         boolean isNew = state.members[0].agreed + state.members[1].agreed + state.members[2].agreed == 0;
         if (me.isReady() && peer.isReady() && isNew)
-            step(next -> next.members[self].holds = next.members[self].agreed = next.members[other].holds = next.members[other].agreed = 1);
+            step(next -> next.members[self].holds =
+                    next.members[self].agreed = next.members[other].holds = next.members[other].agreed = 1);
     }
 
     private void merge(Member me, int self, Member peer, int side, int third) {

@@ -1,10 +1,10 @@
 package dev.braid.ingest.model;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.ingest.overlap.Verdict;
 import java.util.EnumSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -56,6 +56,7 @@ class ModelTest {
     @ParameterizedTest
     @EnumSource
     void aFenceIsUnsafeWithout(FenceModel.Rule rule) {
-        assertThat(new FenceModel(EnumSet.complementOf(EnumSet.of(rule))).explore()).isNotNull();
+        assertThat(new FenceModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
+                .isNotNull();
     }
 }

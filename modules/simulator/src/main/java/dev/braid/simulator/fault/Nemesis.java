@@ -54,6 +54,7 @@ public final class Nemesis {
     /** Each storm draws its own few kinds and its own pace, which reaches states that an even mix never does. */
     public void storm(Duration length) {
         nodeFaults.chooseUnluckyNodes();
+        if (random.nextInt(4) == 0) loseAMemberThroughout(length);
         boolean large = cluster.isLarge();
         List<Supplier<@Nullable Fault>> chosen = large ? kinds : dice.some(kinds, random.nextInt(2, kinds.size() + 1));
         long meanGapMillis = large ? 100 : dice.one(List.of(300L, 800L, 2000L));
@@ -65,6 +66,23 @@ public final class Nemesis {
         world.runFor(length.plusMillis(1010));
         huntsPlacer = false;
         List.copyOf(active).forEach(this::undo);
+    }
+
+    /** A trio's member dies so long before a storm that the other two are struck as they fence it off, and afterwards. */
+    private void loseAMemberThroughout(Duration length) {
+        List<NodeId> members = dice.one(cluster.topology.trios()).members();
+        NodeId dead = dice.one(members);
+        Fault death = nodeFaults.killForLong(dead);
+        LOG.info("{}", death);
+        cluster.census.add(Census.FAULT, death.kind());
+        active.add(death);
+        world.runFor(Duration.ofMillis(random.nextLong(9800, 12_000)));
+        List<NodeId> mates =
+                members.stream().filter(member -> !member.equals(dead)).toList();
+        for (long within : new long[] {500, length.toMillis()})
+            world.after(
+                    Duration.ofMillis(random.nextLong(within)),
+                    () -> inject(() -> nodeFaults.restartBesideADeadMember(dice.one(mates))));
     }
 
     private @Nullable Fault strikePlacer() {

@@ -70,6 +70,19 @@ final class NodeFaults {
         };
     }
 
+    Fault killForLong(NodeId node) {
+        return stop("dead trio member", List.of(node), Machine::losePower);
+    }
+
+    Fault restartBesideADeadMember(NodeId node) {
+        Fault fault = stop("restart beside a dead member", List.of(node), Machine::losePower);
+        if (unlucky.contains(node))
+            cluster.machine(node)
+                    .disk()
+                    .restore(random.nextBoolean() ? Map.of() : Objects.requireNonNull(backups.get(node)));
+        return fault;
+    }
+
     /** Call only when every earlier loss has been repaired. */
     void chooseUnluckyNodes() {
         var groups = new ArrayList<List<NodeId>>();
