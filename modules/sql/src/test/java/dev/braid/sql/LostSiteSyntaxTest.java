@@ -1,4 +1,5 @@
 package dev.braid.sql;
+import dev.braid.operators.plan.LatestTable;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -72,6 +73,17 @@ class LostSiteSyntaxTest {
         assertThatThrownBy(() -> last(ALTER + " NOT NULL", STREAM)).hasMessageContaining("saved rows lack it");
         assertThatThrownBy(() -> last("ALTER STREAM s ADD N VARCHAR", STREAM)).hasMessageContaining("already has");
         assertThatThrownBy(() -> last(ALTER)).hasMessageContaining("no stream is named s");
+    }
+
+    @Test
+    void aQueryThatDoesNotReadAnAddedColumnKeepsItsProgramsAndSoItsTables() {
+        String sql = """
+                CREATE QUERY q AS WITH t AS (SELECT ts, site, n FROM s WHERE region <> 'x')
+                SELECT SUM(n) AS n FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(site))""";
+        QueryPlan before = ((Planner.DeclaredQuery) last(sql, STREAM)).plan();
+        QueryPlan after = ((Planner.DeclaredQuery) last(sql, STREAM, ALTER)).plan();
+        assertThat(after).usingRecursiveComparison().isEqualTo(before);
+        assertThat(LatestTable.of(after)).isNotEmpty().isEqualTo(LatestTable.of(before));
     }
 
     @Test

@@ -1,4 +1,6 @@
 package dev.braid.sql.algebra;
+import dev.braid.frame.Schema;
+import dev.braid.frame.Field;
 
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
@@ -24,7 +26,8 @@ public final class Optimizer {
     Calc rewrite(Rel rel, List<Expr> conditions, List<Expr> columns) {
         List<Expr> filters = Exprs.conjuncts(conditions);
         return switch (rel) {
-            case Rel.Scan _, Rel.Values _ -> new Calc(rel, filters, columns);
+            case Rel.Scan scan -> scan(scan, filters, columns);
+ case Rel.Values _ -> new Calc(rel, filters, columns);
             case Calc calc ->
                 rewrite(
                         calc.input(),
@@ -43,6 +46,20 @@ public final class Optimizer {
     Calc narrowed(Rel rel, List<Expr> filters, List<Integer> kept) {
         List<Expr> all = rel.columnRefs();
         return rewrite(rel, filters, kept.isEmpty() ? List.of(Exprs.NOTHING) : Lists.map(kept, all::get));
+    }
+
+    /** Without the added columns that nothing reads, so a query's plan and tables stay the same when its stream grows. */
+    private static Calc scan(Rel.Scan scan, List<Expr> filters, List<Expr> columns) {
+        List<Field> fields = scan.schema().fields();
+        List<Integer> used = Exprs.used(Lists.concat(filters, columns));
+        int count = fields.size();
+        while (fields.get(count - 1).added() && !used.contains(count - 1)) count--;
+        if (count == fields.size()) return new Calc(scan, filters, columns);
+        List<Integer> kept = Lists.concat(Lists.upTo(count), Lists.upTo(scan.width()).subList(fields.size(), scan.width()));
+        return new Calc(
+                new Rel.Scan(scan.stream(), new Schema(List.copyOf(fields.subList(0, count)))),
+                Lists.map(filters, filter -> Exprs.narrow(filter, kept)),
+                Lists.map(columns, column -> Exprs.narrow(column, kept)));
     }
 
     private Calc union(Rel.Union union, List<Expr> filters, List<Expr> columns) {
