@@ -1,5 +1,4 @@
 package dev.braid.sql;
-import dev.braid.operators.plan.LatestTable;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import dev.braid.frame.BatchParser;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;

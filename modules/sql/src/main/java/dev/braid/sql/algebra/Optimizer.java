@@ -1,7 +1,7 @@
 package dev.braid.sql.algebra;
-import dev.braid.frame.Schema;
-import dev.braid.frame.Field;
 
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
@@ -27,7 +27,7 @@ public final class Optimizer {
         List<Expr> filters = Exprs.conjuncts(conditions);
         return switch (rel) {
             case Rel.Scan scan -> scan(scan, filters, columns);
- case Rel.Values _ -> new Calc(rel, filters, columns);
+            case Rel.Values _ -> new Calc(rel, filters, columns);
             case Calc calc ->
                 rewrite(
                         calc.input(),
@@ -55,7 +55,8 @@ public final class Optimizer {
         int count = fields.size();
         while (fields.get(count - 1).added() && !used.contains(count - 1)) count--;
         if (count == fields.size()) return new Calc(scan, filters, columns);
-        List<Integer> kept = Lists.concat(Lists.upTo(count), Lists.upTo(scan.width()).subList(fields.size(), scan.width()));
+        List<Integer> kept =
+                Lists.concat(Lists.upTo(count), Lists.upTo(scan.width()).subList(fields.size(), scan.width()));
         return new Calc(
                 new Rel.Scan(scan.stream(), new Schema(List.copyOf(fields.subList(0, count)))),
                 Lists.map(filters, filter -> Exprs.narrow(filter, kept)),
