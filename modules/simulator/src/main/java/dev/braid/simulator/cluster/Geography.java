@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Draws the sites of a simulated cluster, and the network between them. */
@@ -55,12 +56,20 @@ public final class Geography {
 
     /** Gives the first site six nodes, as two trios. */
     public static Topology withSecondTrio(Topology topology) {
+        return withTrios(topology, 2);
+    }
+
+    /** Gives the first site so many trios of its own nodes. */
+    public static Topology withTrios(Topology topology, int count) {
         Site site = topology.sites().getFirst();
-        List<Node> nodes = IntStream.rangeClosed(1, 2 * Trios.SIZE)
+        List<Node> nodes = IntStream.rangeClosed(1, count * Trios.SIZE)
                 .mapToObj(n -> node(site.name(), n))
                 .toList();
-        List<NodeId> second = nodes.stream().skip(Trios.SIZE).map(Node::id).toList();
-        return topology.with(Trios.form(site.withNodes(nodes), List.of(List.of(), second), topology));
+        List<List<NodeId>> trios = nodes.stream()
+                .map(Node::id)
+                .gather(Gatherers.windowFixed(Trios.SIZE))
+                .toList();
+        return topology.with(Trios.form(site.withNodes(nodes), trios, topology));
     }
 
     /** From 10 ms one way between neighbours to {@code farthestMillis} across the world. */

@@ -191,7 +191,10 @@ public final class SimulatedCluster {
             Running running = running(node);
             // A node that has restarted meanwhile knows nothing of the connection.
             if (running != null && running.member().equals(member))
-                running.loop().schedule(0, () -> request.accept(member, answered));
+                running.loop().schedule(0, () -> {
+                    machine(node).charge(machine(node).costs.requestNanos());
+                    request.accept(member, answered);
+                });
         });
     }
 
