@@ -29,6 +29,8 @@ final class BatchIntake {
     /** Less JSON than this, or any binary body, is parsed about as cheaply as it could be looked up. */
     private static final int LEAST_LOOKED_UP_BYTES = 4096;
 
+    private static final int CATCH_UP_WINDOWS = 30;
+
     private final Map<String, Schema> matchingColumns = new HashMap<>();
     private final Backend backend;
     private final Loop loop;
@@ -77,10 +79,12 @@ final class BatchIntake {
                         new Upload(exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
     }
 
-    /** Nobody waits for a batch of a closed window, so it gets in line with the newest. */
+    /** A source that is a little behind must catch up to be awaited again. A backfill gets in line with the newest. */
     private long turnOf(byte[] body, boolean binary) {
         long window = BodyPreview.firstWindow(body, binary);
-        return window >= backend.ingest().oldestOpenWindow() ? window : Windows.of(loop.wallMillis());
+        return window >= backend.ingest().oldestOpenWindow() - CATCH_UP_WINDOWS
+                ? window
+                : Windows.of(loop.wallMillis());
     }
 
     /** Returns 0 without the header. A source that declares 0 offers each batch to two nodes at once. */

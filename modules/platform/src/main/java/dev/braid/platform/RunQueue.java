@@ -96,6 +96,15 @@ public final class RunQueue<T> {
         return false;
     }
 
+    public boolean isEmpty() {
+        return running.isEmpty() && !hasWaiting();
+    }
+
+    /** Whether the loop has to share a core with tasks. */
+    public boolean fillsEveryCore() {
+        return running.size() >= cores;
+    }
+
     /** Whether more urgent work is using every core, so that a task of this priority should step aside. */
     public boolean isOutranked(Priority priority) {
         int moreUrgent = 0;

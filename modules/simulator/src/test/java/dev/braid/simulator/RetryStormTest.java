@@ -32,7 +32,7 @@ class RetryStormTest {
             CREATE STREAM route_changes (ts TIMESTAMP NOT NULL);
             CREATE QUERY total AS SELECT COUNT(*) AS n FROM measurements;
             """;
-    private static final int SLOWDOWN = 4, PROBES = Integer.getInteger("probes", 600), ROWS = 250, BATCH_MILLIS = 250;
+    private static final int SLOWDOWN = 4, PROBES = 600, ROWS = 250, BATCH_MILLIS = 250;
     private static final int MOST_IN_FLIGHT = 4;
     private static final Duration HEDGE = Duration.ofMillis(150);
 
@@ -59,13 +59,13 @@ class RetryStormTest {
         for (NodeId node : nodes) cluster.machine(node).costs = CpuCosts.MEASURED.times(SLOWDOWN);
         for (int number = 0; number < PROBES; number++) new Probe(number).start();
 
-        watch(4);
+        watch(2);
         assertThat(watch(1)).isLessThan(HEDGE.toMillis());
         assertThat(cluster.running(nodes.getFirst()).loop().load()).isGreaterThan(0.4);
         for (NodeId node : nodes) cluster.machine(node).pause();
         watch(2);
         for (NodeId node : nodes) cluster.machine(node).resume();
-        watch(15);
+        watch(5);
         assertThat(watch(1)).isLessThan(HEDGE.toMillis());
         assertThat((double) requests / (double) receipts).isLessThan(1.1);
     }
@@ -75,12 +75,6 @@ class RetryStormTest {
         for (int second = 0; second < seconds; second++) {
             requests = receipts = worstMillis = 0;
             world.runFor(Duration.ofSeconds(1));
-            System.out.printf(
-                    "STORM %d requests %d receipts worst %d load %.2f%n",
-                    requests,
-                    receipts,
-                    worstMillis,
-                    cluster.running(nodes.getFirst()).loop().load());
         }
         assertThat(receipts > 0 || cluster.machine(nodes.getFirst()).isPaused()).isTrue();
         return worstMillis;

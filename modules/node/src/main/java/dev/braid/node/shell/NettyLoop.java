@@ -22,8 +22,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     /** Tasks that keep deferring others get this long before the sockets are served again. */
     private static final long DEFERRED_SLICE_NANOS = 200_000;
 
-    /** How often waiting tasks are looked at, since time alone can let one start. */
-    private static final long DISPATCH_NANOS = 10_000_000;
+    /** How often the scheduler hears from the loop while there are tasks. */
+    private static final long TICK_NANOS = 10_000_000;
 
     /** A whole window, since work comes in a burst at each one's end. */
     private static final long LOAD_SAMPLE_NANOS = 1_000_000_000;
@@ -38,7 +38,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final RandomGenerator random = new BufferedRandom(new SecureRandom());
     private final Rests rests = new Rests(System.nanoTime());
     private Runnable endOfPass = () -> {};
-    private boolean dispatchScheduled;
+    private boolean schedulerTicking;
     private volatile double load;
 
     /** Netty logs an exception and carries on, so every callback here is guarded, and {@code fatal} gets what escapes. */
@@ -91,8 +91,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
+        if (!schedulerTicking) {
+            scheduler.tick(nanos() + TICK_NANOS);
+            tickSchedulerSoon();
+        }
         scheduler.execute(priority, reporting(work, done));
-        dispatchSoon();
     }
 
     /** For work that waits, for a disk or a name server, and so needs no core. */
@@ -146,12 +149,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
         });
     }
 
-    private void dispatchSoon() {
-        if (dispatchScheduled || !scheduler.dispatch()) return;
-        dispatchScheduled = true;
-        schedule(DISPATCH_NANOS, () -> {
-            dispatchScheduled = false;
-            dispatchSoon();
+    private void tickSchedulerSoon() {
+        schedulerTicking = true;
+        schedule(TICK_NANOS, () -> {
+            schedulerTicking = false;
+            if (scheduler.tick(nanos() + TICK_NANOS)) tickSchedulerSoon();
         });
     }
 

@@ -15,6 +15,9 @@ final class Scheduler {
     /** How often a task that has stepped aside looks whether it may go on. */
     private static final long YIELD_NANOS = 2_000_000;
 
+    /** A loop whose timers are this late has more to do than its share of a core allows. */
+    private static final long LOOP_BEHIND_NANOS = 10_000_000;
+
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("worker-", 1).factory());
@@ -24,6 +27,7 @@ final class Scheduler {
 
     private final RunQueue<Runnable> queue;
     private volatile boolean closed;
+    private long loopDueNanos;
 
     Scheduler(int cores) {
         queue = new RunQueue<>(cores, System.nanoTime());
@@ -34,14 +38,22 @@ final class Scheduler {
         dispatch();
     }
 
-    /** Starts every task that may start, and says whether others are left waiting. */
-    synchronized boolean dispatch() {
+    /**
+     * The loop calls this while there are tasks, and promises its next call. Its own work is the most urgent of all, so
+     * when that call is late, tasks that share its core step aside. False if there are no tasks left.
+     */
+    synchronized boolean tick(long nextTickNanos) {
+        loopDueNanos = nextTickNanos;
+        dispatch();
+        return !queue.isEmpty();
+    }
+
+    private void dispatch() {
         while (!closed) {
             Running<Runnable> next = queue.next(System.nanoTime());
             if (next == null) break;
             workers.execute(() -> work(next));
         }
-        return queue.hasWaiting();
     }
 
     synchronized void measured(double load) {
@@ -60,12 +72,16 @@ final class Scheduler {
     }
 
     private synchronized boolean isOutranked(Priority priority) {
-        return queue.isOutranked(priority);
+        return queue.isOutranked(priority)
+                || (priority != Priority.INGEST
+                        && queue.fillsEveryCore()
+                        && System.nanoTime() - loopDueNanos > LOOP_BEHIND_NANOS);
     }
 
     private void work(Running<Runnable> first) {
         for (Running<Runnable> turn = first; turn != null; ) {
             current.set(turn.priority());
+            yieldCpu();
             boolean metered = turn.priority() == Priority.BACKGROUND;
             long before = metered ? threads.getCurrentThreadCpuTime() : 0;
             turn.task().run();
