@@ -66,11 +66,10 @@ public final class QueryCommand extends Group {
                 cluster.get("queries"),
                 page -> Screen.table(
                         page.path("queries"),
-                        "QUERY,PRIORITY,STATE,VERSION SINCE,COLUMNS",
+                        "QUERY,STATE,PRIORITY,VERSION SINCE,COLUMNS",
                         query -> List.of(
                                 query.path("name").asText(),
-                                query.path("priority").asText(),
-                                state(query),
+                                state(query), query.path("priority").asText(),
                                 start(query),
                                 String.join(", ", query.path("columns").findValuesAsText("name")))));
         return 0;

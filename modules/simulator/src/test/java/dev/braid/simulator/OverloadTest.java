@@ -97,6 +97,17 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     @Test
+    void aProtectedQueryThatNoNodeHasRoomForGetsThroughInSlicesThatTakeTurns() {
+        start(1, BY_TARGET.formatted(60), 2, HEAP_BYTES);
+        raiseLoad(2500);
+        await(() -> slices() > cluster.topology.nodes().size() / 2, 90);
+        world.runFor(Duration.ofSeconds(5));
+        sources.forEach(Source::stop);
+        await(() -> consoles.stream().noneMatch(Console::isLagging), 120);
+        assertCarriesOn();
+    }
+
+    @Test
     void aNewQueryThatDoesNotFitIsPausedAndNotSplitAndCanBeMendedWithNoGap() {
         start(1, "");
         raiseLoad(600);

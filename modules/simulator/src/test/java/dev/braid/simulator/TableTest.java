@@ -2,6 +2,8 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.wire.Digest;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -53,6 +55,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     void aTableOutlivesItsQuerysVersionsItsInputAndEachDisk() {
         start(TABLE);
         long keys = fillAndExpire();
+        assertThat(send("POST sql", "ALTER STREAM measurements ADD COLUMN hops BIGINT")).isEqualTo(200);
         assertThat(send("POST queries", query("m", TABLE))).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
@@ -67,6 +70,13 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         assertThat(keysAfter(30)).isEqualTo(keys);
         assertThat(cluster.catalog().queries().getLast().leftOutSites()).isEmpty();
+    }
+
+    @Test
+    void aTableIsStoredUnderTheSameNameInEveryRelease() {
+        var query = (Planner.DeclaredQuery) PLANNER.plan(List.of(), STREAMS + query("n", TABLE)).getLast();
+        assertThat(LatestTable.of(query.plan())).extracting(LatestTable::id).containsExactly(
+                Digest.of("measurements [] [ts:TIMESTAMP0, target:INET0] [1] [0]").toString());
     }
 
     @Test
