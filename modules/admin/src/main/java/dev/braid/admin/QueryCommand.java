@@ -69,7 +69,8 @@ public final class QueryCommand extends Group {
                         "QUERY,STATE,PRIORITY,VERSION SINCE,COLUMNS",
                         query -> List.of(
                                 query.path("name").asText(),
-                                state(query), query.path("priority").asText(),
+                                state(query),
+                                query.path("priority").asText(),
                                 start(query),
                                 String.join(", ", query.path("columns").findValuesAsText("name")))));
         return 0;

@@ -52,6 +52,9 @@ public final class ReplicaHost implements Replicas {
 
     private static final double FULL_LOAD = 0.85;
 
+    /** A busy machine still takes a cheap script, since other programs may be what keeps it busy. */
+    private static final double LEAST_SPARE = 0.1;
+
     /** A member runs two site stages in three, and the later stages together cost about as much again. */
     private static final double QUERY_PER_SITE_STAGE = 1.5;
 
@@ -172,7 +175,7 @@ public final class ReplicaHost implements Replicas {
                 .sorted()
                 .toArray();
         if (nanos.length == 0) return Integer.MAX_VALUE;
-        double spareCores = Math.max(0, FULL_LOAD - platform.loop().load())
+        double spareCores = Math.max(LEAST_SPARE, FULL_LOAD - platform.loop().load())
                 * platform.loop().cores();
         return (int) (spareCores * 1e9 / (QUERY_PER_SITE_STAGE * (double) nanos[nanos.length / 2]));
     }

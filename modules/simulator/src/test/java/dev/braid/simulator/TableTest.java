@@ -2,8 +2,6 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.wire.Digest;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -12,6 +10,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
@@ -20,6 +19,7 @@ import dev.braid.simulator.client.Source;
 import dev.braid.simulator.cluster.Geography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -55,7 +55,8 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     void aTableOutlivesItsQuerysVersionsItsInputAndEachDisk() {
         start(TABLE);
         long keys = fillAndExpire();
-        assertThat(send("POST sql", "ALTER STREAM measurements ADD COLUMN hops BIGINT")).isEqualTo(200);
+        assertThat(send("POST sql", "ALTER STREAM measurements ADD COLUMN hops BIGINT"))
+                .isEqualTo(200);
         assertThat(send("POST queries", query("m", TABLE))).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
@@ -74,9 +75,12 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
 
     @Test
     void aTableIsStoredUnderTheSameNameInEveryRelease() {
-        var query = (Planner.DeclaredQuery) PLANNER.plan(List.of(), STREAMS + query("n", TABLE)).getLast();
-        assertThat(LatestTable.of(query.plan())).extracting(LatestTable::id).containsExactly(
-                Digest.of("measurements [] [ts:TIMESTAMP0, target:INET0] [1] [0]").toString());
+        var query = (Planner.DeclaredQuery)
+                PLANNER.plan(List.of(), STREAMS + query("n", TABLE)).getLast();
+        assertThat(LatestTable.of(query.plan()))
+                .extracting(LatestTable::id)
+                .containsExactly(Digest.of("measurements [] [ts:TIMESTAMP0, target:INET0] [1] [0]")
+                        .toString());
     }
 
     @Test

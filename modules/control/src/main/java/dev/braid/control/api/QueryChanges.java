@@ -28,7 +28,6 @@ final class QueryChanges {
     private static final int MOST_QUERIES = 200;
     private static final int MOST_VERSIONS = 2000;
     private static final long MOST_CATALOG_BYTES = 12 << 20;
-    private static final int MOST_MEDIAN_LOAD_PERCENT = 80;
     private static final int MOST_WINDOWS_AHEAD = 3600;
     private static final double HANDOVER_SECONDS = 15;
 
@@ -150,7 +149,6 @@ final class QueryChanges {
             office.placer().handovers().replace(state, draft, old, declared.sql(), declared.plan());
             return;
         }
-        checkRoom(state);
         long first = from.orElse(office.window());
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (old != null && exists && old.endWindow() >= oldestStart()) first = old.endWindow();
@@ -178,20 +176,6 @@ final class QueryChanges {
 
     private static boolean isSame(Query query, Planner.DeclaredQuery declared) {
         return query.sql().equals(declared.sql()) && QueryCodec.isSamePlan(query.plan(), declared.plan());
-    }
-
-    private void checkRoom(ClusterState state) {
-        int[] loads = state.topology().nodes().stream()
-                .map(node -> office.view().report(node.id()))
-                .filter(Objects::nonNull)
-                .mapToInt(NodeReport::loadPercent)
-                .sorted()
-                .toArray();
-        if (loads.length > 0 && loads[loads.length / 2] > MOST_MEDIAN_LOAD_PERCENT)
-            throw new Refusal(
-                    422,
-                    "half of the nodes are over " + MOST_MEDIAN_LOAD_PERCENT
-                            + "% busy, so another query would make the rest late; add nodes or drop a query");
     }
 
     /** One query always gets its chance, since nodes pause what turns out to cost too much. */

@@ -1,12 +1,12 @@
 package dev.braid.operators.plan;
 
 import dev.braid.frame.Field;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import dev.braid.wire.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,9 @@ public record LatestTable(
         Stage source = plan.stages().get(siteStage);
         List<Operator> changes = Program.decode(source.program()).operators();
         List<Integer> order = latest.order().stream().map(SortKey::column).toList();
-        String id = Digest.of(source.stream() + " " + Lineage.of(changes, changes.size() - 1) + " " + latest.keys() + " " + order).toString();
+        String id = Digest.of(source.stream() + " " + Lineage.of(changes, changes.size() - 1) + " " + latest.keys()
+                        + " " + order)
+                .toString();
         return new LatestTable(id, stage, operator, edge, siteStage, latest.keys(), latest.order());
     }
 
@@ -60,28 +62,37 @@ public record LatestTable(
         static Lineage of(List<Operator> operators, int index) {
             return switch (operators.get(index)) {
                 case Operator.Scan scan -> {
-                    var names = new ArrayList<>(scan.schema().fields().stream().map(Field::name).toList());
+                    var names = new ArrayList<>(
+                            scan.schema().fields().stream().map(Field::name).toList());
                     names.addAll(List.of("source", "site", "region"));
                     yield new Lineage(List.of(), names);
                 }
-                case Operator.Values values -> new Lineage(List.of(values.rows().toString()), numbered("value", values.types().size()));
+                case Operator.Values values ->
+                    new Lineage(
+                            List.of(values.rows().toString()),
+                            numbered("value", values.types().size()));
                 case Operator.Filter filter -> {
                     Lineage input = of(operators, filter.input());
                     yield input.then(input.text(filter.condition()));
                 }
                 case Operator.Project project -> {
                     Lineage input = of(operators, project.input());
-                    yield new Lineage(input.steps, project.columns().stream().map(input::text).toList());
+                    yield new Lineage(
+                            input.steps,
+                            project.columns().stream().map(input::text).toList());
                 }
-                case Operator.Join join -> paired(operators, join.left(), join.right()).then(join.kind() + " " + join.match());
+                case Operator.Join join ->
+                    paired(operators, join.left(), join.right()).then(join.kind() + " " + join.match());
                 case Operator.JoinAggregate join -> {
                     Lineage left = of(operators, join.left());
                     var columns = new ArrayList<>(left.columns);
                     columns.addAll(numbered("aggregate", join.calls().size()));
-                    yield new Lineage(paired(operators, join.left(), join.right()).steps, columns).then(join.match() + " " + join.calls());
+                    yield new Lineage(paired(operators, join.left(), join.right()).steps, columns)
+                            .then(join.match() + " " + join.calls());
                 }
                 // The rest can only make a fixed table.
-                case Operator _ -> new Lineage(List.of(operators.subList(0, index + 1).toString()), List.of());
+                case Operator _ ->
+                    new Lineage(List.of(operators.subList(0, index + 1).toString()), List.of());
             };
         }
 
@@ -103,8 +114,10 @@ public record LatestTable(
 
         private String text(Expr expr) {
             return switch (expr) {
-                        case Expr.Ref ref -> ref.column() < columns.size() ? columns.get(ref.column()) : "#" + ref.column();
-                        case Expr.Literal literal -> literal.text() == null ? "NULL" : literal.text().length() + "'" + literal.text();
+                        case Expr.Ref ref ->
+                            ref.column() < columns.size() ? columns.get(ref.column()) : "#" + ref.column();
+                        case Expr.Literal literal ->
+                            literal.text() == null ? "NULL" : literal.text().length() + "'" + literal.text();
                         case Expr.Call call -> call.op() + texts(call.args());
                         case Expr.UserCall call -> call.className() + "." + call.method() + texts(call.args());
                     }
