@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public record ClusterFile(
         List<byte[]> secrets,
         List<Script> scripts,
         long keepWindows,
+        OptionalLong retentionBytes,
         boolean plaintextHttp,
         @Nullable Tls tls,
         Map<NodeId, Bind> binds,
@@ -47,6 +49,7 @@ public record ClusterFile(
                 List.of(secret),
                 List.of(new Script("script", sql)),
                 DEFAULT_KEEP_WINDOWS,
+                OptionalLong.empty(),
                 true,
                 null,
                 Map.of(),

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a cluster file and turns it into a {@link ClusterFile}. */
 final class ClusterFileReader {
+    private static final Pattern SIZE = Pattern.compile("([1-9]\\d{0,5}) ?(MB|GB|TB)");
     private static final Pattern DURATION = Pattern.compile("([0-9]{1,6}) ?([smhd])");
 
     private final Path file;
@@ -28,7 +30,15 @@ final class ClusterFileReader {
 
     ClusterFile read() throws IOException {
         Setting root = Setting.parse(file)
-                .allowing("secret_file", "plaintext_http", "tls", "sql", "retention", "alertmanager", "sites");
+                .allowing(
+                        "secret_file",
+                        "plaintext_http",
+                        "tls",
+                        "sql",
+                        "retention",
+                        "retention_size",
+                        "alertmanager",
+                        "sites");
         Topology topology = topology(root.get("sites"));
         Setting tls = root.find("tls");
         if (tls != null && root.flag("plaintext_http"))
@@ -43,6 +53,7 @@ final class ClusterFileReader {
                 SecretFile.read(secretFile),
                 List.copyOf(scripts),
                 keepWindows(root.find("retention")),
+                retentionBytes(root.find("retention_size")),
                 root.flag("plaintext_http"),
                 tls == null ? null : tls(tls),
                 Collections.unmodifiableMap(binds),
@@ -136,6 +147,18 @@ final class ClusterFileReader {
                 };
         if (seconds < ClusterFile.LEAST_KEEP_WINDOWS) throw retention.mistake("keep at least 1m");
         return seconds;
+    }
+
+    private static OptionalLong retentionBytes(@Nullable Setting size) {
+        if (size == null) return OptionalLong.empty();
+        var parts = SIZE.matcher(size.text());
+        if (!parts.matches()) throw size.mistake("write a whole number and a unit, such as 500MB, 200GB or 2TB");
+        return OptionalLong.of(Long.parseLong(parts.group(1))
+                * switch (parts.group(2)) {
+                    case "MB" -> 1_000_000L;
+                    case "GB" -> 1_000_000_000L;
+                    default -> 1_000_000_000_000L;
+                });
     }
 
     private ClusterFile.Tls tls(Setting tls) {

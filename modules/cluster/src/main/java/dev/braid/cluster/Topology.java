@@ -86,6 +86,18 @@ public final class Topology {
         return Objects.requireNonNull(findNode(id.code()), id.name());
     }
 
+    /** Gives one member's seat in a trio to another node. */
+    public Topology withSeat(Trio trio, NodeId old, NodeId heir) {
+        Site site = site(trio.site());
+        var members = trio.members().stream()
+                .map(member -> member.equals(old) ? heir : member)
+                .toList();
+        var changed = new Trio(trio.name(), trio.site(), members);
+        return with(site.withTrios(site.trios().stream()
+                .map(other -> other.equals(trio) ? changed : other)
+                .toList()));
+    }
+
     public Site site(String name) {
         return Objects.requireNonNull(findSite(name), name);
     }

@@ -33,7 +33,7 @@ public record Member(
     public static Member start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
         var overlay = new Overlay(platform, self, file.topology(), file.secrets());
         var siteMessenger = new SiteMessenger(platform, self, file.topology(), file.secrets(), overlay);
-        var ingest = new TrioIngest(platform, self, siteMessenger);
+        var ingest = new TrioIngest(platform, self, siteMessenger, file.retentionBytes());
         ingest.announceStart(file.topology());
         var ceilings = new Ceilings(platform.loop(), self);
         var gated = new GatedStreams(overlay, ceilings);

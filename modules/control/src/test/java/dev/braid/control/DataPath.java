@@ -162,7 +162,14 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
     public List<TrioState> trios() {
         return catalog.topology().trios().stream()
                 .filter(trio -> trio.members().contains(self))
-                .map(trio -> new TrioState(trio.name(), true, true, List.of(), present()))
+                .map(trio -> new TrioState(
+                        trio.name(),
+                        true,
+                        true,
+                        List.of(),
+                        trio.members().stream().filter(rig.fenced::contains).toList(),
+                        present(),
+                        rig.logsFitFromWindow))
                 .toList();
     }
 

@@ -201,6 +201,60 @@ class OperationsTest {
     }
 
     @Test
+    void aTrioMemberThatIsFencedOffForTenMinutesIsReplacedByASpare() {
+        Site site = rig.catalog().topology().siteOf(rig.placer());
+        List<NodeId> members = site.trios().getFirst().members();
+        NodeId dead = members.stream()
+                .filter(member -> !member.equals(rig.placer()))
+                .findFirst()
+                .orElseThrow();
+        Node spare = Maps.node(site.name(), 4);
+        var nodes = Stream.concat(site.nodes().stream(), Stream.of(spare)).toList();
+        rig.file = ClusterFile.of(rig.catalog().topology().with(site.withNodes(nodes)), new byte[32], "");
+        rig.add(spare).start();
+        rig.ok(
+                "POST",
+                "nodes",
+                "{\"name\": \"%s\", \"site\": \"%s\", \"peer\": \"h:1\", \"http\": \"h:2\"}"
+                        .formatted(spare.id(), site.name()));
+        rig.run(5);
+        rig.machine(dead).kill();
+        rig.fenced.add(dead);
+        assertThat(rig.await(
+                        "the spare's seat",
+                        700,
+                        () -> rig.catalog()
+                                .topology()
+                                .trio(site.name())
+                                .members()
+                                .contains(spare.id())))
+                .isGreaterThan(590);
+        assertThat(rig.catalog().topology().trio(site.name()).members()).doesNotContain(dead);
+    }
+
+    @Test
+    void takesCommandsWhileEveryDiskIsFull() {
+        for (long seconds = 600; seconds < 620; seconds++) {
+            rig.world
+                    .machines()
+                    .forEach(machine ->
+                            machine.disk().capacityBytes = machine.disk().usedBytes());
+            rig.ok("PUT", "retention", "{\"retention_s\": " + seconds + "}");
+            assertThat(rig.catalog().keepWindows()).isEqualTo(seconds);
+        }
+    }
+
+    @Test
+    void queriesLetGoOfInputThatALogHasNoRoomFor() {
+        rig.run(200);
+        long fitsFrom = rig.logsFitFromWindow = window() - 150;
+        rig.await("the safe window", 20, () -> rig.catalog().safeBeforeWindow() >= fitsFrom);
+        assertThat(rig.request("POST", "queries?from=-170", "light:extra").status())
+                .isEqualTo(422);
+        rig.ok("POST", "queries?from=-60", "light:extra");
+    }
+
+    @Test
     void addsReplacesAndRemovesThePlacersOwnNode() {
         NodeId old = rig.placer();
         Site site = rig.catalog().topology().siteOf(old);

@@ -76,6 +76,11 @@ final class Rig {
     /** Nodes that hear everything but new versions. */
     final Set<NodeId> deafToCatalogs = new HashSet<>();
 
+    /** Nodes that their trios have fenced off. */
+    final Set<NodeId> fenced = new HashSet<>();
+
+    long logsFitFromWindow;
+
     /** Nodes whose frames differ from everyone else's. */
     final Set<NodeId> corrupt = new HashSet<>();
 

@@ -6,6 +6,7 @@ import dev.braid.ingest.store.SourceId;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ final class Alarms {
                     "The disk has no room for the batches of " + trio + ".",
                     "This node refuses batches, and holds no second copies.",
                     "Free some space or shorten the retention. The node recovers by itself.");
+        else inspectRoom(member.retention, trio, found);
         if (!member.store.damaged().isEmpty())
             found.add(
                     "ingest-log-damaged",
@@ -96,6 +98,30 @@ final class Alarms {
                     "This node's clock is " + skew + " ms off the others of " + trio + ".",
                     "Nothing yet, but a second wrong clock would move the site's time.",
                     "Check this machine's time service.");
+    }
+
+    private static void inspectRoom(Retention retention, String trio, Findings found) {
+        Duration untilFull = retention.untilDiskIsFull();
+        if (untilFull != null)
+            found.add(
+                    "ingest-disk-filling",
+                    trio,
+                    "At the present rate, the batches of " + trio + " fill the disk in " + roughly(untilFull) + ".",
+                    "Nothing yet. Then this node will refuse batches.",
+                    "Free some space, lower retention_size, or shorten the retention. A query that is behind or paused holds its input back.");
+        Duration kept = retention.shortenedTo();
+        if (kept != null)
+            found.add(
+                    "ingest-retention-short",
+                    trio,
+                    "At the present rate, the log of " + trio + " has room for " + roughly(kept)
+                            + " of batches, which is less than the retention.",
+                    "Older batches go early. They can't be exported or sent again, and no query can start before them.",
+                    "Use a larger disk, raise retention_size, or shorten the retention.");
+    }
+
+    private static String roughly(Duration time) {
+        return time.toMinutes() < 120 ? time.toMinutes() + " min" : time.toHours() + " h";
     }
 
     private static void inspectWindows(TrioMember member, String trio, Findings found) {

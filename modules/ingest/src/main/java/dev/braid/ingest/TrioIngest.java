@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -38,9 +39,12 @@ public final class TrioIngest implements Ingest {
     private final TreeMap<String, TrioMember> members = new TreeMap<>();
     private final Forwarding forwarding;
     private final Alarms alarms;
+    private final OptionalLong retentionBytes;
     private @Nullable Catalog catalog;
 
-    public TrioIngest(Platform platform, NodeId self, Messenger messenger) {
+    /** @param retentionBytes the most that this node's logs may take together, or else a share of the disk */
+    public TrioIngest(Platform platform, NodeId self, Messenger messenger, OptionalLong retentionBytes) {
+        this.retentionBytes = retentionBytes;
         this.platform = platform;
         this.self = self;
         this.messenger = messenger;
@@ -84,6 +88,9 @@ public final class TrioIngest implements Ingest {
         for (String name : List.copyOf(members.keySet()))
             if (!current.contains(name))
                 Objects.requireNonNull(members.remove(name)).retire();
+        long limitBytes = retentionBytes.orElse(
+                (long) (Retention.DEFAULT_SHARE_OF_DISK * platform.disk().capacityBytes()));
+        for (TrioMember member : members.values()) member.retention.limitTo(limitBytes / members.size());
     }
 
     @Override
@@ -192,12 +199,16 @@ public final class TrioIngest implements Ingest {
         for (TrioMember member : members.values()) {
             var inTouch = new ArrayList<NodeId>();
             for (Peer peer : member.peers) if (peer.isStoring()) inTouch.add(peer.id());
+            var fenced = new ArrayList<NodeId>();
+            for (Peer peer : member.peers) if (member.fencing.excuses(peer)) fenced.add(peer.id());
             states.add(new TrioState(
                     member.trio().name(),
                     member.recovery.isReady(),
                     member.history.isWhole(),
                     inTouch,
-                    member.ledger.sealedBefore()));
+                    fenced,
+                    member.ledger.sealedBefore(),
+                    member.retention.fitsFromWindow()));
         }
         return states;
     }

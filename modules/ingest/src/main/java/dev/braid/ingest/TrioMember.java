@@ -95,7 +95,7 @@ final class TrioMember implements Peer.Handler {
     private final Stamper stamper;
     private final Exports exports;
     private final PageServer pages;
-    private final Retention retention;
+    final Retention retention;
     private final Scrubber scrubber;
     private final Metrics.Timing sealDelay;
     private final Metrics.Counter givenUp;
@@ -149,7 +149,7 @@ final class TrioMember implements Peer.Handler {
         stamper = new Stamper(loop, peers, ledger, fetcher);
         sealed = new SealedWindows(store, ledger, fetcher);
         pages = new PageServer(store);
-        retention = new Retention(store, ledger, sealed);
+        retention = new Retention(platform.disk(), store, ledger, sealed);
         scrubber = new Scrubber(store, ledger);
         Metrics metrics = platform.metrics();
         sealDelay =

@@ -9,5 +9,14 @@ import java.util.List;
  * @param ready it has merged the live windows since it started
  * @param whole it has merged all the kept windows too
  * @param peersInTouch the peers that can hold its second copies
+ * @param fenced the peer that a standing fence shuts out, if any
+ * @param fitsFromWindow the log is about to outgrow its size unless earlier windows go, or 0
  */
-public record TrioState(String trio, boolean ready, boolean whole, List<NodeId> peersInTouch, long sealedBefore) {}
+public record TrioState(
+        String trio,
+        boolean ready,
+        boolean whole,
+        List<NodeId> peersInTouch,
+        List<NodeId> fenced,
+        long sealedBefore,
+        long fitsFromWindow) {}

@@ -99,6 +99,34 @@ class RecoveryTest {
     }
 
     @Test
+    void aLogKeepsWithinItsShareOfTheDiskAndWarnsAhead() {
+        for (Machine machine : site.world.machines())
+            machine.disk().capacityBytes = machine.disk().volumeBytes = 20_000_000;
+        site.publish();
+        site.addProbes(6, false).forEach(probe -> probe.rows = 500);
+        assertThat(site.run(100_000).warnings(0)).containsExactly("ingest-retention-short");
+        assertThat(site.run(1_500_000).warnings(0)).containsExactly("ingest-retention-short");
+        assertThat(site.machine(0).disk().usedBytes()).isBetween(11_000_000L, 15_000_000L);
+        assertThat(site.worstDelayMillis(TestSite.FIRST_WINDOW)).isLessThan(200);
+        long oldest = site.ingest(0).sealedLog(TestSite.SITE).oldestKept();
+        assertThat(site.ingest(0).trios().getFirst().fitsFromWindow()).isGreaterThanOrEqualTo(oldest);
+
+        site.safeBeforeWindow = oldest;
+        site.publish();
+        assertThat(site.run(220_000).ingest(0).sealedLog(TestSite.SITE).oldestKept())
+                .isEqualTo(oldest);
+        assertThat(site.warnings(0)).contains("ingest-disk-filling").doesNotContain("ingest-disk-full");
+    }
+
+    @Test
+    void aDiskThatSomethingElseHasFilledIsReportedAhead() {
+        site.addProbes(6, false).forEach(probe -> probe.rows = 500);
+        assertThat(site.run(100_000).warnings(0)).isEmpty();
+        site.machine(0).disk().capacityBytes = 200_000_000;
+        assertThat(site.warnings(0)).containsExactly("ingest-disk-filling");
+    }
+
+    @Test
     void oneFullDiskCostsNoWindowAndRecoversUnaided() {
         site.addProbes(12, false).forEach(probe -> probe.rows = 500);
         for (int node = 0; node < 3; node++) {

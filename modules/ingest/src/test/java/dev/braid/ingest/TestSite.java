@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -87,7 +88,10 @@ final class TestSite {
             int index = i;
             ids.add(new NodeId("ams-" + i));
             world.add("ams-" + i, "10.0.0." + i + ":7001", platform -> {
-                running.put(index, new TrioIngest(platform, ids.get(index), wires.messenger(ids.get(index))));
+                running.put(
+                        index,
+                        new TrioIngest(
+                                platform, ids.get(index), wires.messenger(ids.get(index)), OptionalLong.empty()));
                 var queue = new ArrayDeque<Long>();
                 unparsed.put(index, queue);
                 loops.put(index, platform.loop());

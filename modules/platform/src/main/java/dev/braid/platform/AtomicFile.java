@@ -16,6 +16,7 @@ public final class AtomicFile {
 
     private static final Logger LOG = LoggerFactory.getLogger(AtomicFile.class);
     private static final int VERSION = 1;
+    private static final int LEAST_ROOM_BYTES = 64 << 10, ROOM_STEP_BYTES = 4096;
     /** The version, the value's length, a spare word, the value's checksum, and a checksum of those. */
     private static final int HEADER_BYTES = 17, CHECKED_BYTES = 13;
 
@@ -24,6 +25,16 @@ public final class AtomicFile {
     private List<Consumer<Boolean>> waiting = new ArrayList<>();
     private byte[] next = new byte[0];
     private boolean writing;
+
+    /** How much of the disk it holds back for the next value, or 0. */
+    private int roomBytes;
+
+    /** A file that can still be replaced when the disk is full, because it holds the room for that in a file of zeros. */
+    public static AtomicFile withRoomOfItsOwn(Disk disk, String name) {
+        var file = new AtomicFile(disk, name);
+        file.roomBytes = LEAST_ROOM_BYTES;
+        return file;
+    }
 
     public AtomicFile(Disk disk, String name) {
         this.disk = disk;
@@ -36,6 +47,7 @@ public final class AtomicFile {
         DiskFile file = disk.open(name);
         byte[] value = read(file);
         file.close();
+        if (value != null) holdRoom(value.length);
         if (value == null) LOG.error("{} is damaged, and will be rebuilt from other nodes. Check this disk.", name);
         return value;
     }
@@ -73,7 +85,30 @@ public final class AtomicFile {
         writing = true;
         String draft = name + ".new";
         disk.delete(draft);
-        if (!writeDraft(draft, value, () -> publish(draft, callbacks))) giveUp(draft, callbacks);
+        Runnable synced = () -> publish(draft, callbacks);
+        boolean written = writeDraft(draft, value, synced);
+        if (!written && roomBytes > 0) {
+            disk.delete(name + ".room");
+            written = writeDraft(draft, value, synced);
+        }
+        if (written) holdRoom(value.length);
+        else giveUp(draft, callbacks);
+    }
+
+    /** Takes what it can at once, before other writers do. */
+    private void holdRoom(int valueBytes) {
+        if (roomBytes == 0) return;
+        roomBytes = Math.max(roomBytes, 2 * valueBytes);
+        DiskFile room = null;
+        try {
+            room = disk.open(name + ".room");
+            var zeros = new byte[ROOM_STEP_BYTES];
+            while (room.size() < roomBytes) room.write(room.size(), zeros, 0, zeros.length);
+        } catch (DiskFullException _) {
+            // The rest is taken when the old value has gone.
+        } finally {
+            if (room != null) room.close();
+        }
     }
 
     private boolean writeDraft(String draft, byte[] value, Runnable synced) {
@@ -105,6 +140,7 @@ public final class AtomicFile {
             giveUp(draft, callbacks);
             return;
         }
+        holdRoom(0);
         DiskFile renamed = disk.open(name);
         renamed.sync(() -> finish(callbacks, true));
         renamed.close();
@@ -112,6 +148,7 @@ public final class AtomicFile {
 
     private void giveUp(String draft, List<Consumer<Boolean>> callbacks) {
         disk.delete(draft);
+        holdRoom(0);
         finish(callbacks, false);
     }
 

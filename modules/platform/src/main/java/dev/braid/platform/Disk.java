@@ -21,4 +21,7 @@ public interface Disk {
     void rename(String from, String to);
 
     long freeBytes();
+
+    /** The size of the whole volume. */
+    long capacityBytes();
 }

@@ -24,7 +24,10 @@ public final class VirtualDisk {
     private final Deque<NameChange> unsyncedNames = new ArrayDeque<>();
     private long nameChanges;
 
+    /** The room that the program has. It is less than the volume if something else fills that. */
     public long capacityBytes = 1L << 40;
+
+    public long volumeBytes = 1L << 40;
 
     /** The longest that a sync takes. Each takes at least half of it. */
     public long syncNanos = 1_000_000;
@@ -69,6 +72,11 @@ public final class VirtualDisk {
                 .flipBit(random);
         world.note(Effect.BIT_FLIPPED);
         return true;
+    }
+
+    /** Like a failed sync: what was not synced can still be read, but only writing it again gets it onto the disk. */
+    public void failSyncs() {
+        files.values().forEach(VirtualFile::failSync);
     }
 
     void losePower() {
@@ -134,6 +142,11 @@ public final class VirtualDisk {
                 undoFrom.run();
                 undoTo.run();
             });
+        }
+
+        @Override
+        public long capacityBytes() {
+            return volumeBytes;
         }
 
         @Override

@@ -16,6 +16,10 @@ final class VirtualFile {
     private record Unsynced(long number, int size, SortedMap<Integer, byte[]> sectors) {}
 
     private final Deque<Unsynced> unsynced = new ArrayDeque<>();
+
+    /** What the disk holds of the sectors whose sync failed, and that have not been written since. */
+    private final SortedMap<Integer, byte[]> neverWritten = new TreeMap<>();
+
     private byte[] bytes;
     private int size;
 
@@ -59,9 +63,16 @@ final class VirtualFile {
         return () -> unsynced.removeIf(writes -> writes.number() < number);
     }
 
+    void failSync() {
+        for (Unsynced writes : unsynced) writes.sectors().forEach(neverWritten::putIfAbsent);
+        beginSync().run();
+    }
+
     /** Each unsynced sector goes back with the given chance, and so does the size. True if anything did. */
     boolean losePower(RandomGenerator random, double lossChance) {
-        boolean lost = false;
+        boolean lost = !neverWritten.isEmpty();
+        neverWritten.forEach((sector, old) -> System.arraycopy(old, 0, bytes, sector * SECTOR_BYTES, SECTOR_BYTES));
+        neverWritten.clear();
         for (Unsynced writes : unsynced.reversed()) {
             for (var sector : writes.sectors().entrySet())
                 if (random.nextDouble() < lossChance) {
@@ -83,8 +94,11 @@ final class VirtualFile {
         int endSector = Math.ceilDiv(to, SECTOR_BYTES);
         if (bytes.length < endSector * SECTOR_BYTES)
             bytes = Arrays.copyOf(bytes, Math.max(endSector * SECTOR_BYTES, bytes.length + bytes.length / 2));
-        for (int sector = from / SECTOR_BYTES; sector < endSector; sector++)
-            unsynced.getLast().sectors().computeIfAbsent(sector, this::copyOfSector);
+        for (int sector = from / SECTOR_BYTES; sector < endSector; sector++) {
+            byte[] onDisk = neverWritten.isEmpty() ? null : neverWritten.remove(sector);
+            if (onDisk != null) unsynced.getLast().sectors().put(sector, onDisk);
+            else unsynced.getLast().sectors().computeIfAbsent(sector, this::copyOfSector);
+        }
     }
 
     private byte[] copyOfSector(int sector) {

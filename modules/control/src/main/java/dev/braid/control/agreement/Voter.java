@@ -56,7 +56,7 @@ public final class Voter {
         this.founders = founders;
         startNanos = loop.nanos();
         startNonce = loop.random().nextLong();
-        file = new AtomicFile(platform.disk(), "catalog/vote");
+        file = AtomicFile.withRoomOfItsOwn(platform.disk(), "catalog/vote");
         byte[] stored = file.read();
         if (stored != null) load(new WireReader(stored));
         hasMemory = stored != null && shelf.edition() != null;

@@ -90,7 +90,7 @@ final class NodeChanges {
                     draft -> {
                         if (!draft.topology.equals(state.topology()))
                             throw new Refusal(409, "the nodes changed meanwhile; try again");
-                        for (Trio trio : state.triosOf(old)) swap(draft, trio, old, heir);
+                        for (Trio trio : state.triosOf(old)) draft.topology = draft.topology.withSeat(trio, old, heir);
                         drain(draft, old);
                     },
                     () -> call.confirm(heir + " has the seats of " + old
@@ -171,20 +171,5 @@ final class NodeChanges {
                     409,
                     "too few nodes would be left for the catalog's " + draft.members.size()
                             + " members; add one first");
-    }
-
-    private static void swap(Draft draft, Trio trio, NodeId old, NodeId heir) {
-        Site site = draft.topology.site(trio.site());
-        var swapped = new Trio(
-                trio.name(),
-                trio.site(),
-                trio.members().stream()
-                        .map(member -> member.equals(old) ? heir : member)
-                        .toList());
-        setSite(
-                draft,
-                site.withTrios(site.trios().stream()
-                        .map(other -> other.equals(trio) ? swapped : other)
-                        .toList()));
     }
 }

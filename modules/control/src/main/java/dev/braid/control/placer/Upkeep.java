@@ -2,9 +2,11 @@ package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
 import dev.braid.control.agreement.Members;
 import dev.braid.control.agreement.Succession;
 import dev.braid.control.post.Seconds;
@@ -45,6 +47,7 @@ final class Upkeep {
 
     void advance(ClusterState state, Draft draft) {
         renewMembers(state, draft);
+        TrioRepairs.advance(state, draft, view, fitness);
         retireVersions(state, draft);
         advanceSafeWindow(state, draft);
     }
@@ -111,7 +114,17 @@ final class Upkeep {
     /** Only as often as retention calls for, since every version is written on every node. */
     private void advanceSafeWindow(ClusterState state, Draft draft) {
         long now = Windows.of(view.millis());
-        if (draft.safeBeforeWindow > now - draft.keepWindows * 3 / 4) return;
+        long fitsFrom = 0;
+        for (Trio trio : state.topology().trios())
+            for (NodeId member : trio.members()) {
+                NodeReport report = view.report(member);
+                if (report != null) fitsFrom = Math.max(fitsFrom, report.logFitsFromWindow());
+            }
+        long keepWindows = Math.min(draft.keepWindows, Math.max(now - fitsFrom, ClusterFile.LEAST_KEEP_WINDOWS));
+        // A log that is nearly at its size limit keeps less than the retention time, and no new query may count on
+        // more.
+        if (fitsFrom > draft.expiredBeforeWindow) draft.expiredBeforeWindow = fitsFrom + keepWindows / 8;
+        if (draft.safeBeforeWindow > now - keepWindows * 3 / 4) return;
         long safe = now;
         List<Query> running = state.running();
         long[] results = gateways(state).stream()
@@ -131,7 +144,7 @@ final class Upkeep {
         }
         long lookBack = 0;
         for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));
-        if (safe - lookBack >= draft.safeBeforeWindow + draft.keepWindows / 4) draft.safeBeforeWindow = safe - lookBack;
+        if (safe - lookBack >= draft.safeBeforeWindow + keepWindows / 4) draft.safeBeforeWindow = safe - lookBack;
     }
 
     /** A report from before a query was created says nothing of its results, which may start in the past. */

@@ -26,7 +26,7 @@ public final class Shelf {
 
     public Shelf(Platform platform) {
         loop = platform.loop();
-        file = new AtomicFile(platform.disk(), "catalog/edition");
+        file = AtomicFile.withRoomOfItsOwn(platform.disk(), "catalog/edition");
         byte[] stored = file.read();
         current = stored == null ? null : Edition.apply(null, stored);
         incoming = current;

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the catalog version that all the rest reflects
  * @param settled whether its trios' batches all have their copies
+ * @param fenced the members that its trios have fenced off
+ * @param logFitsFromWindow its logs are about to outgrow their size unless earlier windows go, or 0
  * @param sealedBefore for each of its trios
  * @param details sent less often than the rest
  * @param stallMillis how late its timers have run lately, on average
@@ -28,6 +30,8 @@ public record NodeReport(
         int loadPercent,
         boolean ready,
         boolean settled,
+        List<NodeId> fenced,
+        long logFitsFromWindow,
         long freeDiskBytes,
         long resultsSafeBefore,
         SortedMap<String, Long> sealedBefore,

@@ -1,5 +1,6 @@
 package dev.braid.control.report;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.control.state.Fields;
 import dev.braid.control.witness.Testimony;
 import dev.braid.overlay.Routes;
@@ -29,6 +30,8 @@ final class ReportCodec {
                 .varint(report.loadPercent());
         out.bool(report.ready())
                 .bool(report.settled())
+                .list(report.fenced(), (to, node) -> to.text(node.name()))
+                .varint(report.logFitsFromWindow())
                 .varint(report.freeDiskBytes())
                 .varint(report.resultsSafeBefore());
         out.list(
@@ -56,6 +59,8 @@ final class ReportCodec {
                 Fields.readInt(in),
                 in.bool(),
                 in.bool(),
+                in.list(name -> new NodeId(name.text())),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 readMap(in, WireReader::text, WireReader::varint),

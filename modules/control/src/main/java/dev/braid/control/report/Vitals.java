@@ -97,9 +97,13 @@ public final class Vitals {
     public NodeReport report(boolean detailed) {
         var sealedBefore = new TreeMap<String, Long>();
         boolean settled = true;
+        var fenced = new ArrayList<NodeId>();
+        long logFitsFrom = 0;
         for (TrioState trio : ingest.trios()) {
             sealedBefore.put(trio.trio(), trio.sealedBefore());
             settled &= trio.ready() && trio.whole();
+            fenced.addAll(trio.fenced());
+            logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
         }
         var reports = new ArrayList<Replicas.Report>();
         for (Replicas.Report report : replicas.reports())
@@ -113,6 +117,8 @@ public final class Vitals {
                 (int) Math.round(100 * platform.loop().load()),
                 ingest.ready() && results.ready(),
                 settled,
+                fenced,
+                logFitsFrom,
                 platform.disk().freeBytes(),
                 results.safeBeforeWindow(),
                 sealedBefore,

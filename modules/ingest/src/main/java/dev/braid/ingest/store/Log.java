@@ -42,6 +42,7 @@ public final class Log {
     private long appended = 1;
     private long wanted = 1;
     private long synced;
+    private long writtenBytes;
     private boolean syncing;
     private boolean urgent;
     private long paceNanos;
@@ -78,6 +79,11 @@ public final class Log {
     /** How long a sync takes lately: the quicker of the last two, since one may have spanned a pause. */
     public long syncNanos() {
         return syncNanos;
+    }
+
+    /** How much has been appended since the start. */
+    public long writtenBytes() {
+        return writtenBytes;
     }
 
     public boolean hasRoomForBatch(int bytes) {
@@ -159,7 +165,9 @@ public final class Log {
     Entry append(Label label, byte[] content, boolean isNew) {
         label.write(head.clear().u8(Segment.RecordType.ENTRY.ordinal()));
         int position = frame(content);
+        int indexBefore = active.indexBytes;
         active.index(label, position, isNew);
+        writtenBytes += active.indexBytes - indexBefore;
         return new Entry(label, active, position);
     }
 
@@ -188,6 +196,7 @@ public final class Log {
         int before = unwritten.size();
         active.records().frame(unwritten, position, head, content);
         active.end += unwritten.size() - before;
+        writtenBytes += unwritten.size() - before;
         appended++;
         return position;
     }

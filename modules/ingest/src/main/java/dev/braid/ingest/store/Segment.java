@@ -92,6 +92,10 @@ final class Segment {
         return records;
     }
 
+    long bytes() {
+        return (long) end + indexBytes;
+    }
+
     void close() {
         if (records != null) records.file().close();
         records = null;
@@ -170,6 +174,7 @@ final class Segment {
         WireReader trailer = records().bytes((int) records().file().size() - 4, 4);
         WireReader in = trailer == null ? null : records().read(trailer.i32());
         if (in == null || in.oneOf(TYPES) != RecordType.FOOTER) return false;
+        end = (int) records().file().size();
         progress = Progress.read(in);
         for (long left = in.varint(); left > 0; left--) {
             var part = new Part(this, in.varint());
@@ -213,6 +218,14 @@ final class Segment {
                 case INDEX, FOOTER -> {}
             }
         });
+        writeAgainFrom(syncedEnd[0]);
+    }
+
+    /** After a failed sync the kernel serves pages that never reached the disk, and syncs them only if they are written again. */
+    private void writeAgainFrom(int position) {
+        var buffer = new byte[256 << 10];
+        for (int at = position; at < end; at += buffer.length)
+            records().write(at, buffer, records().file().read(at, buffer, 0, Math.min(buffer.length, end - at)));
     }
 
     /** Visits every intact record, with {@link #end} at the end of the one before. */

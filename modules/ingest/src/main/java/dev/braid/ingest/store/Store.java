@@ -275,13 +275,31 @@ public final class Store {
         }
     }
 
-    /** Ends the segment being written if it spans more than so many windows, because only whole segments expire. */
-    public void limitSegment(long windows, long presentWindow) {
+    public long bytes() {
+        long bytes = 0;
+        for (Segment segment : segments) bytes += segment.bytes();
+        return bytes;
+    }
+
+    /** The window to {@link #dropBefore} for the log to fit into so many bytes, or 0 if it does. */
+    public long fitsFrom(long limitBytes) {
+        long excess = bytes() - limitBytes;
+        long window = 0;
+        for (Iterator<Segment> oldest = segments.iterator(); excess > 0 && oldest.hasNext(); ) {
+            Segment segment = oldest.next();
+            excess -= segment.bytes();
+            if (!segment.parts.isEmpty()) window = Math.max(window, (segment.parts.lastKey() + 1) * Page.WINDOWS);
+        }
+        return window;
+    }
+
+    /** Ends the segment being written if it spans more than so many windows or bytes, because only whole segments expire. */
+    public void limitSegment(long windows, long bytes, long presentWindow) {
         Segment active = log.active();
         if (segments.getLast().number != active.number) segments.add(active);
         if (active.entries == 0) return;
         if (active.begunInWindow == 0) active.begunInWindow = presentWindow;
-        if (presentWindow - active.begunInWindow >= windows) log.rollSoon();
+        if (presentWindow - active.begunInWindow >= windows || active.end >= bytes) log.rollSoon();
     }
 
     private void adopt(Segment segment, Runnable onSynced) {

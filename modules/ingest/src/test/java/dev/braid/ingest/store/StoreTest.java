@@ -30,6 +30,22 @@ class StoreTest {
             .start();
 
     @Test
+    void whatAFailedSyncLeftInThePageCacheIsWrittenAgain() {
+        add(0, "synced");
+        sync();
+        for (int filler = 0; filler < 100; filler++) add(1, "cached " + filler);
+        store.log().write();
+        machine.disk().failSyncs();
+        machine.kill();
+        machine.start();
+        sync();
+        assertThat(store.batchesIn(WINDOW + 1)).hasSize(100);
+        machine.losePower();
+        machine.start();
+        assertThat(store.batchesIn(WINDOW + 1)).hasSize(100);
+    }
+
+    @Test
     void whatFollowsATornWriteIsCutOff() {
         add(0, "synced");
         sync();

@@ -116,6 +116,11 @@ public final class DataDirectory implements Disk, AutoCloseable {
         return root.toFile().getUsableSpace();
     }
 
+    @Override
+    public long capacityBytes() {
+        return root.toFile().getTotalSpace();
+    }
+
     /** Call once the loop has stopped. */
     @Override
     public void close() throws IOException {

@@ -1,0 +1,53 @@
+package dev.braid.control.placer;
+
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
+import dev.braid.control.post.Seconds;
+import dev.braid.control.report.ClusterView;
+import dev.braid.control.report.NodeReport;
+import dev.braid.control.state.ClusterState;
+import dev.braid.control.state.Draft;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives the seat of a trio's member that has been dead for ten minutes to a spare node of the trio's site. */
+final class TrioRepairs {
+    private static final Logger LOG = LoggerFactory.getLogger(TrioRepairs.class);
+
+    /** Longer than a reboot, because the heir has to copy the whole log. */
+    private static final long DEAD_NANOS = Seconds.nanos(600);
+
+    private TrioRepairs() {}
+
+    static void advance(ClusterState state, Draft draft, ClusterView view, Fitness fitness) {
+        if (!draft.topology.equals(state.topology())) return;
+        for (Trio trio : state.topology().trios())
+            for (NodeId member : trio.members()) {
+                if (view.silentNanos(member) < DEAD_NANOS || !isFencedOff(trio, member, view)) continue;
+                NodeId heir = spare(state, trio, view, fitness);
+                if (heir == null) continue;
+                LOG.warn("{} has been dead for ten minutes, so {} takes its seat in {}", member, heir, trio.name());
+                draft.topology = draft.topology.withSeat(trio, member, heir);
+                return;
+            }
+    }
+
+    /** Only then do the other two hold every acknowledged batch between them, whatever has happened to one disk. */
+    private static boolean isFencedOff(Trio trio, NodeId dead, ClusterView view) {
+        for (NodeId member : trio.members()) {
+            NodeReport report = view.report(member);
+            if (!member.equals(dead)
+                    && (report == null || !report.settled() || !report.fenced().contains(dead))) return false;
+        }
+        return true;
+    }
+
+    private static @Nullable NodeId spare(ClusterState state, Trio trio, ClusterView view, Fitness fitness) {
+        for (Node node : state.topology().site(trio.site()).nodes())
+            if (state.triosOf(node.id()).isEmpty() && view.report(node.id()) != null && fitness.isUsable(node.id()))
+                return node.id();
+        return null;
+    }
+}
