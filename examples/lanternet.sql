@@ -13,9 +13,11 @@ CREATE STREAM route_changes (
   prefix     CIDR NOT NULL,
   kind       VARCHAR NOT NULL,  -- 'announce' or 'withdraw'
   origin_as  BIGINT,
-  as_path    VARCHAR,
-  peer       VARCHAR            -- the session that told of it; may be left out
+  as_path    VARCHAR
 );
+
+-- The BGP session that told of a change. As an added column, senders need not know of it.
+ALTER STREAM route_changes ADD COLUMN peer VARCHAR;
 
 -- The plausible measurements, each with its target's /24 (IPv4) or /48 (IPv6).
 CREATE VIEW pings AS

@@ -112,7 +112,7 @@ public final class AgentCommand implements Tool {
         String name = source != null ? source : InetAddress.getLocalHost().getHostName() + "-" + input.format;
         Nodes reached = nodes();
         Schema schema = input.schema();
-        // A stream's columns never change, so one that was made without a peer stays so.
+        // The stream may have been made without a peer column.
         if (schema.equals(RouteChanges.SCHEMA) && !sender(reached, schema).columnsMatch(name, progress::delayed))
             schema = RouteChanges.WITHOUT_PEER;
         var layout = new RowLayout(schema, input.key);

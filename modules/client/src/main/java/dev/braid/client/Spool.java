@@ -79,7 +79,9 @@ final class Spool implements AutoCloseable {
         Path file = directory.resolve("columns");
         String recorded = Files.exists(file) ? Files.readString(file) : "";
         if (recorded.equals(schema.describe())) return;
-        if (!unsent.isEmpty() && !recorded.isEmpty() && !schema.encodesLike(recorded))
+        // A node takes a batch that lacks the last columns only if its stream has gained them since.
+        boolean grew = schema.describe().startsWith(recorded + ", ");
+        if (!unsent.isEmpty() && !recorded.isEmpty() && !grew && !schema.encodesLike(recorded))
             throw new IOException(directory + " holds unsent batches with the columns " + recorded
                     + "; send them with those columns, or move the directory away");
         try (var channel = FileChannel.open(

@@ -397,6 +397,14 @@ class ClientTest {
     }
 
     @Test
+    void spooledBatchesSurviveAnAddedColumn() throws Exception {
+        spoolEmptyBatches(1);
+        try (var grown = new Spool(spool, Schema.parse(SCHEMA.describe() + ", peer VARCHAR"))) {
+            assertThat(Spool.read(grown.take())).singleElement().matches(batch -> batch.from() == 0);
+        }
+    }
+
+    @Test
     void aSpoolFromBeforeColumnsWereRecordedIsSent() throws Exception {
         spoolEmptyBatches(1);
         Files.delete(spool.resolve("columns"));

@@ -108,6 +108,7 @@ public final class Csv implements Format {
 
     private Header findHeader(BufferedReader text) throws IOException {
         List<String> needed = schema.fields().stream()
+                .filter(field -> !field.added())
                 .map(Field::name)
                 .filter(name -> !StreamDefinition.IMPLICIT_COLUMNS.contains(name))
                 .toList();

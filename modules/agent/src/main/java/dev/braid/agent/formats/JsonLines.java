@@ -33,7 +33,7 @@ public final class JsonLines implements Format {
 
     private @Nullable Object value(JsonNode object, Field field) {
         JsonNode value = object.path(field.name());
-        if (value.isMissingNode() && !StreamDefinition.IMPLICIT_COLUMNS.contains(field.name()))
+        if (value.isMissingNode() && !field.added() && !StreamDefinition.IMPLICIT_COLUMNS.contains(field.name()))
             for (Map.Entry<String, JsonNode> other : object.properties())
                 if (UnknownFields.isUnknown(other.getKey(), schema))
                     throw new MalformedException(UnknownFields.complaint(other.getKey(), field.name()));
