@@ -7,6 +7,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Planner;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,11 @@ class DeclarationsTest {
                 .map(Planner.Declaration::sql)
                 .toList();
         List<Planner.Declaration> again = planner.plan(earlier, script);
-        assertThat(again).usingRecursiveComparison().isEqualTo(first);
+        // Declaring route_changes again must not take away the column that the script adds to it.
+        var expected = new ArrayList<>(first);
+        StreamDefinition widened = ((Planner.DeclaredStream) first.get(2)).stream();
+        expected.set(1, new Planner.DeclaredStream("route_changes", first.get(1).sql(), widened));
+        assertThat(again).usingRecursiveComparison().isEqualTo(expected);
     }
 
     @Test

@@ -35,7 +35,8 @@ public record Traffic(long batchMillis, int mostRows, int prefixes) {
             if (measurements) addMeasurement(rows, prefix, Windows.of(from), random);
             else addRouteChange(rows, prefix, random);
             for (int column = 0; column < stream.schema().size(); column++)
-                if (stream.schema().field(column).added()) rows.longs(column).add(random.nextInt(30));
+                if (measurements && stream.schema().field(column).added())
+                    rows.longs(column).add(random.nextInt(30));
         }
         return rows;
     }
