@@ -15,9 +15,9 @@ final class Stages {
     private final Map<List<Integer>, SiteRunner> siteRunners = new HashMap<>();
     private final Map<List<Integer>, StageRunner> runners = new HashMap<>();
     private final List<List<List<Frame>>> history = new ArrayList<>();
-    private final QueryPlan plan;
+    final QueryPlan plan;
     private final CompiledQuery query;
-    private final long[] frameBytes;
+    final long[] frameBytes;
     private final long[] slowestFinishNanos;
 
     Stages(QueryPlan plan, boolean unreplicated) {
@@ -40,10 +40,20 @@ final class Stages {
         return history.getFirst().stream().flatMap(List::stream).map(Frame::bytes).toList();
     }
 
+    /** The latest window's frames of one stage. */
+    List<byte[]> frames(int stage) {
+        return history.getFirst().get(stage).stream().map(Frame::bytes).toList();
+    }
+
     Rows runWindow(long window, Workload.Window input) {
+        runStages(window, input, plan.stages().size());
+        return query.resultRows(history.getFirst().getLast().getFirst().bytes());
+    }
+
+    void runStages(long window, Workload.Window input, int count) {
         history.addFirst(new ArrayList<>());
         if (history.size() > 2) history.removeLast();
-        for (int index = 0; index < plan.stages().size(); index++) {
+        for (int index = 0; index < count; index++) {
             long started = threadNanos();
             Stage stage = plan.stages().get(index);
             var made = new ArrayList<Frame>();
@@ -57,7 +67,6 @@ final class Stages {
             stageNanos[index] += threadNanos() - started;
             for (Frame frame : made) frameBytes[index] += frame.bytes().length;
         }
-        return query.resultRows(history.getFirst().getLast().getFirst().bytes());
     }
 
     private Frame runSite(int stage, int site, long window, List<Batch> batches) {

@@ -56,9 +56,9 @@ public final class Versus {
 
         @Override
         public long[] apply(int window) {
-            stages.runWindow(Workload.FIRST_WINDOW + window, workload.draw(window));
+            var result = stages.runWindow(Workload.FIRST_WINDOW + window, workload.draw(window));
             var outcome = new long[1 + stages.stageNanos.length];
-            for (byte[] frame : unreplicated ? List.of(stages.frames().getLast()) : stages.frames())
+            for (byte[] frame : unreplicated ? List.of(dev.braid.frame.JsonRows.array(result)) : stages.frames())
                 outcome[0] = 31 * outcome[0] + Arrays.hashCode(frame);
             System.arraycopy(stages.stageNanos, 0, outcome, 1, stages.stageNanos.length);
             return outcome;

@@ -29,7 +29,7 @@ final class Workload {
 
     /**
      * @param data "peers": 50,000 scattered IPv4 prefixes with a skew of 1.1, as the Flink and Jet jobs were timed on;
-     *     "lanternet": 120,000 in clusters of 16, a quarter IPv6, with a skew of 1
+     *     "lanternet": 120,000 in clusters of 16, a quarter IPv6, with a skew of 1; "wide": 2 million like those
      * @param scale multiplies the prefixes, the rows and the changes
      */
     Workload(String data, int scale, int sites, int batchRows, long seed) {
@@ -39,7 +39,7 @@ final class Workload {
         random = new SplittableRandom(seed);
         rows = 400_000 * scale;
         changes = (peers ? 200 : 500) * scale;
-        prefixes = new Net[(peers ? 50_000 : 120_000) * scale];
+        prefixes = new Net[(peers ? 50_000 : data.equals("wide") ? 2_000_000 : 120_000) * scale];
         int cluster = peers ? 1 : 16;
         int[] blocks = random.ints(11 * 65536 / cluster, 224 * 65536 / cluster).distinct().limit(prefixes.length / cluster).toArray();
         for (int block = 0; block < blocks.length; block++) {

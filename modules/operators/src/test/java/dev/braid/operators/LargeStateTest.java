@@ -61,6 +61,21 @@ class LargeStateTest {
     }
 
     @Test
+    void oneGroupSumsExactlyPastTheRangeOfALong() {
+        Expr big = Expr.call(Op.MULTIPLY, Type.BIGINT, scan.ref(1), Expr.of(1L << 50));
+        Expr even =
+                Expr.call(Op.EQUAL, Type.BOOLEAN, Expr.call(Op.MOD, Type.BIGINT, scan.ref(1), Expr.of(2)), Expr.of(0));
+        AggregateCall sum = AggregateCall.of(Kind.SUM, Type.BIGINT, big);
+        AggregateCall mean = AggregateCall.of(Kind.AVG, Type.BIGINT, big);
+        builder.endStage(builder.aggregate(scan, List.of(), List.of(sum, sum.where(even), mean)), 0, List.of());
+        CompiledQuery query = end(builder.finish(builder.input(0, false, 0)));
+        StageRunner runner = query.stageRunner(1, 0);
+        runner.accept(0, siteFrame(query, 0, -8000, 16_002));
+        assertThat(TestRows.boxed(query.resultRows(runner.finish())))
+                .containsExactly(List.of(8001L << 50, 0L, 1L << 49));
+    }
+
+    @Test
     void deletedKeysLeaveALatestTable() {
         builder.endStage(builder.project(scan, List.of(scan.ref(1), scan.ref(2))), 0, List.of());
         Rel input = builder.input(0, false, 0);

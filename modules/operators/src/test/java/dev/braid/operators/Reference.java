@@ -81,6 +81,8 @@ final class Reference {
         IntFunction<List<List<Object>>> now = operator -> rows(stage, site, operator, at);
         var out = new ArrayList<List<Object>>();
         switch (programs.get(stage).operators().get(index)) {
+            case Operator.Narrow _, Operator.Bundle _, Operator.Section _ ->
+                throw new IllegalArgumentException("only shared plans have this");
             case Operator.Scan scan -> {
                 for (Batch batch : input.get(at).get(site)) {
                     var decoded = new Rows(scan.schema());
@@ -167,6 +169,8 @@ final class Reference {
 
     private int width(int stage, int index) {
         return switch (programs.get(stage).operators().get(index)) {
+            case Operator.Narrow _, Operator.Bundle _, Operator.Section _ ->
+                throw new IllegalArgumentException("only shared plans have this");
             case Operator.Scan scan -> scan.schema().size() + 3;
             case Operator.Input in -> {
                 int from = plan.stages().get(stage).inputs().get(in.edge()).from();

@@ -43,6 +43,7 @@ public final class ReferenceRun {
     private final List<List<List<Output>>> outputs = new ArrayList<>();
 
     private final int longestLag;
+    private List<List<Output>> latest = List.of();
     private long window;
 
     /** The regions are all that inputs will name. Input before {@code firstWindow} counts as empty. */
@@ -115,9 +116,15 @@ public final class ReferenceRun {
         return Result.of(query, nextFrame(inputs));
     }
 
+    /** What each partition of a stage gave in the last window that was run. */
+    List<byte[]> frames(int stage) {
+        return latest.get(stage).stream().map(Output::frame).toList();
+    }
+
     private byte[] nextFrame(List<Input> inputs) {
         var current = new ArrayList<List<Output>>();
         outputs.addFirst(current);
+        latest = current;
         for (int stage = 0; stage < plan.stages().size(); stage++) {
             boolean atSites = plan.stages().get(stage).scope() == Stage.Scope.SITE;
             current.add(atSites ? runSites(stage, window, inputs) : runPartitions(stage));

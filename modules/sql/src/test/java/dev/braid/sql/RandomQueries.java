@@ -52,6 +52,51 @@ final class RandomQueries {
                 false);
     }
 
+    /**
+     * A script that groups the first stream by these columns, so that it has much in common with others of the same
+     * arguments. It has a filter and aggregates of its own.
+     *
+     * @param form 0 for this second, 1 for a window, and 2 for this second beside a baseline
+     */
+    Table sibling(List<Integer> keyColumns, int form) {
+        Table rows = stream(false);
+        views.add("CREATE VIEW base AS " + rows.braid() + ";\n");
+        var now = new From("base t", window -> "(" + rows.duck().apply(window) + ") t", rows.columns("t"), true);
+        List<Term> keys = Lists.map(keyColumns, now.columns()::get);
+        var items = new ArrayList<>(keys);
+        for (int i = 1 + random.nextInt(3); i > 0; i--) items.add(exprs.aggregate(now.columns(), false));
+        Term rest = where(now);
+        if (!keys.isEmpty())
+            rest = RandomExprs.fill(Kind.BOOL, "%s GROUP BY " + String.join(", ", Lists.map(keys, Term::braid)), rest);
+        Table table = select(form == 1 ? windowed(rows, "base", "t") : now, items, rest, false);
+        if (form == 2) table = beside(table, select(lagged(rows), items, rest, false), keys.size());
+        Table last = limited(table);
+        return new Table(
+                String.join("", views) + "CREATE QUERY q AS " + last.braid(), last.duck(), last.kinds(), false);
+    }
+
+    private From lagged(Table rows) {
+        int size = 2 + random.nextInt(2);
+        return new From(
+                "LAGGED(TABLE base, DESCRIPTOR(c0), " + seconds(size) + ") t",
+                window -> "(" + each(rows, window - size, window) + ") t",
+                rows.columns("t"),
+                false);
+    }
+
+    private static Table beside(Table now, Table before, int keys) {
+        String on = " ON TRUE" + String.join("", Lists.map(Lists.upTo(keys), k -> " AND a.c%d = b.c%<d".formatted(k)));
+        var both = new From(
+                "(%s) a LEFT JOIN (%s) b".formatted(now.braid(), before.braid()) + on,
+                window -> "(%s) a LEFT JOIN (%s) b"
+                                .formatted(
+                                        now.duck().apply(window), before.duck().apply(window))
+                        + on,
+                Lists.concat(now.columns("a"), before.columns("b")),
+                false);
+        return select(both, both.columns(), new Term(Kind.BOOL, ""), false);
+    }
+
     private Table table(int depth) {
         if (!made.isEmpty() && random.nextInt(4) == 0) return exprs.pick(made);
         Table table = depth <= 0

@@ -19,6 +19,11 @@ abstract sealed class Accumulator permits Sum, Extreme, Best, Tally {
         merge(groups, rows, at);
     }
 
+    /** The same for rows that are all of group 0, which needs no scattered writes. */
+    void addToFirst(int[] zeros, Chunk rows, int at) {
+        add(zeros, rows, at);
+    }
+
     abstract void merge(int[] groups, Chunk states, int at);
 
     boolean invertible() {

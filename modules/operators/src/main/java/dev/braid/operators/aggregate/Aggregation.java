@@ -33,13 +33,32 @@ public final class Aggregation {
 
     /** An accumulator, with where its inputs start among all inputs, and its columns among all state columns. */
     record Part(Kind kind, List<Expr> inputs, int inputAt, int stateAt) {
+        /** Whether its input is a value and the condition under which that counts, so that no CASE is worked out. */
+        boolean isMasked() {
+            return inputs.size() == 1
+                    && inputs.getFirst() instanceof Expr.Call(Op op, List<Expr> args, Type type)
+                    && op == Op.CASE
+                    && args.size() == 3
+                    && args.get(1).type().equals(type)
+                    && args.get(2).equals(new Expr.Literal(null, type))
+                    && (kind == Kind.COUNT || kind == Kind.SUM || kind == Kind.LEAST || kind == Kind.GREATEST)
+                    && Vector.laneCount(type) == 1;
+        }
+
+        /** What is computed for it from each row. */
+        List<Expr> computed() {
+            if (!isMasked()) return kind == Kind.COUNT ? List.of(Exprs.isTrue(inputs.getFirst())) : inputs;
+            List<Expr> choice = ((Expr.Call) inputs.getFirst()).args();
+            return List.of(choice.get(1), Exprs.isTrue(choice.get(0)));
+        }
+
         Accumulator newAccumulator() {
             Type type = inputs.getFirst().type();
             return switch (kind) {
-                case COUNT, SUM -> new Sum(kind == Kind.SUM);
+                case COUNT, SUM -> new Sum(kind == Kind.SUM, isMasked());
                 case LEAST, GREATEST ->
                     inputs.size() == 1 && Vector.laneCount(type) == 1
-                            ? new Extreme(type, kind == Kind.GREATEST)
+                            ? new Extreme(type, kind == Kind.GREATEST, isMasked())
                             : new Best(Exprs.types(inputs), kind == Kind.GREATEST);
                 case VALUES -> new Tally(type);
                 case DOUBLE_SUM, SQUARES -> new ExactSum(type, kind == Kind.SQUARES);
@@ -51,7 +70,11 @@ public final class Aggregation {
      * The state columns that a call's value comes from, or -1. Its count is {@code rows} less {@code nulls}: most
      * groups have no nulls, and a column of zeros takes no room in a frame.
      */
-    record Recipe(AggregateCall call, int rows, int nulls, int value, int squares) {}
+    record Recipe(AggregateCall call, int rows, int nulls, int value, int squares) {
+        List<Integer> columns() {
+            return List.of(rows, nulls, value, squares);
+        }
+    }
 
     private final List<Part> parts = new ArrayList<>();
     private final List<Recipe> recipes = new ArrayList<>();
@@ -92,6 +115,39 @@ public final class Aggregation {
         return signature().equals(other.signature());
     }
 
+    /**
+     * For each of these state columns, the one that holds the same in an aggregation with more calls.
+     *
+     * @param sources for each of these calls, its position among the other's
+     */
+    public int[] columnsIn(Aggregation shared, List<Integer> sources) {
+        var columns = new int[stateColumns.size()];
+        for (int call = 0; call < recipes.size(); call++) {
+            List<Integer> own = recipes.get(call).columns();
+            List<Integer> theirs = shared.recipes.get(sources.get(call)).columns();
+            for (int i = 0; i < own.size(); i++) {
+                if (own.get(i) < 0) continue;
+                Part part = partWith(own.get(i));
+                int first = shared.partWith(theirs.get(i)).stateAt();
+                for (int c = part.stateAt(); c < columns.length && partWith(c).equals(part); c++)
+                    columns[c] = first + c - part.stateAt();
+            }
+        }
+        return columns;
+    }
+
+    /** The state column of a call that counts rows. */
+    public int countColumn(int call) {
+        return recipes.get(call).rows();
+    }
+
+    private Part partWith(int column) {
+        return parts.reversed().stream()
+                .filter(part -> part.stateAt() <= column)
+                .findFirst()
+                .orElseThrow();
+    }
+
     List<Part> parts() {
         return parts;
     }
@@ -101,8 +157,8 @@ public final class Aggregation {
     }
 
     private List<Object> signature() {
-        var signature = new ArrayList<Object>(Exprs.types(inputs));
-        for (Part part : parts) signature.add(part.kind());
+        var signature = new ArrayList<Object>();
+        for (Part part : parts) signature.add(List.of(part.kind(), Exprs.types(part.inputs())));
         for (Recipe it : recipes)
             signature.add(List.of(it.call().kind(), it.rows(), it.nulls(), it.value(), it.squares()));
         return signature;
@@ -147,7 +203,7 @@ public final class Aggregation {
         for (Part part : parts) if (part.kind() == kind && part.inputs().equals(exprs)) return part.stateAt();
         var part = new Part(kind, exprs, inputs.size(), stateColumns.size());
         parts.add(part);
-        inputs.addAll(exprs);
+        inputs.addAll(part.computed());
         Collections.addAll(stateColumns, part.newAccumulator().stateColumns());
         return part.stateAt();
     }

@@ -28,7 +28,9 @@ public final class States {
 
     /** Takes in rows of the {@link Aggregation#inputs()}. */
     public void add(int[] ids, Chunk rows, int at) {
-        for (int i = 0; i < parts.length; i++) accumulators[i].add(ids, rows, at + parts[i].inputAt());
+        for (int i = 0; i < parts.length; i++)
+            if (groups == 1) accumulators[i].addToFirst(ids, rows, at + parts[i].inputAt());
+            else accumulators[i].add(ids, rows, at + parts[i].inputAt());
     }
 
     public void merge(int[] ids, Chunk states, int at) {

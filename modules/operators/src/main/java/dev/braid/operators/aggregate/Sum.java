@@ -12,6 +12,8 @@ final class Sum extends Accumulator {
     private static final Vector NO_CARRIES = Vector.constant(Type.BIGINT, 0L);
 
     private final boolean wide;
+    private final boolean masked;
+    private final Vector passing = Vector.of(Type.BIGINT);
     private final Vector fetchedLows = Vector.of(Type.BIGINT);
     private final Vector fetchedCarries = Vector.of(Type.BIGINT);
     private long[] lows = {};
@@ -19,8 +21,10 @@ final class Sum extends Accumulator {
     /** Empty until the first overflow. */
     private long[] carries = {};
 
-    Sum(boolean wide) {
+    /** If {@code masked}, each input is followed by a condition, and counts only where that is true. */
+    Sum(boolean wide, boolean masked) {
         this.wide = wide;
+        this.masked = masked;
     }
 
     @Override
@@ -42,13 +46,54 @@ final class Sum extends Accumulator {
 
     @Override
     void add(int[] groups, Chunk rows, int at) {
-        if (wide) addLows(groups, rows.column(at).values(), rows.size());
-        else count(groups, rows.column(at).values(), rows.size(), 1);
+        long[] values = rows.column(at).values();
+        if (masked) values = mask(values, rows.column(at + 1).values(), rows.size());
+        add(groups, values, rows.size());
+    }
+
+    @Override
+    void addToFirst(int[] zeros, Chunk rows, int at) {
+        long[] values = rows.column(at).values();
+        long[] mask = masked ? rows.column(at + 1).values() : Vector.ONES;
+        long wrapped = total(values, mask, rows.size());
+        if (!wide) {
+            lows[0] += wrapped;
+            return;
+        }
+        // The sum of the upper halves can't overflow, and tells how often the whole has wrapped.
+        long upper = upperTotal(values, mask, rows.size());
+        long lower = wrapped - (upper << Integer.SIZE);
+        long wraps = (upper + (lower >>> Integer.SIZE) + (1L << 31)) >> Integer.SIZE;
+        if (wraps != 0) carry(0, wraps);
+        addLows(zeros, new long[] {wrapped}, 1);
+    }
+
+    private void add(int[] groups, long[] values, int count) {
+        if (wide) addLows(groups, values, count);
+        else count(groups, values, count, 1);
+    }
+
+    private long[] mask(long[] values, long[] mask, int count) {
+        long[] result = passing.reset(count).values();
+        for (int i = 0; i < count; i++) result[i] = values[i] & -mask[i];
+        return result;
+    }
+
+    private static long total(long[] values, long[] mask, int count) {
+        long total = 0;
+        for (int i = 0; i < count; i++) total += values[i] & -mask[i];
+        return total;
+    }
+
+    private static long upperTotal(long[] values, long[] mask, int count) {
+        long total = 0;
+        for (int i = 0; i < count; i++) total += (values[i] & -mask[i]) >> Integer.SIZE;
+        return total;
     }
 
     @Override
     void merge(int[] groups, Chunk states, int at) {
-        add(groups, states, at);
+        add(groups, states.column(at).values(), states.size());
         if (wide) addCarries(groups, states.column(at + 1).values(), states.size(), 1);
     }
 

@@ -9,6 +9,7 @@ import dev.braid.operators.vector.Sorter;
 import dev.braid.operators.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A weight for each value in each group. Counting values gives exact distinct counts and percentiles. */
 sealed class Tally extends Accumulator permits ExactSum {
@@ -31,9 +32,13 @@ sealed class Tally extends Accumulator permits ExactSum {
     /** The entries whose weight isn't zero. */
     private int live;
 
+    /** Holds everything in the place of the entries, until the values become too many. */
+    private @Nullable FewValues few;
+
     Tally(Type type) {
         entries = new KeyTable(List.of(Type.BIGINT, type));
         fetched = Vector.tallyOf(type);
+        few = new FewValues(type);
     }
 
     @Override
@@ -44,11 +49,13 @@ sealed class Tally extends Accumulator permits ExactSum {
     @Override
     final void grow(int groups) {
         firsts = Arrays.copyOf(firsts, groups);
+        if (few != null) few.grow(groups);
     }
 
     @Override
     final void clear(int groups) {
-        Arrays.fill(firsts, 0, groups, 0);
+        if (few != null) few.clear(groups);
+        else Arrays.fill(firsts, 0, groups, 0);
         Arrays.fill(weights, 0, entries.size(), 0);
         entries.clear();
         live = 0;
@@ -87,6 +94,11 @@ sealed class Tally extends Accumulator permits ExactSum {
 
     @Override
     final void fetch(int[] groups, int count, Vector[] states, int at) {
+        states[at] = fetched;
+        if (few != null) {
+            few.fetch(groups, count, fetched);
+            return;
+        }
         long[] starts = fetched.reset(count).lane(Vector.START);
         long[] ends = fetched.lane(Vector.END);
         var found = new int[count];
@@ -106,16 +118,16 @@ sealed class Tally extends Accumulator permits ExactSum {
         var sorter = new Sorter(unsorted, BY_VALUE);
         for (int i = 0; i < count; i++) sorter.sort((int) starts[i], (int) ends[i]);
         fetched.setEntries(sorted.select(unsorted, sorter.order(), total));
-        states[at] = fetched;
     }
 
     @Override
     final long extraWeight() {
-        return entries.weight() + (long) Long.BYTES * entries.size();
+        return few != null ? few.weight() : entries.weight() + (long) Long.BYTES * entries.size();
     }
 
     @Override
     final long extraBytes() {
+        if (few != null) return few.bytes();
         long held = entries.bytes() + (long) Long.BYTES * weights.length + (long) Integer.BYTES * nexts.length;
         // A fetch lists a chunk of groups' entries, and copies them twice to sort them. With few groups that is all of
         // them.
@@ -123,11 +135,16 @@ sealed class Tally extends Accumulator permits ExactSum {
     }
 
     final int liveEntries() {
-        return live;
+        return few != null ? few.liveEntries() : live;
     }
 
     /** Adds to the weight of each value in its owner's group. */
     final void weigh(Vector groups, Vector given, long[] amounts, int count, int sign) {
+        if (few instanceof FewValues full) {
+            if (full.add(groups.values(), given, amounts, count, sign)) return;
+            few = null;
+            full.sendAll((owner, value, weight, size) -> weigh(owner, value, weight, size, 1));
+        }
         int known = entries.size();
         entries.insert(new Chunk(new Vector[] {groups, given}, count), ids);
         if (entries.size() > weights.length) {

@@ -5,9 +5,15 @@ public enum Coding {
     /** The fewest bytes, for the network. */
     DENSE,
     /** The least work, for rows that stay in the process. */
-    QUICK;
+    QUICK,
+    /** As DENSE, but a lane that mostly repeats an earlier one is written as its difference. For shared stages' many columns. */
+    RELATIVE;
 
     LaneCoder newCoder() {
-        return this == DENSE ? new DenseLanes() : new QuickLanes();
+        return switch (this) {
+            case DENSE -> new DenseLanes();
+            case QUICK -> new QuickLanes();
+            case RELATIVE -> new RelativeLanes();
+        };
     }
 }

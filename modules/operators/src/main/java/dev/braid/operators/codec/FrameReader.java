@@ -38,7 +38,16 @@ public final class FrameReader {
         LaneCoder coder = coders[coding.ordinal()];
         if (coder == null) coders[coding.ordinal()] = coder = coding.newCoder();
         readMoreRows(in);
-        while (in.remaining() > 0) sink.push(readBlock(in, coder));
+        while (in.remaining() > 0) {
+            coder.startBlock();
+            sink.push(readBlock(in, coder));
+        }
+    }
+
+    public static Coding coding(byte[] frame) {
+        var in = new WireReader(frame);
+        in.skip(1);
+        return in.oneOf(CODINGS);
     }
 
     /** See {@link FrameWriter#withMoreRows}. */

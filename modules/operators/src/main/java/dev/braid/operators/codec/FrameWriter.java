@@ -28,6 +28,11 @@ public final class FrameWriter implements Sink {
 
     @Override
     public void push(Chunk chunk) {
+        coder.startBlock();
+        writeBlock(chunk);
+    }
+
+    private void writeBlock(Chunk chunk) {
         out.varint(chunk.size());
         for (Vector column : chunk.columns()) {
             if (column.isTally()) writeTally(column, chunk.size());
@@ -98,9 +103,9 @@ public final class FrameWriter implements Sink {
             for (int entry = (int) starts[i]; entry < ends[i]; entry++) {
                 rows[held++] = entry;
                 if (held < Chunk.ROWS) continue;
-                push(selector.select(column.entries(), rows, held));
+                writeBlock(selector.select(column.entries(), rows, held));
                 held = 0;
             }
-        if (held > 0) push(selector.select(column.entries(), rows, held));
+        if (held > 0) writeBlock(selector.select(column.entries(), rows, held));
     }
 }

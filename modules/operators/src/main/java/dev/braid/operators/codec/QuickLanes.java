@@ -1,20 +1,17 @@
 package dev.braid.operators.codec;
 
+import dev.braid.operators.vector.Vector;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Arrays;
 
-/** The least value, then each value's distance from it in a whole number of bytes. */
+/** The upper bytes that all values have in common, then each value's other bytes. */
 final class QuickLanes implements LaneCoder {
     @Override
     public void write(long[] values, int count, WireWriter out) {
-        long least = values[0];
-        long most = least;
-        for (int i = 0; i < count; i++) {
-            least = Math.min(least, values[i]);
-            most = Math.max(most, values[i]);
-        }
-        int width = (71 - Long.numberOfLeadingZeros(most - least)) / 8;
+        long varying = values == Vector.ZEROS ? 0 : varying(values, count);
+        int width = (71 - Long.numberOfLeadingZeros(varying)) / 8;
+        long least = width == Long.BYTES ? 0 : values[0] & (-1L << (8 * width));
         out.signedVarint(least).u8(width);
         if (width > 0) out.packed(values, count, least, width);
     }
@@ -25,5 +22,13 @@ final class QuickLanes implements LaneCoder {
         int width = in.bounded(Long.BYTES);
         if (width == 0) Arrays.fill(values, 0, count, least);
         else in.packed(values, 0, count, least, width);
+    }
+
+    /** The bits that are not the same in all values. Unlike their least and greatest, this takes vector instructions. */
+    private static long varying(long[] values, int count) {
+        long first = values[0];
+        long varying = 0;
+        for (int i = 0; i < count; i++) varying |= values[i] ^ first;
+        return varying;
     }
 }

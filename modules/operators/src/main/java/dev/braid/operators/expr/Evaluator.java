@@ -31,6 +31,11 @@ public final class Evaluator {
         shareVectors();
     }
 
+    /** For {@link #test}. */
+    public static Evaluator ofCondition(Expr condition, LongSupplier window) {
+        return new Evaluator(List.of(Exprs.isTrue(condition)), window);
+    }
+
     /** Lets a step write over a result that nothing reads any more, so that a long expression stays in the cache. */
     private void shareVectors() {
         var lastReaders = new int[slots.length];

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** Chooses a kernel for each call, adds the casts that it needs, and folds constants. */
 final class ExprCompiler {
@@ -27,8 +28,18 @@ final class ExprCompiler {
     }
 
     int slotOf(Expr expr) {
+        if (expr instanceof Expr.Call(Op op, List<Expr> tested, Type _)
+                && op == Op.IS_TRUE
+                && hasTruthKernel(tested.getFirst())) return truthOf(tested.getFirst());
         int[] args = switch (expr) {
             case Expr.Ref _, Expr.Literal _ -> new int[0];
+            case Expr.Call call
+            when call.op() == Op.CASE ->
+                IntStream.range(0, call.args().size())
+                        .map(i -> i % 2 == 0 && i + 1 < call.args().size()
+                                ? truthOf(call.args().get(i))
+                                : slotOf(call.args().get(i)))
+                        .toArray();
             case Expr.Call call -> slotsOf(call.args());
             case Expr.UserCall call -> slotsOf(call.args());
         };
@@ -39,6 +50,27 @@ final class ExprCompiler {
             known.put(name, slot);
         }
         return slot;
+    }
+
+    /** A slot whose values are 1 just where a condition is true. Telling false from null would take three times the passes. */
+    private int truthOf(Expr condition) {
+        if (!hasTruthKernel(condition)) return slotOf(condition);
+        var call = (Expr.Call) condition;
+        boolean connects = call.op() == Op.AND || call.op() == Op.OR;
+        int[] args = connects ? call.args().stream().mapToInt(this::truthOf).toArray() : slotsOf(call.args());
+        String name = "true " + name(call, args);
+        Integer slot = known.get(name);
+        if (slot == null) {
+            slot = connects
+                    ? step(new Truth(call.op()), Type.BOOLEAN, args)
+                    : compare(new Truth(call.op()), args[0], args[1]);
+            known.put(name, slot);
+        }
+        return slot;
+    }
+
+    private static boolean hasTruthKernel(Expr condition) {
+        return condition instanceof Expr.Call call && Truth.OPS.contains(call.op());
     }
 
     private int[] slotsOf(List<Expr> exprs) {
@@ -81,10 +113,11 @@ final class ExprCompiler {
         return switch (op) {
             case AND, OR, NOT, IS_NULL, IS_TRUE -> step(new Logic(op), Type.BOOLEAN, args);
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, NOT_DISTINCT ->
-                compare(op, args[0], args[1]);
+                compare(new Comparison(op), args[0], args[1]);
             case IN -> {
                 var tests = new int[args.length - 1];
-                for (int i = 0; i < tests.length; i++) tests[i] = compare(Op.EQUAL, args[0], args[i + 1]);
+                for (int i = 0; i < tests.length; i++)
+                    tests[i] = compare(new Comparison(Op.EQUAL), args[0], args[i + 1]);
                 yield step(new Logic(Op.OR), Type.BOOLEAN, tests);
             }
             case CASE -> {
@@ -124,12 +157,12 @@ final class ExprCompiler {
         };
     }
 
-    private int compare(Op op, int left, int right) {
+    private int compare(Kernel comparison, int left, int right) {
         if (typeOf(left).kind() == Type.Kind.DOUBLE || typeOf(right).kind() == Type.Kind.DOUBLE)
-            return step(new Comparison(op), Type.BOOLEAN, cast(left, Type.DOUBLE), cast(right, Type.DOUBLE));
+            return step(comparison, Type.BOOLEAN, cast(left, Type.DOUBLE), cast(right, Type.DOUBLE));
         if (typeOf(left).kind() == Type.Kind.VARCHAR) left = cast(left, typeOf(right));
         else if (typeOf(right).kind() == Type.Kind.VARCHAR) right = cast(right, typeOf(left));
-        return step(new Comparison(op), Type.BOOLEAN, rescaled(left, typeOf(right)), rescaled(right, typeOf(left)));
+        return step(comparison, Type.BOOLEAN, rescaled(left, typeOf(right)), rescaled(right, typeOf(left)));
     }
 
     private int arithmetic(Op op, int[] args, Type type) {

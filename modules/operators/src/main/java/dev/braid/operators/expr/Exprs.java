@@ -2,6 +2,7 @@ package dev.braid.operators.expr;
 
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.Op;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -42,6 +43,13 @@ public final class Exprs {
 
     public static void check(List<Expr> exprs, List<Type> columns) {
         for (Expr expr : exprs) check(expr, columns);
+    }
+
+    /** A condition with the same values lane, for a reader that ignores its nulls. It is cheaper to compute. */
+    public static Expr isTrue(Expr condition) {
+        return condition instanceof Expr.Call call && Truth.OPS.contains(call.op())
+                ? Expr.call(Op.IS_TRUE, Type.BOOLEAN, condition)
+                : condition;
     }
 
     public static List<Type> types(List<Expr> exprs) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,59 @@ public sealed interface Operator {
 
     /** All rows of inputs with the same types. Partial inputs must come from equal lists of calls. */
     record Union(List<Integer> inputs) implements Operator {}
+
+    /**
+     * One query's share of a partial relation that holds the aggregates of several. Gives the keys and the states of
+     * {@code calls}.
+     *
+     * @param sources for each call, the position among the input's calls of one that has the same state
+     * @param presence the position of a count that is above zero just for the keys that this query has, or -1 for all
+     */
+    record Narrow(int input, List<AggregateCall> calls, List<Integer> sources, int presence) implements Operator {}
+
+    /** The last operator of a stage that several queries share. Its frame is a list of frames, called sections. */
+    record Bundle(List<Output> sections) implements Operator {}
+
+    /**
+     * What goes into a frame.
+     *
+     * @param sliceKeys as in {@link Program}
+     * @param resultOrder if these are a result's rows, its order, by which they are cut short; otherwise null
+     */
+    record Output(
+            int input, List<Integer> sliceKeys, @Nullable List<SortKey> resultOrder) {}
+
+    /** As {@link Input}, for one section of a producer's bundles. */
+    record Section(int edge, int index) implements Operator {}
+
+    /** The same operator over other inputs. */
+    default Operator withInputs(IntUnaryOperator change) {
+        return switch (this) {
+            case Scan _, Input _, Section _, Values _ -> this;
+            case Filter(int input, var condition) -> new Filter(change.applyAsInt(input), condition);
+            case Project(int input, var columns) -> new Project(change.applyAsInt(input), columns);
+            case Aggregate(int input, var keys, var calls) -> new Aggregate(change.applyAsInt(input), keys, calls);
+            case Merge(int input, var keys) -> new Merge(change.applyAsInt(input), keys);
+            case Slide(int input, int oldest, int newest) -> new Slide(change.applyAsInt(input), oldest, newest);
+            case Finish(int input) -> new Finish(change.applyAsInt(input));
+            case Join(var kind, int left, int right, var match) ->
+                new Join(kind, change.applyAsInt(left), change.applyAsInt(right), match);
+            case JoinAggregate(int left, int right, var match, var calls) ->
+                new JoinAggregate(change.applyAsInt(left), change.applyAsInt(right), match, calls);
+            case Latest(int input, var keys, var order, var deleted) ->
+                new Latest(change.applyAsInt(input), keys, order, deleted);
+            case TopN(int input, var groups, var order, long offset, long limit, var ranking) ->
+                new TopN(change.applyAsInt(input), groups, order, offset, limit, ranking);
+            case Union(var inputs) ->
+                new Union(inputs.stream().map(change::applyAsInt).toList());
+            case Narrow(int input, var calls, var sources, int presence) ->
+                new Narrow(change.applyAsInt(input), calls, sources, presence);
+            case Bundle(var sections) ->
+                new Bundle(sections.stream()
+                        .map(it -> new Output(change.applyAsInt(it.input()), it.sliceKeys(), it.resultOrder()))
+                        .toList());
+        };
+    }
 
     enum JoinKind {
         INNER,

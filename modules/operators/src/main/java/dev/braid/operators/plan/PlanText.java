@@ -63,6 +63,10 @@ public final class PlanText {
                 "for each of #%d, aggregate #%d on %s %s".formatted(left, right, match(match), calls(calls));
             case Operator.Latest latest -> "latest of #" + latest.input() + " by columns " + latest.keys();
             case Operator.TopN top -> "top %d of #%d by columns %s".formatted(top.limit(), top.input(), top.groups());
+            case Operator.Narrow narrow -> "one query's share of #" + narrow.input() + ": calls " + narrow.sources();
+            case Operator.Bundle(var sections) -> "send " + map(sections, section -> "#" + section.input());
+            case Operator.Section(int edge, int index) ->
+                "section " + index + " of " + edge(stage.inputs().get(edge));
             case Operator.Union(var inputs) -> "union " + map(inputs, input -> "#" + input);
         };
     }

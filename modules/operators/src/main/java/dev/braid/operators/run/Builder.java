@@ -4,9 +4,11 @@ import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
 import dev.braid.operators.aggregate.States;
+import dev.braid.operators.codec.Coding;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Match;
+import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.vector.Chunk;
@@ -24,7 +26,8 @@ final class Builder {
     /** Producers first, and a join's right side before its left, so that left rows seldom wait. */
     final List<Node> nodes = new ArrayList<>();
 
-    final Map<Integer, InputNode> inputs = new HashMap<>();
+    /** By edge. */
+    final Map<Integer, List<InputNode>> inputs = new HashMap<>();
 
     /** By the index of their operators. */
     final Map<Integer, LatestNode> tables = new HashMap<>();
@@ -52,23 +55,26 @@ final class Builder {
         return array;
     }
 
-    /** The node that emits the last operator's rows: in the given order, and otherwise as they come if not canonical. */
-    Node output(List<SortKey> order, boolean canonical) {
-        int last = operators.size() - 1;
-        Shape shape = shapes.get(last);
-        if (shape.aggregation() != null && order.isEmpty())
-            return canonical ? merged(last).sorted() : node(last);
-        return canonical ? add(TopNode.sorting(shape, order), node(last)) : node(last);
+    /** Writes an operator's rows: in the given order, and otherwise as they come if not canonical. */
+    FrameOutput output(int index, List<SortKey> order, boolean canonical, Coding coding) {
+        Shape shape = shapes.get(index);
+        Node rows;
+        if (!canonical) rows = node(index);
+        else if (shape.aggregation() != null && order.isEmpty()) rows = sortedByKeys(index);
+        else rows = add(TopNode.sorting(shape, order), node(index));
+        return new FrameOutput(rows, null, coding);
     }
 
-    /** The node that emits as many of the last operator's rows as a result may have, in the result's order. */
-    ResultLimitNode result(List<SortKey> order) {
-        int last = operators.size() - 1;
-        Shape shape = shapes.get(last);
-        Node rows = shape.aggregation() != null && order.isEmpty() ? merged(last) : node(last);
+    /** Writes as many of an operator's rows as a result may have. Only the final stage leaves them in the result's order. */
+    FrameOutput result(int index, List<SortKey> order, boolean inFinalStage) {
+        Shape shape = shapes.get(index);
+        if (shape.aggregation() != null && !inFinalStage) return output(index, List.of(), true, Coding.DENSE);
+        Node rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
         var limit = new ResultLimitNode();
         rows.feed(chunk -> limit.count(chunk.size()));
-        return add(limit, add(TopNode.first(Limits.RESULT_ROWS, shape, order), rows));
+        add(limit, add(TopNode.first(Limits.RESULT_ROWS, shape, order), rows));
+        return new FrameOutput(
+                inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
     }
 
     private Node node(int index) {
@@ -81,7 +87,10 @@ final class Builder {
         Shape shape = shapes.get(index);
         return switch (operators.get(index)) {
             case Operator.Scan scan -> add(new ScanNode(context, scan.schema(), shape.types(), demand.of(index)));
-            case Operator.Input input -> input(input.edge(), shape);
+            case Operator.Input input -> input(input.edge(), InputNode.WHOLE, shape);
+            case Operator.Section section -> input(section.edge(), section.index(), shape);
+            case Operator.Narrow narrow -> narrowed(index, narrow);
+            case Operator.Bundle _ -> throw new IllegalArgumentException("no operator can read a bundle");
             case Operator.Values values -> add(new ValuesNode(values));
             case Operator.Filter filter -> add(new StepNode(step(index), Chunk.EMPTY), node(filter.input()));
             case Operator.Project project -> add(new StepNode(step(index), Chunk.EMPTY), node(project.input()));
@@ -94,10 +103,12 @@ final class Builder {
                         GroupNode.merging(
                                 shape, array(merge.keys()), types(merge.input()).size()),
                         node(merge.input()));
-            case Operator.Slide slide ->
-                shape.aggregation() == null
-                        ? add(new RecentNode(shape, slide.oldest(), slide.newest()), node(slide.input()))
-                        : add(new SlideNode(shape, slide.oldest(), slide.newest()), merged(slide.input()));
+            case Operator.Slide slide -> {
+                if (shape.aggregation() == null)
+                    yield add(new RecentNode(shape, slide.oldest(), slide.newest()), node(slide.input()));
+                Node input = isMerged(slide.input()) ? node(slide.input()) : merged(slide.input());
+                yield add(new SlideNode(shape, slide.oldest(), slide.newest(), input), input);
+            }
             case Operator.Join join -> join(join, demand.of(index));
             case Operator.JoinAggregate join -> joinAggregate(join);
             case Operator.Latest latest -> {
@@ -115,13 +126,47 @@ final class Builder {
         };
     }
 
-    private InputNode input(int edge, Shape shape) {
-        InputNode node = inputs.get(edge);
-        if (node == null) {
-            node = add(new InputNode(shape));
-            inputs.put(edge, node);
-        }
+    private InputNode input(int edge, int section, Shape shape) {
+        InputNode node = add(new InputNode(shape, section));
+        inputs.computeIfAbsent(edge, _ -> new ArrayList<>()).add(node);
         return node;
+    }
+
+    private Node narrowed(int index, Operator.Narrow narrow) {
+        Node node = node(narrow.input());
+        for (RowStep step : narrowing(index, narrow)) node = add(new StepNode(step, Chunk.EMPTY), node);
+        return node;
+    }
+
+    private List<RowStep> narrowing(int index, Operator.Narrow narrow) {
+        Aggregation shared = shapes.get(narrow.input()).partial();
+        int keys = types(index).size();
+        int[] states = shapes.get(index).partial().columnsIn(shared, narrow.sources());
+        int[] columns = Chunk.everyRow(keys + states.length);
+        for (int c = 0; c < states.length; c++) columns[keys + c] = keys + states[c];
+        if (narrow.presence() < 0) return List.of(new RowStep.Pick(columns));
+        var needed = new BitSet();
+        for (int column : columns) needed.set(column);
+        Expr count = new Expr.Ref(keys + shared.countColumn(narrow.presence()), Type.BIGINT);
+        var present = new Evaluator(List.of(Expr.call(Op.GREATER, Type.BOOLEAN, count, Expr.of(0))), context);
+        return List.of(new RowStep.Filter(present, needed), new RowStep.Pick(columns));
+    }
+
+    /** Leaving out columns keeps the order and the chunks, so it needs no second table. */
+    private Node sortedByKeys(int index) {
+        if (!(operators.get(index) instanceof Operator.Narrow narrow) || narrow.presence() >= 0)
+            return merged(index).sorted();
+        return add(new StepNode(narrowing(index, narrow).getFirst(), Chunk.EMPTY), sortedByKeys(narrow.input()));
+    }
+
+    /** Whether a partial relation has each key once already. */
+    private boolean isMerged(int index) {
+        return switch (operators.get(index)) {
+            case Operator.Aggregate _, Operator.Merge _ -> true;
+            case Operator.Narrow narrow -> isMerged(narrow.input());
+            case Operator.Filter filter -> isMerged(filter.input());
+            default -> false;
+        };
     }
 
     /** A partial relation with each key once. */
@@ -141,7 +186,7 @@ final class Builder {
         BitSet needed = demand.of(index);
         return switch (operators.get(index)) {
             case Operator.Filter filter ->
-                new RowStep.Filter(new Evaluator(List.of(filter.condition()), context), needed);
+                new RowStep.Filter(Evaluator.ofCondition(filter.condition(), context), needed);
             case Operator.Project project -> {
                 var columns = new ArrayList<>(project.columns());
                 for (int c = 0; c < columns.size(); c++)
@@ -161,9 +206,15 @@ final class Builder {
         int[] keys = Matcher.columns(join.match(), false);
         IndexNode whole = join.kind() == Operator.JoinKind.FULL ? index(join.right(), keys) : null;
         Keyed right = whole == null ? lookup(join.right(), keys) : new Keyed(whole, keys);
-        Matcher matcher = matcher(join.match(), right, Demand.ofPairs(join.match(), needed, List.of()));
+        Matcher matcher = matcher(
+                join.match(),
+                right,
+                Demand.ofPairs(
+                        join.match(),
+                        shapes.get(join.left()).aggregation() == null ? needed : new BitSet(),
+                        List.of()));
         return add(
-                new JoinNode(join.kind(), types(join.left()), types(join.right()), matcher, needed, whole),
+                new JoinNode(join.kind(), shapes.get(join.left()), types(join.right()), matcher, needed, whole),
                 node(join.left()));
     }
 
@@ -171,7 +222,7 @@ final class Builder {
         Keyed right = lookup(join.right(), Matcher.columns(join.match(), false));
         Matcher matcher = matcher(join.match(), right, Demand.ofPairs(join.match(), new BitSet(), join.calls()));
         return add(
-                new JoinAggregateNode(types(join.left()), matcher, new Aggregation(join.calls()), context),
+                new JoinAggregateNode(shapes.get(join.left()), matcher, new Aggregation(join.calls()), context),
                 node(join.left()));
     }
 
@@ -209,6 +260,13 @@ final class Builder {
             case Operator.Filter filter -> stepped(index, inPlace(filter.input(), keys));
             case Operator.Finish finish -> stepped(index, inPlace(finish.input(), keys));
             case Operator.Project project -> projected(index, project, keys);
+            case Operator.Narrow narrow -> {
+                Keyed source = inPlace(narrow.input(), keys);
+                for (RowStep step : narrowing(index, narrow))
+                    if (source != null)
+                        source = new Keyed(new SteppedLookup(source.lookup(), step), source.keyColumns());
+                yield source;
+            }
             default -> null;
         };
     }

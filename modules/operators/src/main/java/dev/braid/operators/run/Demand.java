@@ -37,7 +37,9 @@ final class Demand {
 
     private void pass(Operator operator, BitSet wanted) {
         switch (operator) {
-            case Operator.Scan _, Operator.Input _, Operator.Values _ -> {}
+            case Operator.Scan _, Operator.Input _, Operator.Section _, Operator.Values _ -> {}
+            case Operator.Narrow narrow -> all(narrow.input());
+            case Operator.Bundle bundle -> bundle.sections().forEach(section -> all(section.input()));
             case Operator.Filter filter -> {
                 needed[filter.input()].or(wanted);
                 Exprs.markColumns(filter.condition(), needed[filter.input()]);
@@ -69,6 +71,7 @@ final class Demand {
 
     private void join(int left, int right, Match match, BitSet pairs) {
         needed[left].or(pairs.get(0, width(left)));
+        if (shapes.get(left).aggregation() != null) all(left);
         needed[right].or(pairs.get(width(left), width(left) + width(right)));
         for (int column : Matcher.columns(match, true)) needed[left].set(column);
         for (int column : Matcher.columns(match, false)) needed[right].set(column);

@@ -4,6 +4,7 @@ import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.Sink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -66,6 +67,12 @@ final class GroupNode extends Node {
         if (stale) refresh();
         int size = groups.keys.size();
         groups.send(sorted ? groups.sorted() : Chunk.everyRow(size), size, this::emit);
+    }
+
+    /** Gives the window's rows once more, in any order. It has them until the next window's first rows come. */
+    void sendAgain(Sink sink) {
+        int size = groups.keys.size();
+        groups.send(Chunk.everyRow(size), size, sink);
     }
 
     @Override

@@ -10,17 +10,21 @@ import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.Outputs;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Vector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's stages as pipelines of shared, precompiled loops. No code is generated. */
@@ -105,7 +109,22 @@ public final class InterpretedQuery implements CompiledQuery {
     public List<byte[]> slice(int stage, byte[] frame, int slices) {
         if (slices == 1) return List.of(frame);
         Prepared producer = prepare(stage);
-        return Slicer.slice(producer.output(), Builder.array(producer.program().sliceKeys()), frame, slices, coding);
+        if (!(producer.program().operators().getLast() instanceof Operator.Bundle(List<Operator.Output> outputs)))
+            return Slicer.slice(
+                    producer.output(), Builder.array(producer.program().sliceKeys()), frame, slices, coding);
+        List<byte[]> sections = Bundles.split(frame);
+        var shares = new ArrayList<List<byte[]>>();
+        for (int i = 0; i < sections.size(); i++)
+            shares.add(Slicer.slice(
+                    producer.output().sections().get(i),
+                    Builder.array(outputs.get(i).sliceKeys()),
+                    sections.get(i),
+                    slices,
+                    FrameReader.coding(sections.get(i))));
+        return IntStream.range(0, slices)
+                .mapToObj(slice -> Bundles.join(
+                        shares.stream().map(share -> share.get(slice)).toList()))
+                .toList();
     }
 
     @Override
@@ -137,24 +156,35 @@ public final class InterpretedQuery implements CompiledQuery {
     private Pipeline pipeline(int stage, Context context) {
         Prepared it = prepare(stage);
         var builder = new Builder(it.program().operators(), it.shapes(), context);
-        boolean last = stage == prepared.length - 1;
-        if (coding == Coding.QUICK || !(last || givesResultRows(stage))) {
-            Node output = builder.output(it.program().order(), coding == Coding.DENSE || last);
-            return new Pipeline(context, builder, output, null, coding);
-        }
-        ResultLimitNode limit =
-                builder.result(prepare(prepared.length - 1).program().order());
-        Node output = last ? limit : builder.add(TopNode.sorting(it.output(), List.of()), limit);
-        return new Pipeline(context, builder, output, limit, coding);
+        List<Operator> operators = it.program().operators();
+        if (operators.getLast() instanceof Operator.Bundle(List<Operator.Output> sections))
+            return new Pipeline(context, builder, outputs(builder, sections, stage), true, coding);
+        int index = operators.size() - 1;
+        FrameOutput output;
+        if (stage < prepared.length - 1)
+            output = output(
+                    builder, Outputs.of(plan, stage, other -> prepare(other).program()));
+        else if (coding == Coding.DENSE)
+            output = builder.result(index, it.program().order(), true);
+        else output = builder.output(index, it.program().order(), true, coding);
+        return new Pipeline(context, builder, List.of(output), false, coding);
     }
 
-    /** Whether the final stage only sorts this stage's rows, so that those past the limit need not travel. */
-    private boolean givesResultRows(int stage) {
-        List<Stage.Edge> edges = plan.stages().getLast().inputs();
-        return edges.size() == 1
-                && edges.getFirst().from() == stage
-                && prepare(stage).output().aggregation() == null
-                && prepare(prepared.length - 1).program().operators().size() == 1;
+    /** What a final stage reads must have the bytes that its query's own stage would send. */
+    private List<FrameOutput> outputs(Builder builder, List<Operator.Output> sections, int stage) {
+        boolean forFinalStage = plan.stages().getLast().inputs().stream().anyMatch(edge -> edge.from() == stage);
+        return sections.stream()
+                .map(section -> forFinalStage || coding == Coding.QUICK
+                        ? output(builder, section)
+                        : builder.output(section.input(), List.of(), true, Coding.RELATIVE))
+                .toList();
+    }
+
+    private FrameOutput output(Builder builder, Operator.Output output) {
+        boolean dense = coding == Coding.DENSE;
+        return dense && output.resultOrder() != null
+                ? builder.result(output.input(), output.resultOrder(), false)
+                : builder.output(output.input(), List.of(), dense, coding);
     }
 
     private synchronized Prepared prepare(int stage) {

@@ -1,13 +1,11 @@
 package dev.braid.operators.run;
 
-import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
 import dev.braid.operators.aggregate.States;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
-import java.util.List;
 import java.util.function.LongSupplier;
 
 /** Emits each left row with aggregates over its matches. A row's place in its chunk is its group, so no key is hashed. */
@@ -19,7 +17,7 @@ final class JoinAggregateNode extends ProbeNode implements Matcher.Pairs {
     private final long growthPerRow;
     private long growthThisWindow;
 
-    JoinAggregateNode(List<Type> left, Matcher matcher, Aggregation aggregation, LongSupplier window) {
+    JoinAggregateNode(Shape left, Matcher matcher, Aggregation aggregation, LongSupplier window) {
         super(left, matcher);
         inputs = new Evaluator(aggregation.inputs(), window);
         states = new States(aggregation);

@@ -23,7 +23,7 @@ final class JoinNode extends ProbeNode implements Matcher.Pairs {
     /** @param wholeRight for a full join, the rows that the matcher looks up; otherwise null */
     JoinNode(
             Operator.JoinKind kind,
-            List<Type> left,
+            Shape left,
             List<Type> right,
             Matcher matcher,
             BitSet needed,
@@ -31,7 +31,7 @@ final class JoinNode extends ProbeNode implements Matcher.Pairs {
         super(left, matcher);
         this.kind = kind;
         this.wholeRight = wholeRight;
-        leftNulls = nulls(left);
+        leftNulls = nulls(left.types());
         rightNulls = nulls(kind == Operator.JoinKind.SEMI || kind == Operator.JoinKind.ANTI ? List.of() : right);
         selector = new Selector(needed);
     }

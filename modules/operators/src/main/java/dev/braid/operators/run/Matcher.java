@@ -11,7 +11,6 @@ import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +63,7 @@ final class Matcher {
         prefixKey = prefix;
         sieve = new PrefixSieve(prefix);
         longestOnly = match.containment() != null && match.containment().longestOnly();
-        condition = match.condition() == null ? null : new Evaluator(List.of(match.condition()), window);
+        condition = match.condition() == null ? null : Evaluator.ofCondition(match.condition(), window);
         leftSelector = new Selector(needed);
     }
 

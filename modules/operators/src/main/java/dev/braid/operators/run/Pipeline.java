@@ -1,9 +1,9 @@
 package dev.braid.operators.run;
 
 import dev.braid.operators.StageRunner;
+import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
-import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Chunk;
@@ -20,24 +20,25 @@ import org.jspecify.annotations.Nullable;
 final class Pipeline implements StageRunner {
     private final Context context;
     private final List<Node> nodes;
-    private final Map<Integer, InputNode> inputs;
+    private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
-    private final FrameWriter writer;
-    private final @Nullable ResultLimitNode limit;
+    private final List<FrameOutput> outputs;
+    private final boolean bundled;
     private final boolean replicated;
     private byte @Nullable [] frame;
     private @Nullable LongConsumer meter;
     private int unmeasuredRows;
 
-    Pipeline(Context context, Builder builder, Node output, @Nullable ResultLimitNode limit, Coding coding) {
-        this.limit = limit;
+    Pipeline(Context context, Builder builder, List<FrameOutput> outputs, boolean bundled, Coding coding) {
+        this.outputs = outputs;
+        this.bundled = bundled;
         this.context = context;
         nodes = builder.nodes;
         inputs = builder.inputs;
         tables = builder.tables;
-        writer = new FrameWriter(coding);
+
         replicated = coding == Coding.DENSE;
-        output.feed(writer);
+
         for (Node node : nodes.reversed()) for (Node source : node.sources) source.leadsToProbe |= node.leadsToProbe;
     }
 
@@ -56,9 +57,10 @@ final class Pipeline implements StageRunner {
     @Override
     public void accept(int input, byte[] inputFrame) {
         if (frame != null) throw new IllegalStateException("window " + window() + " has finished");
-        InputNode node = inputs.get(input);
-        if (node != null) node.accept(inputFrame);
-        if (limit != null) limit.count(FrameReader.moreRows(inputFrame));
+        List<InputNode> readers = inputs.getOrDefault(input, List.of());
+        List<byte[]> sections = bundled ? Bundles.split(inputFrame) : List.of();
+        for (InputNode node : readers) node.accept(bundled ? sections.get(node.section) : inputFrame);
+        if (!bundled) outputs.getFirst().leaveOut(FrameReader.moreRows(inputFrame));
     }
 
     /**
@@ -67,9 +69,7 @@ final class Pipeline implements StageRunner {
      */
     @Override
     public void complete(int input) {
-        InputNode completed = inputs.get(input);
-        if (completed == null) return;
-        completed.drained = true;
+        for (InputNode completed : inputs.getOrDefault(input, List.of())) completed.drained = true;
         for (Node node : nodes) {
             boolean fed = node.sources.length > 0;
             for (Node source : node.sources) fed &= source.drained;
@@ -85,8 +85,9 @@ final class Pipeline implements StageRunner {
             drain(node);
             node.finished = true;
         }
-        frame = writer.take();
-        if (limit != null && limit.moreRows() > 0) frame = FrameWriter.withMoreRows(frame, limit.moreRows());
+        frame = bundled
+                ? Bundles.join(outputs.stream().map(FrameOutput::take).toList())
+                : outputs.getFirst().take();
         if (replicated) Limits.checkFrame(frame.length);
         measure();
         return frame;
@@ -142,13 +143,15 @@ final class Pipeline implements StageRunner {
 
     private void emitted(int rows) {
         unmeasuredRows += rows;
-        if (unmeasuredRows >= Chunk.ROWS) measure();
+        // Measuring visits every node, and in a shared stage hundreds of them pass on the same rows.
+        if (unmeasuredRows >= Chunk.ROWS * (1 + nodes.size() / 16)) measure();
     }
 
     private void measure() {
         unmeasuredRows = 0;
         if (meter == null) return;
-        long working = writer.bytes();
+        long working = 0;
+        for (FrameOutput output : outputs) working += output.bytes();
         for (Node node : nodes) working += node.workingBytes();
         // A window's tables have spare room, and are copied when they are sorted.
         meter.accept(stateBytes() + 2 * working);

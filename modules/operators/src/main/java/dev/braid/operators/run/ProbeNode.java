@@ -1,11 +1,9 @@
 package dev.braid.operators.run;
 
-import dev.braid.frame.Type;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Table;
-import java.util.List;
 
 /** The left side of a join. Its rows pass straight through once the right side is ready, and wait until then. */
 abstract class ProbeNode extends Node {
@@ -13,9 +11,9 @@ abstract class ProbeNode extends Node {
     private final Table waiting;
     private final Selector selector = new Selector();
 
-    ProbeNode(List<Type> leftTypes, Matcher matcher) {
+    ProbeNode(Shape left, Matcher matcher) {
         this.matcher = matcher;
-        waiting = new Table(leftTypes);
+        waiting = new Table(left.blankColumns());
         leadsToProbe = true;
     }
 

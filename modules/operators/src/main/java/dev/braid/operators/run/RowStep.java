@@ -39,6 +39,13 @@ sealed interface RowStep {
         }
     }
 
+    record Pick(int[] columns) implements RowStep {
+        @Override
+        public Chunk apply(Chunk chunk) {
+            return chunk.pick(columns);
+        }
+    }
+
     record Finish(int keys, Finisher finisher) implements RowStep {
         @Override
         public Chunk apply(Chunk chunk) {

@@ -24,6 +24,8 @@ final class ScanNode extends Node {
     private static final int CACHE_LINE_BYTES = 64;
     private static final int TOUCHED_BYTES = 512;
 
+    private static final boolean[] NO_NULLS = new boolean[Chunk.ROWS];
+
     private final Context context;
     private final Schema schema;
     private final Vector[] columns;
@@ -152,6 +154,11 @@ final class ScanNode extends Node {
     }
 
     private static void mark(boolean[] nulls, int from, int count, long[] lane) {
-        for (int i = 0; i < count; i++) if (nulls[from + i]) lane[i] = 1;
+        for (int i = 0; i < count; i++) {
+            int gap = nulls[from + i] ? 0 : Arrays.mismatch(nulls, from + i, from + count, NO_NULLS, i, count);
+            if (gap < 0) return;
+            i += gap;
+            lane[i] = 1;
+        }
     }
 }

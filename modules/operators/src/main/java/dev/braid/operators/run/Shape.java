@@ -13,8 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param types all of them, or for a partial relation its keys
  * @param aggregation whose state columns follow the keys, or null if it isn't partial
+ * @param sections those of a bundle, which has no columns of its own
  */
-record Shape(List<Type> types, @Nullable Aggregation aggregation) {
+record Shape(List<Type> types, @Nullable Aggregation aggregation, List<Shape> sections) {
+    Shape(List<Type> types, @Nullable Aggregation aggregation) {
+        this(types, aggregation, List.of());
+    }
+
     static Shape plain(List<Type> types) {
         return new Shape(types, null);
     }

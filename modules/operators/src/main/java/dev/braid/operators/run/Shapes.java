@@ -35,6 +35,17 @@ final class Shapes {
                 yield joined(types, List.of(Type.VARCHAR, Type.VARCHAR, Type.VARCHAR));
             }
             case Operator.Input input -> edges.apply(input.edge());
+            case Operator.Section section ->
+                edges.apply(section.edge()).sections().get(section.index());
+            case Operator.Narrow narrow ->
+                new Shape(earlier.get(narrow.input()).types(), new Aggregation(narrow.calls()));
+            case Operator.Bundle bundle ->
+                new Shape(
+                        List.of(),
+                        null,
+                        bundle.sections().stream()
+                                .map(section -> earlier.get(section.input()))
+                                .toList());
             case Operator.Values values -> Shape.plain(values.types());
             case Operator.Filter filter -> {
                 Exprs.check(filter.condition(), earlier.get(filter.input()).types());
@@ -62,8 +73,11 @@ final class Shapes {
             }
             case Operator.Join join -> {
                 boolean leftOnly = join.kind() == Operator.JoinKind.SEMI || join.kind() == Operator.JoinKind.ANTI;
-                Shape pairs = pairs(earlier.get(join.left()), earlier.get(join.right()), join.match());
-                yield leftOnly ? Shape.plain(earlier.get(join.left()).types()) : pairs;
+                Shape left = earlier.get(join.left());
+                // Choosing rows by their keys alone leaves a partial relation as it is.
+                boolean byKeys = leftOnly && join.match().condition() == null;
+                Shape pairs = pairs(byKeys ? Shape.plain(left.types()) : left, earlier.get(join.right()), join.match());
+                yield byKeys ? left : leftOnly ? Shape.plain(left.types()) : pairs;
             }
             case Operator.JoinAggregate join -> {
                 var aggregation = new Aggregation(join.calls());

@@ -4,6 +4,7 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Merges a partial relation, with unique keys, over windows W - {@code oldest} to W - {@code newest}. */
 final class SlideNode extends Node implements Lookup {
@@ -14,7 +15,11 @@ final class SlideNode extends Node implements Lookup {
     /** The windows that are too new to count yet. */
     private final Backlog waiting;
 
-    SlideNode(Shape shape, int oldest, int newest) {
+    /** The input, if it still has a window's rows when they start to count, so that they need no copy. */
+    private final @Nullable GroupNode heldBy;
+
+    SlideNode(Shape shape, int oldest, int newest, Node input) {
+        heldBy = newest == 1 && input instanceof GroupNode groups ? groups : null;
         this.oldest = oldest;
         this.newest = newest;
         merged = new SlidingGroups(shape);
@@ -23,7 +28,7 @@ final class SlideNode extends Node implements Lookup {
 
     @Override
     public void push(Chunk chunk) {
-        (newest == 0 ? merged : waiting).push(chunk);
+        if (heldBy == null) (newest == 0 ? merged : waiting).push(chunk);
     }
 
     @Override
@@ -34,9 +39,12 @@ final class SlideNode extends Node implements Lookup {
     @Override
     void advance() {
         if (newest == 0) merged.closeWindow();
-        else waiting.close();
+        else if (heldBy == null) waiting.close();
         if (merged.windows() > oldest - newest) merged.removeOldest();
-        if (newest > 0 && waiting.size() == newest) {
+        if (heldBy != null) {
+            heldBy.sendAgain(merged);
+            merged.closeWindow();
+        } else if (newest > 0 && waiting.size() == newest) {
             waiting.read(waiting.removeOldest(), merged);
             merged.closeWindow();
         }

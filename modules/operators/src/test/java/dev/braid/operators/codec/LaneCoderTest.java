@@ -36,4 +36,28 @@ class LaneCoderTest {
         assertThat(read).isEqualTo(values);
         assertThat(in.remaining()).isZero();
     }
+
+    @Property(tries = 300)
+    void lanesThatMostlyRepeatEarlierOnesComeBackAndTakeLittleRoom(
+            @ForAll @IntRange(min = 500, max = Chunk.ROWS) int count, @ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        var lanes = new long[20][];
+        lanes[0] = random.longs(count).toArray();
+        var out = new WireWriter();
+        LaneCoder writer = Coding.RELATIVE.newCoder();
+        for (int lane = 0; lane < lanes.length; lane++) {
+            if (lane > 0) lanes[lane] = lanes[lane - 1].clone();
+            for (int changes = random.nextInt(count / 20); changes > 0; changes--)
+                lanes[lane][random.nextInt(count)] = random.nextLong();
+            writer.write(lanes[lane], count, out);
+        }
+        assertThat(out.toBytes().length).isLessThan(4 * Long.BYTES * count);
+        var in = new WireReader(out.toBytes());
+        LaneCoder reader = Coding.RELATIVE.newCoder();
+        var read = new long[count];
+        for (long[] lane : lanes) {
+            reader.read(in, count, read);
+            assertThat(read).isEqualTo(lane);
+        }
+    }
 }

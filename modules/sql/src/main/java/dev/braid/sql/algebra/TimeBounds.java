@@ -8,9 +8,8 @@ import dev.braid.sql.algebra.RelativeTime.Moment;
 import dev.braid.sql.script.Position;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /**
@@ -72,7 +71,7 @@ public final class TimeBounds {
 
     /** Changes each moment once, so that columns that shared one still do. */
     private static List<RelativeTime> each(List<RelativeTime> columns, UnaryOperator<Moment> change) {
-        Map<Moment, Moment> changed = new IdentityHashMap<>();
+        var changed = new HashMap<Moment, Moment>();
         return Lists.map(columns, column -> column.map(moment -> changed.computeIfAbsent(moment, change)));
     }
 

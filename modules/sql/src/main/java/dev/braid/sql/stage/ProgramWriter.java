@@ -5,6 +5,7 @@ import dev.braid.operators.plan.Stage;
 import dev.braid.sql.algebra.Lists;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -90,24 +91,8 @@ final class ProgramWriter {
     }
 
     private static Operator reading(List<Integer> inputs, Operator operator) {
-        int first = inputs.getFirst();
-        return switch (operator) {
-            case Operator.Scan _, Operator.Input _, Operator.Values _ -> operator;
-            case Operator.Filter(var _, var condition) -> new Operator.Filter(first, condition);
-            case Operator.Project(var _, var columns) -> new Operator.Project(first, columns);
-            case Operator.Aggregate(var _, var keys, var calls) -> new Operator.Aggregate(first, keys, calls);
-            case Operator.Merge(var _, var keys) -> new Operator.Merge(first, keys);
-            case Operator.Slide(var _, int oldest, int newest) -> new Operator.Slide(first, oldest, newest);
-            case Operator.Finish _ -> new Operator.Finish(first);
-            case Operator.Join(var kind, var _, var _, var match) ->
-                new Operator.Join(kind, first, inputs.getLast(), match);
-            case Operator.JoinAggregate(var _, var _, var match, var calls) ->
-                new Operator.JoinAggregate(first, inputs.getLast(), match, calls);
-            case Operator.Latest(var _, var keys, var order, var deleted) ->
-                new Operator.Latest(first, keys, order, deleted);
-            case Operator.TopN(var _, var groups, var order, long offset, long limit, var ranking) ->
-                new Operator.TopN(first, groups, order, offset, limit, ranking);
-            case Operator.Union _ -> new Operator.Union(inputs);
-        };
+        if (operator instanceof Operator.Union) return new Operator.Union(inputs);
+        Iterator<Integer> each = inputs.iterator();
+        return operator.withInputs(_ -> each.next());
     }
 }

@@ -117,7 +117,7 @@ final class Slicing {
             case Operator.Latest latest -> latest.keys().contains(column) ? column : -1;
             case Operator.TopN top -> top.groups().contains(column) ? column : -1;
             case Operator.Filter _, Operator.Slide _, Operator.Union _ -> column;
-            case Operator.Scan _, Operator.Input _, Operator.Values _, Operator.Join _, Operator.JoinAggregate _ -> -1;
+            default -> -1;
         };
     }
 

@@ -1,0 +1,82 @@
+package dev.braid.operators.share;
+
+import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.Outputs;
+import dev.braid.operators.plan.Program;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Stage;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A query that might share its stages, with its programs decoded. Immutable. */
+public final class Candidate {
+    private final QueryPlan plan;
+    private final long inputFromWindow;
+    private final List<Program> programs;
+    private final @Nullable String family;
+
+    /** Input from before the window counts as empty for this query. */
+    public Candidate(QueryPlan plan, long inputFromWindow) {
+        this.plan = plan;
+        this.inputFromWindow = inputFromWindow;
+        programs = plan.stages().stream()
+                .map(stage -> Program.decode(stage.program()))
+                .toList();
+        family = mayShare() ? describeFamily() : null;
+    }
+
+    /**
+     * Queries with the same family can share. They have the same stages and edges, and their sites group rows by the same
+     * keys. Null if this one can't share.
+     */
+    public @Nullable String family() {
+        return family;
+    }
+
+    QueryPlan plan() {
+        return plan;
+    }
+
+    long inputFromWindow() {
+        return inputFromWindow;
+    }
+
+    List<Operator> operators(int stage) {
+        return programs.get(stage).operators();
+    }
+
+    Operator.Output output(int stage) {
+        return Outputs.of(plan, stage, programs::get);
+    }
+
+    /** A table's state is its query's own, and a user's code must not be able to harm another query. */
+    private boolean mayShare() {
+        for (Stage.Edge edge : plan.stages().getLast().inputs())
+            if (plan.stages().get(edge.from()).scope() == Stage.Scope.SITE) return false;
+        String userCall = '"' + Expr.UserCall.class.getSimpleName() + '"';
+        return plan.encodingVersion() == Program.ENCODING_VERSION
+                && plan.stages().stream()
+                        .noneMatch(stage -> new String(stage.program(), StandardCharsets.UTF_8).contains(userCall))
+                && programs.stream()
+                        .flatMap(program -> program.operators().stream())
+                        .noneMatch(Operator.Latest.class::isInstance);
+    }
+
+    private String describeFamily() {
+        var parts = new ArrayList<Object>();
+        for (int index = 0; index < programs.size(); index++) {
+            Stage stage = plan.stages().get(index);
+            var groupings = new TreeSet<String>();
+            for (Operator operator : operators(index))
+                if (operator instanceof Operator.Aggregate aggregate && stage.scope() == Stage.Scope.SITE)
+                    groupings.add(aggregate.keys().toString());
+            parts.add(List.of(stage.scope(), String.valueOf(stage.stream()), stage.reach(), stage.inputs()));
+            parts.add(List.of(stage.splittable(), stage.historyWindows() > 0, groupings));
+        }
+        return parts.toString();
+    }
+}
