@@ -112,9 +112,11 @@ public final class QueryCommand extends Group {
     private static void print(JsonNode query) {
         Screen.print(query.path("name").asText() + ": about " + query.path("network_delay_ms")
                 + " ms of network from the farthest site to the farthest console");
+        if (query.has("sharing")) printSharing(query.path("sharing"));
         for (JsonNode stage : query.path("stages")) {
             String scope = stage.path("scope").asText();
-            Screen.print("\nStage " + stage.path("stage") + ", " + scope + ": "
+            Screen.print("\nStage " + stage.path("stage") + ", " + scope
+                    + (stage.path("shared").asBoolean() ? ", shared" : "") + ": "
                     + (scope.equals("site")
                             ? "reads " + stage.path("stream").asText() + " at "
                                     + Screen.count(stage.path("zones").asLong(), "trio")
@@ -136,6 +138,19 @@ public final class QueryCommand extends Group {
                             Screen.bytes(replica.path("input_bytes_per_s")),
                             Screen.bytes(replica.path("output_bytes_per_s"))));
         }
+    }
+
+    private static void printSharing(JsonNode sharing) {
+        Screen.print((sharing.hasNonNull("job")
+                        ? "It runs in " + sharing.path("job").asText() + " with "
+                        : "It will share its stages with ")
+                + String.join(
+                        ", ",
+                        sharing.path("with").valueStream().map(JsonNode::asText).toList())
+                + ".\nTo their work it adds "
+                + Screen.count(sharing.path("adds_key_tables").asLong(), "key table") + ", "
+                + Screen.count(sharing.path("adds_state_columns").asLong(), "state column") + " and "
+                + Screen.count(sharing.path("adds_sliding_windows").asLong(), "sliding window") + ".");
     }
 
     private static String standing(JsonNode replica) {

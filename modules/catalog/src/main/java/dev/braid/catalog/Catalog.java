@@ -5,6 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,10 +27,11 @@ public record Catalog(
         List<Replica> replicas,
         long keepWindows,
         long safeBeforeWindow,
-        List<String> revokedTokens) {
+        List<String> revokedTokens,
+        List<SharedJob> sharedJobs) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
 
-    /** A version in which no token is revoked. */
+    /** A version in which no token is revoked, and no queries share. */
     public Catalog(
             long version,
             Topology topology,
@@ -40,7 +42,18 @@ public record Catalog(
             List<Replica> replicas,
             long keepWindows,
             long safeBeforeWindow) {
-        this(version, topology, members, streams, queries, feeds, replicas, keepWindows, safeBeforeWindow, List.of());
+        this(
+                version,
+                topology,
+                members,
+                streams,
+                queries,
+                feeds,
+                replicas,
+                keepWindows,
+                safeBeforeWindow,
+                List.of(),
+                List.of());
     }
 
     /** A first version, in which every trio feeds every window from {@code firstWindow} on. */
@@ -60,5 +73,36 @@ public record Catalog(
     public @Nullable StreamDefinition findStream(String name) {
         for (StreamDefinition stream : streams) if (stream.name().equals(name)) return stream;
         return null;
+    }
+
+    /** The job that runs a version's stages, if it doesn't run them itself. */
+    public @Nullable SharedJob jobServing(long query) {
+        for (SharedJob job : sharedJobs) if (job.served().contains(query)) return job;
+        return null;
+    }
+
+    public @Nullable SharedJob findJob(long id) {
+        for (SharedJob job : sharedJobs) if (job.id() == id) return job;
+        return null;
+    }
+
+    /** The query whose replicas run one of a version's stages: its shared job's, or itself. */
+    public Query runnerOf(Query query, int stage) {
+        return stage < query.finalStage() && jobServing(query.id()) instanceof SharedJob job ? job.query() : query;
+    }
+
+    /** A version's own replicas, and those of the job that serves it. */
+    public List<Replica> replicasFor(Query query) {
+        long runner = runnerOf(query, 0).id();
+        return replicas.stream()
+                .filter(replica -> replica.partition().query() == query.id()
+                        || replica.partition().query() == runner)
+                .toList();
+    }
+
+    /** The versions, and then the shared jobs' queries. */
+    public List<Query> queriesAndJobs() {
+        return Stream.concat(queries.stream(), sharedJobs.stream().map(SharedJob::query))
+                .toList();
     }
 }

@@ -1,4 +1,9 @@
 package dev.braid.catalog;
 
 /** A share of a stage's work. The zone is a trio's name for a site stage, a region's for a region stage, or else empty. */
-public record Partition(long query, int stage, String zone, int slice, int slices) {}
+public record Partition(long query, int stage, String zone, int slice, int slices) {
+    /** The same share of another query with the same stages: a shared job, or one of its members. */
+    public Partition of(long otherQuery) {
+        return new Partition(otherQuery, stage, zone, slice, slices);
+    }
+}

@@ -20,6 +20,7 @@ import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.LoadShedder;
 import dev.braid.replica.flow.MemoryBudget;
 import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.flow.SharedStreams;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.flow.WorkMeter;
 import dev.braid.replica.stage.InputBudget;
@@ -74,6 +75,8 @@ public final class ReplicaHost implements Replicas {
     private final Set<Partition> standIns = new LinkedHashSet<>();
     private final Map<String, SiteStages> trios = new TreeMap<>();
     private final TableHost tables;
+    private final SharedStreams shared =
+            new SharedStreams(this::openReplica, (partition, next) -> retired.merge(partition, next, Math::max));
     private final Failures failures;
     private final LoadShedder shedder;
     private Set<String> directories = new HashSet<>(List.of(""));
@@ -136,7 +139,7 @@ public final class ReplicaHost implements Replicas {
         if (before != null) failures.follow(before, dataflow);
         Dataflow flow = dataflow;
         code.keySet().removeIf(id -> !(flow.query(id) instanceof Query query && TableHost.keeps(flow, query)));
-        runningCode = catalog.queries().stream()
+        runningCode = catalog.queriesAndJobs().stream()
                 .filter(query -> running(query.id()))
                 .map(this::codeOf)
                 .toList();
@@ -144,6 +147,7 @@ public final class ReplicaHost implements Replicas {
         followShedder();
         heedCrashNote();
         tables.follow(flow, this::codeOf);
+        shared.follow(flow);
         follow(flow);
         if (!beating) scheduleBeat();
         stopReadersOfLostTables();
@@ -296,7 +300,7 @@ public final class ReplicaHost implements Replicas {
             if (log == null) continue;
             SiteStages stages =
                     trios.computeIfAbsent(trio.name(), _ -> new SiteStages(around, topology.site(trio.site()), log));
-            for (Query query : flow.catalog().queries())
+            for (Query query : flow.catalog().queriesAndJobs())
                 for (int stage = 0; stage < query.plan().stages().size(); stage++) {
                     var partition = new Partition(query.id(), stage, trio.name(), 0, 1);
                     if (usable(partition) != null && flow.isSitePartition(query, partition))
@@ -309,10 +313,15 @@ public final class ReplicaHost implements Replicas {
         if (TableName.isTable(key)) return tables.open(key, outlet);
         StreamName name = StreamName.parse(key);
         if (name == null) return null;
+        FrameStreams.Source source = openReplica(name, outlet);
+        if (source == null && trios.get(name.partition().zone()) instanceof SiteStages stages)
+            source = stages.open(name, outlet);
+        return source != null ? source : shared.open(name, outlet);
+    }
+
+    private FrameStreams.@Nullable Source openReplica(StreamName name, FrameStreams.Outlet outlet) {
         StageReplica replica = replicas.get(name.partition());
-        if (replica != null) return replica.open(name, outlet);
-        SiteStages stages = trios.get(name.partition().zone());
-        return stages == null ? null : stages.open(name, outlet);
+        return replica == null ? null : replica.open(name, outlet);
     }
 
     private void receive(NodeId from, byte[] bytes) {
@@ -346,10 +355,12 @@ public final class ReplicaHost implements Replicas {
         follow(Objects.requireNonNull(dataflow));
     }
 
-    /** The partition's query, unless that is unknown or over, or this node has given the partition up. */
+    /** The partition's query, unless that is unknown or over, or a shared job runs it, or this node has given the partition up. */
     private @Nullable Query usable(Partition partition) {
         boolean usable = running(partition.query()) && failures.of(partition) == null;
-        return usable ? Objects.requireNonNull(dataflow).query(partition.query()) : null;
+        return usable && !Objects.requireNonNull(dataflow).isShared(partition)
+                ? dataflow.query(partition.query())
+                : null;
     }
 
     private boolean running(long query) {

@@ -47,11 +47,16 @@ public final class Simulation {
     private static final int SMALL_SITES = 10;
     private static final int ON_TIME_WINDOWS = 3;
 
-    /** A short run never outlives the history of Lanternet's queries, so their replays all start at the first window. */
+    /** A short run never outlives the history of Lanternet's queries, so their replays all start at the first window. The last two
+     * queries share their stages with {@code recent} and {@code region_health}. */
     private static final String SHORT_HISTORY = """
 
 CREATE QUERY recent AS
 SELECT region, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '3' SECOND) GROUP BY region;
+CREATE QUERY recent_slow AS
+SELECT region, MAX(rtt_us) AS most FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '3' SECOND)
+WHERE rtt_us > 50000 GROUP BY region;
+CREATE QUERY slow_regions AS SELECT region, COUNT(*) AS n FROM pings WHERE rtt_us > 50000 GROUP BY region;
 """;
 
     /** Tables that the trios keep: one that the final stage reads, and one that every region looks into. */

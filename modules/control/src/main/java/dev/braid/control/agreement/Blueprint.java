@@ -3,8 +3,10 @@ package dev.braid.control.agreement;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.placement.Families;
 import dev.braid.control.placement.Layout;
 import dev.braid.control.placement.Survey;
 import dev.braid.control.state.ClusterState;
@@ -20,6 +22,7 @@ import java.util.List;
 public final class Blueprint {
     private final ClusterFile file;
     private final List<Planner.Declaration> declarations;
+    private final List<SharedJob> jobs = new ArrayList<>();
     private final List<Replica> replicas = new ArrayList<>();
 
     private Blueprint(ClusterFile file, List<Planner.Declaration> declarations) {
@@ -31,8 +34,11 @@ public final class Blueprint {
     public static Blueprint plan(ClusterFile file, Planner planner, NodeId placer) {
         var blueprint = new Blueprint(file, declare(file, planner));
         ClusterState unplaced = blueprint.build(List.of(), placer, 0);
-        var layout = new Layout(Survey.guess(unplaced));
-        for (Query query : unplaced.catalog().queries()) blueprint.replicas.addAll(layout.place(query));
+        var draft = new Draft(unplaced);
+        Families.shareFromTheStart(draft, draft.queries);
+        Layout.placeAll(draft, Survey.guess(unplaced), draft.queries);
+        blueprint.jobs.addAll(draft.sharedJobs);
+        blueprint.replicas.addAll(draft.replicas);
         return blueprint;
     }
 
@@ -44,6 +50,11 @@ public final class Blueprint {
                 draft.queries.add(draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow)
                         .with(Priority.PROTECTED));
             else draft.define(declaration);
+        }
+        for (SharedJob job : jobs) {
+            Query fused = job.query();
+            Query query = draft.newVersion(fused.name(), fused.sql(), fused.plan(), firstWindow, firstWindow);
+            draft.sharedJobs.add(new SharedJob(query.with(fused.priority()), job.members(), job.served()));
         }
         draft.replicas.addAll(replicas);
         return draft.toState();

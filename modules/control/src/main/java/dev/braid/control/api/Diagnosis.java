@@ -179,8 +179,8 @@ final class Diagnosis {
     /** Names the first stage that is behind, unless something upstream already explains it. */
     private void stages(Query query) {
         var partitions = new LinkedHashMap<Partition, List<Replica>>();
-        state.catalog().replicas().stream()
-                .filter(replica -> replica.partition().query() == query.id() && replica.serving())
+        state.catalog().replicasFor(query).stream()
+                .filter(Replica::serving)
                 .sorted(Comparator.comparingInt(replica -> replica.partition().stage()))
                 .forEach(replica -> partitions
                         .computeIfAbsent(replica.partition(), _ -> new ArrayList<>())

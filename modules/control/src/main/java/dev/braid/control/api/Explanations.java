@@ -4,8 +4,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Topology;
+import dev.braid.control.placement.Families;
 import dev.braid.control.placement.Layout;
 import dev.braid.control.placement.Survey;
 import dev.braid.control.state.ClusterState;
@@ -14,6 +16,7 @@ import dev.braid.control.state.Draft;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.share.SharedPlan;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
@@ -21,12 +24,21 @@ import dev.braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Shows a query's stages, where they run or would run, and the traffic between them. */
 final class Explanations {
-    private record Trial(Query query, List<Replica> replicas, double delayMillis) {}
+    private record Trial(
+            Query query,
+            List<Replica> replicas,
+            double delayMillis,
+            @Nullable Shared shared) {}
+
+    /** The other queries of its family, and what it adds to their work. */
+    private record Shared(List<String> with, SharedPlan.Addition adds) {}
 
     private final Office office;
     private final Scripts scripts;
@@ -69,22 +81,46 @@ final class Explanations {
         ClusterState state = office.state();
         Query query = Call.query(state, call.name());
         Survey survey = office.placer().isInCharge() ? office.placer().survey() : Survey.guess(state);
-        List<Replica> replicas = state.catalog().replicas().stream()
-                .filter(replica -> replica.partition().query() == query.id())
-                .toList();
+        List<Replica> replicas = state.catalog().replicasFor(query);
         office.loop()
                 .offload(
                         Loop.Priority.QUERY,
                         () -> new Trial(
-                                query, replicas, replicas.isEmpty() ? 0 : new Layout(survey).worstDelayMillis(query)),
+                                query,
+                                replicas,
+                                replicas.isEmpty() ? 0 : new Layout(survey).worstDelayMillis(query),
+                                shared(query, Families.of(open(state, List.of())))),
                         trial -> call.answer(explain(state, trial)));
     }
 
     private static List<Trial> tryOut(Survey survey, List<Query> queries) {
         var layout = new Layout(survey);
         var trials = new ArrayList<Trial>();
-        for (Query query : queries) trials.add(new Trial(query, layout.place(query), layout.worstDelayMillis(query)));
+        List<Families.Family> families = Families.of(open(survey.state(), queries));
+        for (Query query : queries)
+            trials.add(new Trial(query, layout.place(query), layout.worstDelayMillis(query), shared(query, families)));
         return trials;
+    }
+
+    /** The open versions, once these have been added or have replaced those of their names. */
+    private static List<Query> open(ClusterState state, List<Query> added) {
+        var open = new LinkedHashMap<String, Query>();
+        for (Query query : state.catalog().queries()) if (query.isOpen()) open.put(query.name(), query);
+        for (Query query : added) open.merge(query.name(), query, (old, next) -> next.with(old.priority()));
+        return List.copyOf(open.values());
+    }
+
+    private static @Nullable Shared shared(Query query, List<Families.Family> families) {
+        for (Families.Family family : families) {
+            int index = family.ids().indexOf(query.id());
+            if (index < 0 || family.ids().size() == 1) continue;
+            List<String> others = family.queries().stream()
+                    .filter(other -> other.id() != query.id())
+                    .map(Query::name)
+                    .toList();
+            return new Shared(others, SharedPlan.addedBy(index, family.candidates()));
+        }
+        return null;
     }
 
     private ObjectNode explain(ClusterState state, Trial trial) {
@@ -93,6 +129,18 @@ final class Explanations {
         CatalogPages.putColumns(page, query.plan().output());
         page.put("network_delay_ms", Math.round(trial.delayMillis()))
                 .put("look_back_windows", Horizons.lookBack(query.plan()));
+        if (trial.shared() instanceof Shared(List<String> with, SharedPlan.Addition adds)) {
+            ObjectNode sharing = page.putObject("sharing")
+                    .put(
+                            "job",
+                            state.catalog().jobServing(query.id()) instanceof SharedJob job
+                                    ? job.query().name()
+                                    : null)
+                    .put("adds_key_tables", adds.keyTables())
+                    .put("adds_state_columns", adds.stateColumns())
+                    .put("adds_sliding_windows", adds.slidingWindows());
+            Json.putTexts(sharing, "with", with);
+        }
         ArrayNode stages = page.putArray("stages");
         for (int index = 0; index < query.plan().stages().size(); index++)
             stages.add(explainStage(state, trial, index));
@@ -105,7 +153,8 @@ final class Explanations {
         ObjectNode page = Json.object()
                 .put("stage", index)
                 .put("scope", Json.word(stage.scope()))
-                .put("stream", stage.stream());
+                .put("stream", stage.stream())
+                .put("shared", state.catalog().runnerOf(query, index).id() != query.id());
         Json.putTexts(page, "operators", operators(stage));
         page.put("zones", Zones.of(state.topology(), query, index).size()).put("splittable", stage.splittable());
         Json.putOptional(

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -14,7 +15,6 @@ import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Copy;
 import dev.braid.overlay.Routes;
 import java.util.List;
-import java.util.Objects;
 
 /** The sites, links, detours and replicas, for the console's map and for {@code braid routes}. */
 final class NetworkPages {
@@ -46,18 +46,20 @@ final class NetworkPages {
             sites.add(line);
         }
         ArrayNode replicas = page.putArray("replicas");
-        for (Replica replica : state.catalog().replicas()) {
-            Query query =
-                    Objects.requireNonNull(state.findQuery(replica.partition().query()));
-            int stage = replica.partition().stage();
-            ObjectNode line = replicas.addObject()
-                    .put("query", query.name())
-                    .put("stage", stage)
-                    .put("scope", Json.word(query.plan().stages().get(stage).scope()));
-            describe(replica, line)
-                    .put("site", state.topology().node(replica.node()).site());
-            Json.putOptional(line, "windows_behind", Progress.replicaBehind(office.view(), query, Copy.of(replica)));
-        }
+        for (Replica replica : state.catalog().replicas())
+            for (Query query : state.servedBy(replica)) {
+                int stage = replica.partition().stage();
+                ObjectNode line = replicas.addObject()
+                        .put("query", query.name())
+                        .put("stage", stage)
+                        .put("scope", Json.word(query.plan().stages().get(stage).scope()));
+                describe(replica, line)
+                        .put("site", state.topology().node(replica.node()).site());
+                if (state.catalog().findJob(replica.partition().query()) instanceof SharedJob job)
+                    line.put("shared_job", job.query().name());
+                Json.putOptional(
+                        line, "windows_behind", Progress.replicaBehind(office.view(), query, Copy.of(replica)));
+            }
         call.answer(page);
     }
 

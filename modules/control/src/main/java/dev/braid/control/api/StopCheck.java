@@ -13,7 +13,6 @@ import dev.braid.control.state.ClusterState;
 import dev.braid.replica.Replicas;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -51,13 +50,12 @@ final class StopCheck {
         var nodes = new TreeSet<NodeId>();
         for (NodeId node : stopping) {
             for (Trio trio : state.triosOf(node)) nodes.addAll(trio.members());
-            for (Replica replica : state.replicasOn(node)) {
-                Query query = queryOf(state, replica);
-                for (Replica other : state.catalog().replicas())
-                    if (other.partition().equals(replica.partition())
-                            || other.partition().equals(query.finalPartition())
-                            || query.feedsFinalStage(other.partition())) nodes.add(other.node());
-            }
+            for (Replica replica : state.replicasOn(node))
+                for (Query query : state.servedBy(replica))
+                    for (Replica other : state.catalog().replicasFor(query))
+                        if (other.partition().equals(replica.partition())
+                                || other.partition().equals(query.finalPartition())
+                                || query.feedsFinalStage(other.partition().of(query.id()))) nodes.add(other.node());
             if (state.catalog().members().contains(node))
                 nodes.addAll(state.catalog().members());
             Site site = state.topology().siteOf(node);
@@ -65,10 +63,6 @@ final class StopCheck {
         }
         stopping.forEach(nodes::remove);
         return nodes;
-    }
-
-    private static Query queryOf(ClusterState state, Replica replica) {
-        return Objects.requireNonNull(state.findQuery(replica.partition().query()));
     }
 
     private final class Case {
@@ -87,9 +81,9 @@ final class StopCheck {
             for (NodeId node : stopping) {
                 state.triosOf(node).forEach(trio -> checkTrio(trio, node));
                 for (Replica replica : state.replicasOn(node))
-                    if (replica.serving()) {
+                    if (replica.serving() && !state.servedBy(replica).isEmpty()) {
                         checkTwins(replica.partition());
-                        checkLastHop(queryOf(state, replica));
+                        state.servedBy(replica).forEach(this::checkLastHop);
                     }
                 if (state.catalog().members().contains(node)) checkMembers(node);
                 Site site = state.topology().siteOf(node);

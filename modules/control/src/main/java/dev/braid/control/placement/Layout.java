@@ -1,8 +1,10 @@
 package dev.braid.control.placement;
 
+import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -57,12 +59,23 @@ public final class Layout {
         }
     }
 
-    /** Places a query that has no replicas yet. */
+    /** Adds replicas to a draft for each shared job, and each stage of these versions, that has none. */
+    public static void placeAll(Draft draft, Survey survey, List<Query> queries) {
+        var layout = new Layout(survey.of(draft.toState()));
+        for (SharedJob job : draft.sharedJobs)
+            if (!draft.hasReplicas(job.id())) draft.replicas.addAll(layout.place(job.query()));
+        for (Query query : queries) draft.replicas.addAll(layout.place(query));
+    }
+
+    /** Places the partitions of a query that have no replicas yet. */
     public List<Replica> place(Query query) {
         inheritSlices(query);
+        List<Slot> empty = slotsOf(query).stream()
+                .filter(slot -> nodesOf(slot.partition()).isEmpty())
+                .toList();
         // The second pass sees where the later stages went.
         for (int pass = 0; pass < 2; pass++)
-            for (Slot slot : slotsOf(query)) {
+            for (Slot slot : empty) {
                 List<NodeId> present = takeOut(slot);
                 add(
                         query,
@@ -70,7 +83,7 @@ public final class Layout {
                         new Chooser(this, slot, present).choose(List.of()).nodes());
             }
         var replicas = new ArrayList<Replica>();
-        for (Slot slot : slotsOf(query))
+        for (Slot slot : empty)
             for (NodeId node : nodesIn(slot)) replicas.add(new Replica(slot.partition(), node, true));
         return replicas;
     }
@@ -89,9 +102,10 @@ public final class Layout {
 
     /** A version that only changes the sites does the same work as the one before it. */
     private void inheritSlices(Query query) {
-        for (Query earlier : survey.state().catalog().queries()) {
+        Catalog catalog = survey.state().catalog();
+        for (Query earlier : catalog.queriesAndJobs()) {
             if (earlier.id() == query.id() || !earlier.sql().equals(query.sql())) continue;
-            for (Slot slot : slotsOf(earlier))
+            for (Slot slot : slotsOf(catalog.runnerOf(earlier, 0)))
                 if (slot.partition().slices() > 1)
                     sliceCounts.put(
                             new ZoneKey(
@@ -106,7 +120,8 @@ public final class Layout {
         var found = new ArrayList<Slot>();
         for (int stage = 0; stage < query.plan().stages().size(); stage++) {
             Stage spec = query.plan().stages().get(stage);
-            if (spec.scope() == Stage.Scope.SITE) continue;
+            if (spec.scope() == Stage.Scope.SITE || runnerOf(query, stage) != query.id()) continue;
+            if (stage == query.finalStage() && survey.state().catalog().findJob(query.id()) != null) continue;
             for (String zone : Zones.of(topology(), query, stage)) {
                 int count = spec.splittable() ? sliceCounts.getOrDefault(new ZoneKey(query.id(), stage, zone), 1) : 1;
                 for (int slice = 0; slice < count; slice++)
@@ -132,10 +147,11 @@ public final class Layout {
 
     /** For each placed slice of a zone, the sites of its replicas. */
     List<int[]> sitesOf(Query query, int stage, String zone) {
-        int count = sliceCounts.getOrDefault(new ZoneKey(query.id(), stage, zone), 1);
+        long runner = runnerOf(query, stage);
+        int count = sliceCounts.getOrDefault(new ZoneKey(runner, stage, zone), 1);
         var sites = new ArrayList<int[]>();
         for (int slice = 0; slice < count; slice++) {
-            List<NodeId> twins = nodesOf(new Partition(query.id(), stage, zone, slice, count));
+            List<NodeId> twins = nodesOf(new Partition(runner, stage, zone, slice, count));
             if (!twins.isEmpty())
                 sites.add(twins.stream().mapToInt(this::siteOf).toArray());
         }
@@ -146,8 +162,19 @@ public final class Layout {
     Set<NodeId> acrossTheLastHop(Slot slot) {
         Query query = slot.query();
         Partition last = query.finalPartition();
-        if (slot.partition().equals(last)) return nodesWhere(query::feedsFinalStage);
-        return query.feedsFinalStage(slot.partition()) ? new HashSet<>(nodesOf(last)) : Set.of();
+        if (slot.partition().equals(last))
+            return nodesWhere(survey.state().catalog().runnerOf(query, 0)::feedsFinalStage);
+        return query.feedsFinalStage(slot.partition())
+                ? new HashSet<>(nodesOf(last.of(runnerOf(query, last.stage()))))
+                : Set.of();
+    }
+
+    /** Whose replicas run a stage. A shared job has no final stage, so one member's stands for them all. */
+    private long runnerOf(Query query, int stage) {
+        Catalog catalog = survey.state().catalog();
+        if (stage == query.finalStage() && catalog.findJob(query.id()) instanceof SharedJob job)
+            return (job.served().isEmpty() ? job.members() : job.served()).getFirst();
+        return catalog.runnerOf(query, stage).id();
     }
 
     /** For a producer of the final stage, the nodes of other zones' producers. One crash there could stall two finals. */

@@ -2,6 +2,7 @@ package dev.braid.control.placement;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.state.Copy;
 import dev.braid.control.state.Move;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the moves that a survey calls for. Each takes the earlier ones as made. */
@@ -33,7 +35,10 @@ public final class Rebalancer {
         this.survey = survey;
         this.nowMillis = nowMillis;
         layout = new Layout(survey);
-        running = survey.state().running();
+        running = Stream.concat(
+                        survey.state().catalog().sharedJobs().stream().map(SharedJob::query),
+                        survey.state().running().stream())
+                .toList();
         survey.state().moves().forEach(this::note);
     }
 

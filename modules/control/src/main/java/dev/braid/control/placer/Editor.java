@@ -3,6 +3,7 @@ package dev.braid.control.placer;
 import dev.braid.catalog.Query;
 import dev.braid.control.agreement.Proposer;
 import dev.braid.control.agreement.Voter;
+import dev.braid.control.placement.Families;
 import dev.braid.control.placement.Layout;
 import dev.braid.control.placement.Survey;
 import dev.braid.control.post.Seconds;
@@ -17,8 +18,9 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Turns edits into agreed versions, one at a time. It places any query version that an edit adds. */
+/** Turns edits into agreed versions, one at a time. It places any query version or shared job that an edit adds. */
 public final class Editor {
     private static final int MOST_WAITING = 64;
     private static final int MOST_TRIES = 3;
@@ -93,13 +95,17 @@ public final class Editor {
         List<Query> added = draft.queries.stream()
                 .filter(query -> query.id() >= base.state().nextQueryId())
                 .toList();
-        Survey survey = added.isEmpty() ? null : surveys.get().of(draft.toState());
+        List<Query> unplaced = Stream.concat(draft.withoutTheirJob(base.state()).stream(), added.stream())
+                .toList();
+        boolean complete =
+                unplaced.isEmpty() && draft.sharedJobs.stream().allMatch(shared -> draft.hasReplicas(shared.id()));
+        Survey survey = complete ? null : surveys.get();
         loop.offload(
                 Loop.Priority.PROTECTED_QUERY,
                 () -> {
                     if (survey != null) {
-                        var layout = new Layout(survey);
-                        for (Query query : added) draft.replicas.addAll(layout.place(query));
+                        Families.shareFromTheStart(draft, added);
+                        Layout.placeAll(draft, survey, unplaced);
                     }
                     return base.next(draft.toState());
                 },

@@ -1,6 +1,7 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
@@ -50,12 +51,14 @@ public final class Handovers {
     private final Loop loop;
     private final ClusterView view;
     private final Cuts cuts;
+    private final Sharing sharing;
     private final Map<Long, Long> heldSinceNanos = new HashMap<>();
     private long retryAtNanos;
     private long concludedNanos;
     private long forcedUntilNanos;
 
-    Handovers(Loop loop, ClusterView view) {
+    Handovers(Loop loop, ClusterView view, Sharing sharing) {
+        this.sharing = sharing;
         this.loop = loop;
         this.view = view;
         cuts = new Cuts(view);
@@ -111,6 +114,10 @@ public final class Handovers {
     }
 
     void stop(ClusterState state, Draft draft, long id, String reason) {
+        if (state.catalog().findJob(id) instanceof SharedJob job) {
+            sharing.dissolve(draft, job, reason);
+            return;
+        }
         Query query = state.findQuery(id);
         Query newest = query == null ? null : state.newest(query.name());
         if (query == null || newest == null || !newest.isOpen() || isUnderWay(draft, query.name())) return;

@@ -88,7 +88,8 @@ final class Laggards {
             return zones.stream()
                     .map(trio -> topology.site(topology.trio(trio).site()).region());
         return state.catalog().replicas().stream()
-                .filter(producer -> producer.partition().query() == query.id()
+                .filter(producer -> producer.partition().query()
+                                == state.catalog().runnerOf(query, edge.from()).id()
                         && producer.partition().stage() == edge.from()
                         && zones.contains(producer.partition().zone()))
                 .map(producer -> topology.siteOf(producer.node()).region());

@@ -1,5 +1,6 @@
 package dev.braid.control.placer;
 
+import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
@@ -64,6 +65,9 @@ final class Pauses {
                 for (Replicas.Report replica : report.replicas())
                     if (replica.failure() instanceof Failure failure && failure.isPause())
                         reasons.putIfAbsent(replica.partition().query(), "on " + node.id() + ", " + failure.reason());
+        for (SharedJob job : state.catalog().sharedJobs())
+            if (reasons.get(job.id()) instanceof String reason)
+                for (long member : job.served()) reasons.putIfAbsent(member, reason);
         return reasons;
     }
 

@@ -27,7 +27,8 @@ public final class Placer {
         final Gains gains = new Gains(loop, view);
         final Fitness fitness = new Fitness(loop, shelf, view, trouble, gains);
         final Pacing pacing = new Pacing(loop, fitness, trouble);
-        final Handovers handovers = new Handovers(loop, view);
+        final Sharing sharing = new Sharing(loop, view);
+        final Handovers handovers = new Handovers(loop, view, sharing);
         final Roster roster = new Roster(view, handovers);
         final RegionalFeeds regionalFeeds = new RegionalFeeds(loop, view, trouble, handovers);
         final Heat heat = new Heat(loop, view, handovers, shelf.state());
@@ -143,6 +144,7 @@ public final class Placer {
                         now.rescues.review(state, draft);
                         now.upkeep.advance(state, draft);
                         now.pauses.review(state, draft);
+                        if (!now.trouble.isStorm()) now.sharing.advance(state, draft);
                     }
                     if (!draft.differsFrom(state)) return;
                     draft.mishaps.clear();

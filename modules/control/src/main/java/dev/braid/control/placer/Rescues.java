@@ -81,7 +81,8 @@ final class Rescues {
             if (query == null || hastenSplit(state, draft, partition)) continue;
             int slices = Math.min(mostSlices(state, query, replica, report), SPLIT_FACTOR * partition.slices());
             if (slices <= partition.slices()) {
-                if (!failure.isPause() && query.priority() != Priority.PROTECTED)
+                // A shared job is dissolved, so that only the member that doesn't fit is paused.
+if (state.catalog().findJob(query.id()) != null || (!failure.isPause() && query.priority() != Priority.PROTECTED))
                     handovers.stop(state, draft, query.id(), reason);
             } else if (needs.stream().noneMatch(need -> Draft.sameZone(need.partition(), partition)))
                 needs.add(new Need(query, partition, slices, reason));

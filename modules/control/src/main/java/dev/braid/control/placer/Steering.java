@@ -140,7 +140,7 @@ final class Steering {
     private boolean begin(ClusterState state, Draft draft, Move move) {
         Partition partition = move.partition();
         Query query = state.findQuery(partition.query());
-        if (query == null || !draft.queries.contains(query)) return false;
+        if (query == null || !draft.runs(query, partition.stage())) return false;
         if (!query.isOpen()
                 && draft.replicas.stream()
                         .noneMatch(replica -> replica.partition().query() == query.id())) return false;

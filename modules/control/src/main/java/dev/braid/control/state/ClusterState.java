@@ -5,6 +5,7 @@ import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
@@ -46,9 +47,10 @@ public record ClusterState(
         return catalog.topology();
     }
 
+    /** A version, or the query of a shared job. */
     public @Nullable Query findQuery(long id) {
         for (Query query : catalog.queries()) if (query.id() == id) return query;
-        return null;
+        return catalog.findJob(id) instanceof SharedJob job ? job.query() : null;
     }
 
     /** The version that answers for a name last. */
@@ -97,6 +99,15 @@ public record ClusterState(
                 .toList();
     }
 
+    /** The versions that rely on a replica: its own, or those that its shared job serves. */
+    public List<Query> servedBy(Replica replica) {
+        long id = replica.partition().query();
+        List<Long> ids = catalog.findJob(id) instanceof SharedJob job ? job.served() : List.of(id);
+        return catalog.queries().stream()
+                .filter(query -> ids.contains(query.id()))
+                .toList();
+    }
+
     public List<Replica> replicasOf(Partition partition) {
         return catalog.replicas().stream()
                 .filter(replica -> replica.partition().equals(partition))
@@ -117,7 +128,8 @@ public record ClusterState(
         Predicate<Replica> readable = replica ->
                 !elsewhereOnly || !topology().node(replica.node()).site().equals(site);
         return catalog.replicas().stream()
-                .filter(replica -> replica.serving() && query.feedsFinalStage(replica.partition()))
+                .filter(replica ->
+                        replica.serving() && catalog.runnerOf(query, 0).feedsFinalStage(replica.partition()))
                 .collect(Collectors.groupingBy(Replica::partition, Collectors.filtering(readable, Collectors.toList())))
                 .values();
     }

@@ -5,6 +5,7 @@ import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The next version while it is being edited. */
@@ -26,6 +28,7 @@ public final class Draft {
     public final List<NodeId> members;
     public final List<StreamDefinition> streams;
     public final List<Query> queries;
+    public final List<SharedJob> sharedJobs;
     public final List<Feed> feeds;
     public final List<Replica> replicas;
     public final SortedSet<String> revokedTokens;
@@ -53,6 +56,7 @@ public final class Draft {
         members = new ArrayList<>(catalog.members());
         streams = new ArrayList<>(catalog.streams());
         queries = new ArrayList<>(catalog.queries());
+        sharedJobs = new ArrayList<>(catalog.sharedJobs());
         feeds = new ArrayList<>(catalog.feeds());
         replicas = new ArrayList<>(catalog.replicas());
         keepWindows = catalog.keepWindows();
@@ -174,6 +178,54 @@ public final class Draft {
     public void removeReplicas(long query) {
         moves.removeIf(move -> move.partition().query() == query);
         replicas.removeIf(replica -> replica.partition().query() == query);
+        leaveJob(query);
+    }
+
+    public boolean hasReplicas(long query) {
+        return replicas.stream().anyMatch(replica -> replica.partition().query() == query);
+    }
+
+    /** For a version that a new shared job is about to serve. */
+    public void removeStagesBeforeFinal(Query query) {
+        Predicate<Partition> early =
+                partition -> partition.query() == query.id() && partition.stage() < query.finalStage();
+        moves.removeIf(move -> early.test(move.partition()));
+        replicas.removeIf(replica -> early.test(replica.partition()));
+        leaveJob(query.id());
+    }
+
+    public void removeJob(long id) {
+        sharedJobs.removeIf(job -> job.id() == id);
+        removeReplicas(id);
+    }
+
+    /** Whether a version or a job is there, and runs a stage by replicas of its own. */
+    public boolean runs(Query query, int stage) {
+        if (sharedJobs.stream().anyMatch(job -> job.query().equals(query))) return true;
+        return queries.contains(query) && (stage == query.finalStage() || !isServed(query.id()));
+    }
+
+    /** The running versions whose shared job has gone since the base. */
+    public List<Query> withoutTheirJob(ClusterState base) {
+        return queries.stream()
+                .filter(query -> base.catalog().jobServing(query.id()) != null
+                        && !isServed(query.id())
+                        && hasReplicas(query.id()))
+                .toList();
+    }
+
+    private boolean isServed(long query) {
+        return sharedJobs.stream().anyMatch(job -> job.served().contains(query));
+    }
+
+    /** A job goes with the last member that it serves. */
+    private void leaveJob(long query) {
+        for (SharedJob job : List.copyOf(sharedJobs)) {
+            if (!job.served().contains(query)) continue;
+            List<Long> rest = job.served().stream().filter(id -> id != query).toList();
+            if (rest.isEmpty()) removeJob(job.id());
+            else sharedJobs.set(sharedJobs.indexOf(job), job.serving(rest));
+        }
     }
 
     public static boolean sameZone(Partition one, Partition other) {
@@ -201,7 +253,8 @@ public final class Draft {
                 List.copyOf(replicas),
                 keepWindows,
                 safeBeforeWindow,
-                List.copyOf(revokedTokens));
+                List.copyOf(revokedTokens),
+                List.copyOf(sharedJobs));
         return new ClusterState(
                 catalog,
                 placer,

@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.TokenNames;
 import dev.braid.frame.StreamDefinition;
@@ -36,6 +37,7 @@ final class StateCodec {
     private static final String REVOKED = "revoked";
     private static final String HANDOVERS = "handovers";
     private static final String EXPIRED = "expired";
+    private static final String SHARED = "shared";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
@@ -59,6 +61,8 @@ final class StateCodec {
     }
 
     private record Streams(List<StreamDefinition> streams, List<ClusterState.Definition> definitions) {}
+
+    private record Members(long id, List<Long> all, List<Long> served) {}
 
     private record Head(
             NodeId placer,
@@ -95,7 +99,13 @@ final class StateCodec {
         section.apply(HANDOVERS).list(state.handovers(), StateCodec::writeHandover);
         Map<Long, List<Replica>> replicas = catalog.replicas().stream()
                 .collect(Collectors.groupingBy(replica -> replica.partition().query()));
-        for (Query query : catalog.queries()) {
+        section.apply(SHARED)
+                .list(
+                        catalog.sharedJobs(),
+                        (out, job) -> out.varint(job.id())
+                                .list(job.members(), WireWriter::varint)
+                                .list(job.served(), WireWriter::varint));
+        for (Query query : catalog.queriesAndJobs()) {
             QueryCodec.writePlan(section.apply(PLAN + query.id()), query.plan());
             QueryCodec.writeQuery(section.apply(QUERY + query.id()), query);
             section.apply(REPLICAS + query.id()).list(replicas.getOrDefault(query.id(), List.of()), (out, replica) -> {
@@ -110,12 +120,11 @@ final class StateCodec {
         Head head = sections.read(HEAD, StateCodec::readHead);
         var queries = new ArrayList<Query>();
         var replicas = new ArrayList<Replica>();
-        for (long id : head.queries()) {
-            QueryPlan plan = sections.read(PLAN + id, QueryCodec::readPlan);
-            queries.add(sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan)));
-            replicas.addAll(sections.read(
-                    REPLICAS + id, in -> in.list(_ -> readCopy(in).serving(in.bool()))));
-        }
+        for (long id : head.queries()) queries.add(readQuery(id, sections, replicas));
+        var jobs = new ArrayList<SharedJob>();
+        for (Members job :
+                sections.<List<Members>>readOr(SHARED, in -> Fields.readList(in, StateCodec::readMembers), List.of()))
+            jobs.add(new SharedJob(readQuery(job.id(), sections, replicas), job.all(), job.served()));
         Streams streams = sections.read(
                 STREAMS,
                 in -> new Streams(
@@ -131,7 +140,8 @@ final class StateCodec {
                 List.copyOf(replicas),
                 head.keepWindows(),
                 head.safeBeforeWindow(),
-                sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))));
+                sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))),
+                List.copyOf(jobs));
         return new ClusterState(
                 catalog,
                 head.placer(),
@@ -143,6 +153,19 @@ final class StateCodec {
                 sections.read(HANDOVERS, in -> Fields.readList(in, StateCodec::readHandover)),
                 head.mishaps(),
                 sections.readOr(EXPIRED, WireReader::varint, 0L));
+    }
+
+    /** Also adds its replicas to the list. */
+    private static Query readQuery(long id, Sections sections, List<Replica> replicas) {
+        QueryPlan plan = sections.read(PLAN + id, QueryCodec::readPlan);
+        replicas.addAll(sections.read(
+                REPLICAS + id, in -> in.list(_ -> readCopy(in).serving(in.bool()))));
+        return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
+    }
+
+    private static Members readMembers(WireReader in) {
+        return new Members(
+                in.varint(), Fields.readList(in, WireReader::varint), Fields.readList(in, WireReader::varint));
     }
 
     private static void writeHead(WireWriter out, ClusterState state) {

@@ -37,7 +37,7 @@ public final class Dataflow {
     public Dataflow(Catalog catalog, NodeId self) {
         this.catalog = catalog;
         this.self = self;
-        for (Query query : catalog.queries()) queries.put(query.id(), query);
+        for (Query query : catalog.queriesAndJobs()) queries.put(query.id(), query);
         for (Feed feed : catalog.feeds()) firstSeals.merge(feed.trio(), feed.firstWindow(), Math::min);
         for (Replica replica : catalog.replicas()) {
             Partition partition = replica.partition();
@@ -59,6 +59,12 @@ public final class Dataflow {
     /** Whether a query has replicas. One that has ended keeps them until the consoles have all its windows. */
     public boolean isPlaced(long query) {
         return placed.contains(query) && queries.containsKey(query);
+    }
+
+    /** Whether a shared job does a partition's work in its place. */
+    public boolean isShared(Partition partition) {
+        return query(partition.query()) instanceof Query query
+                && catalog.runnerOf(query, partition.stage()).id() != query.id();
     }
 
     /** Whether the catalog puts a replica of it on this node. */
@@ -128,7 +134,8 @@ public final class Dataflow {
     public List<Producer> producers(Query query, int stage, String zone, int consumerStage) {
         if (isSiteStage(query, stage)) return List.of(trioProducer(new Partition(query.id(), stage, zone, 0, 1)));
         boolean last = consumerStage == query.finalStage();
-        return placedProducers(query, stage, zone, last && !finalStageReadsSites(query.plan()));
+        return placedProducers(
+                catalog.runnerOf(query, stage), stage, zone, last && !finalStageReadsSites(query.plan()));
     }
 
     /** What a console node reads. Null once the version has no replicas. */

@@ -138,9 +138,10 @@ final class Input {
 
         Slice(Producer producer) {
             this.producer = producer;
-            StreamName name = edge.sliced()
-                    ? new StreamName(producer.partition(), consumer.slice(), consumer.slices())
-                    : StreamName.whole(producer.partition());
+            // A shared job gives each member's streams under the member's own name.
+            Partition own = producer.partition().of(consumer.query());
+            StreamName name =
+                    edge.sliced() ? new StreamName(own, consumer.slice(), consumer.slices()) : StreamName.whole(own);
             subscription = streams.subscribe(name.key(), window - edge.lagWindows(), producer.senders(), this);
             tellPace();
             if (allowedBefore > 0) subscription.allowBefore(allowedBefore - edge.lagWindows());
