@@ -85,7 +85,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
                 List.of(),
                 1,
                 0,
-                List.of(idOrName));
+                List.of(idOrName),
+                List.of());
         catalogListeners.forEach(listener -> listener.accept(catalog));
     }
 

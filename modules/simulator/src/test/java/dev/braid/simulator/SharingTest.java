@@ -105,9 +105,9 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
                 SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
                 """;
         start("");
-submit(join.formatted("a", "WHERE rtt_us IS NULL AND FAMILY(target) = 6") + join.formatted("b", ""));
-assertShared("a", "b");
-follow("a");
+        submit(join.formatted("a", "WHERE rtt_us IS NULL AND FAMILY(target) = 6") + join.formatted("b", ""));
+        assertShared("a", "b");
+        follow("a");
         addSources(new Traffic(250, 1500, 250));
         await(() -> newest("b").stoppedBecause() != null);
         world.runFor(Duration.ofSeconds(10));

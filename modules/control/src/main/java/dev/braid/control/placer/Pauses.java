@@ -1,8 +1,8 @@
 package dev.braid.control.placer;
 
-import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.control.post.Seconds;

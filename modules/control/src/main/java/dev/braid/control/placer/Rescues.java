@@ -82,7 +82,8 @@ final class Rescues {
             int slices = Math.min(mostSlices(state, query, replica, report), SPLIT_FACTOR * partition.slices());
             if (slices <= partition.slices()) {
                 // A shared job is dissolved, so that only the member that doesn't fit is paused.
-if (state.catalog().findJob(query.id()) != null || (!failure.isPause() && query.priority() != Priority.PROTECTED))
+                if (state.catalog().findJob(query.id()) != null
+                        || (!failure.isPause() && query.priority() != Priority.PROTECTED))
                     handovers.stop(state, draft, query.id(), reason);
             } else if (needs.stream().noneMatch(need -> Draft.sameZone(need.partition(), partition)))
                 needs.add(new Need(query, partition, slices, reason));
