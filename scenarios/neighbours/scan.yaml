@@ -11,4 +11,4 @@ probes:
     - {within: "*", pct: 95, does: leave, at: 45}
 warm_up: 8
 data: {prefixes: 14000000, zipf: 0}
-expect: {on_time_except: [{from: 0, until: 75}]}
+expect: {on_time_except: [[0, 75]]}
