@@ -348,6 +348,29 @@ class RecoveryTest {
     }
 
     @Test
+    void newSlicesReplayRetainedFramesAndRunNoSiteStageAgain() {
+        rig.start(HISTORY).run(100);
+        for (String node : List.of("b1-1", "b2-1")) {
+            rig.replicas.removeIf(replica -> replica.node().name().equals(node));
+            rig.place(new Partition(1, ToyQuery.REGION_STAGE, "b", 0, 2), node, true);
+            rig.place(new Partition(1, ToyQuery.REGION_STAGE, "b", 1, 2), node, true);
+        }
+        long before = siteRuns();
+        rig.run(10);
+        long usual = siteRuns() - before;
+        rig.publish();
+        rig.run(10);
+        rig.assertCurrent();
+        assertThat(rig.knobs.get("b1-1").freshStarts).isGreaterThan(2);
+        // Resting members give live windows for a few seconds. A replay would be four histories more.
+        assertThat(siteRuns() - before - usual).isLessThan(usual + HISTORY / 2);
+    }
+
+    private long siteRuns() {
+        return rig.knobs.values().stream().mapToLong(knobs -> knobs.siteRuns).sum();
+    }
+
+    @Test
     void fullDisksDelayNoWindow() {
         rig.start(HISTORY).run(10);
         for (Machine machine : rig.world.machines())

@@ -47,7 +47,7 @@ final class Assignment {
                 .filter(table -> table.stage() == partition.stage())
                 .toList();
         worker = new Worker(around.meter(), code, failed);
-        outlets = new Outlets(code, partition.stage(), worker, wanted);
+        outlets = new Outlets(code, partition.stage(), worker, new FrameCache(around.frames(), 0), wanted);
     }
 
     void update(Dataflow changed) {

@@ -31,4 +31,10 @@ record Frame(long window, byte[] whole, Map<Integer, List<byte[]>> divisions) {
         List<byte[]> division = divisions.get(parts);
         return division == null ? null : division.get(part);
     }
+
+    long bytes() {
+        long bytes = whole.length;
+        for (List<byte[]> division : divisions.values()) for (byte[] part : division) bytes += part.length;
+        return bytes;
+    }
 }

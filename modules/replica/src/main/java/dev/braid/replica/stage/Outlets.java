@@ -1,15 +1,15 @@
 package dev.braid.replica.stage;
 
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.replica.flow.Envelope;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.flow.Worker;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 
@@ -18,20 +18,24 @@ final class Outlets {
     /** No such window. It is above every real one. */
     static final long NONE = Long.MAX_VALUE;
 
-    private static final int CACHED_FRAMES = 3;
-
     private final QueryCode code;
     private final int stage;
     private final Worker worker;
     private final LongConsumer wanted;
-    private final TreeMap<Long, Frame> newest = new TreeMap<>();
+    private final FrameCache cache;
+
+    /** The windows whose frames some consumer wants in other parts. */
     private final Set<Long> dividing = new HashSet<>();
+
+    /** These take turns, so that a replay doesn't hold up a live window. */
+    private final ArrayDeque<Frame> oldToDivide = new ArrayDeque<>();
 
     /** Replaced on every change, since the overlay may open or close a stream during an offer. */
     private List<Outflow> outflows = List.of();
 
     /** The listener hears of each want that the cache can't meet. */
-    Outlets(QueryCode code, int stage, Worker worker, LongConsumer wanted) {
+    Outlets(QueryCode code, int stage, Worker worker, FrameCache cache, LongConsumer wanted) {
+        this.cache = cache;
         this.code = code;
         this.stage = stage;
         this.worker = worker;
@@ -58,8 +62,7 @@ final class Outlets {
 
     void publish(Frame frame) {
         long window = frame.window();
-        newest.put(window, frame);
-        if (newest.size() > CACHED_FRAMES) newest.pollFirstEntry();
+        cache.put(frame, code.isProtected());
         for (Outflow outflow : outflows) {
             if (!outflow.wants.contains(window)) continue;
             byte[] bytes = frame.part(outflow.name.part(), outflow.name.parts());
@@ -70,6 +73,10 @@ final class Outlets {
                 outflow.outlet.offer(window, bytes);
             }
         }
+    }
+
+    boolean has(long window) {
+        return cache.get(window) != null;
     }
 
     /** Tells those who want a window that it will never come from here. */
@@ -104,12 +111,28 @@ final class Outlets {
     void close() {
         List<Outflow> closing = outflows;
         outflows = List.of();
-        newest.clear();
+        cache.clear();
         for (Outflow outflow : closing) outflow.outlet.close();
     }
 
     private void divide(Frame frame) {
         if (!dividing.add(frame.window())) return;
+        if (cache.isAmongNewest(frame.window())) startDividing(frame, () -> {});
+        else {
+            oldToDivide.add(frame);
+            if (oldToDivide.size() == 1) divideOld();
+        }
+    }
+
+    private void divideOld() {
+        if (oldToDivide.isEmpty()) return;
+        startDividing(oldToDivide.getFirst(), () -> {
+            oldToDivide.removeFirst();
+            divideOld();
+        });
+    }
+
+    private void startDividing(Frame frame, Runnable then) {
         List<Integer> counts = partCounts();
         worker.run(
                 needed(frame.window()) && worker.mayBeLive(frame.window()),
@@ -117,6 +140,7 @@ final class Outlets {
                 divided -> {
                     dividing.remove(frame.window());
                     publish(divided);
+                    then.run();
                 });
     }
 
@@ -133,7 +157,7 @@ final class Outlets {
         @Override
         public void want(long window) {
             wants.add(window);
-            Frame cached = newest.get(window);
+            Frame cached = cache.get(window);
             if (cached != null) publish(cached);
             else wanted.accept(window);
         }

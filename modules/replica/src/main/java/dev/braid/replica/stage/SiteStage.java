@@ -1,5 +1,8 @@
 package dev.braid.replica.stage;
 
+import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
+import dev.braid.operators.plan.Stage;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
@@ -22,6 +25,14 @@ final class SiteStage {
     /** This many of the newest sealed windows count as live work. */
     private static final int LIVE_WINDOWS = 2;
 
+    /** A new replica may start a little behind the front. */
+    private static final int SLACK_WINDOWS = 16;
+
+    /** A longer history would take the room of many shorter ones. Its stage's twin gives a snapshot instead. */
+    private static final int MOST_RETAINED_WINDOWS = 300;
+
+    private static final long PATIENCE_NANOS = 200_000_000;
+
     final String stream;
     final Track live;
     final Track old;
@@ -31,9 +42,14 @@ final class SiteStage {
     private final SiteRunners runners;
     private final Worker worker;
     private final Outlets outlets;
+    private final Metrics.Counter replays;
     private final Runnable idle;
     private final long firstNeeded;
+    private final Loop loop;
+    private final boolean retains;
     private long limit;
+    private long unmet;
+    private long unmetSinceNanos;
 
     /** {@code wanted} hears of each want that it can't meet at once, and {@code idle} of each track that falls free. */
     SiteStage(
@@ -48,10 +64,13 @@ final class SiteStage {
         this.partition = partition;
         this.code = code;
         this.idle = idle;
+        loop = around.loop();
+        retains = retainedWindows(query, partition.stage()) > 0;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
         limit = Horizons.limit(query, partition.stage());
         worker = new Worker(around.meter(), code, failed);
-        outlets = new Outlets(code, partition.stage(), worker, wanted);
+        outlets = new Outlets(code, partition.stage(), worker, new FrameCache(around.frames(), retainedWindows(query, partition.stage())), wanted);
+        replays = around.platform().metrics().counter("braid_site_windows_replayed_total", "Old windows that site stages computed from the log");
         firstNeeded = Horizons.firstNeeded(query, partition.stage());
         runners = new SiteRunners(code, partition, site, around.memory());
         live = new Track();
@@ -83,7 +102,18 @@ final class SiteStage {
         long end = Math.min(sealedBefore - LIVE_WINDOWS, limit);
         long window = outlets.firstWanted(old.last + 1);
         if (window >= end) window = outlets.firstWanted(0);
-        return window < end && !(live.busy && live.last == window) ? window : Outlets.NONE;
+        return window < end && !(live.busy && live.last == window) && !leavesToMates(window) ? window : Outlets.NONE;
+    }
+
+    /** A member that has rested or restarted lacks frames that its mates retain. It computes them only if they stay wanted. */
+    private boolean leavesToMates(long window) {
+        if (!retains || window == old.last + 1 || outlets.has(window - 1)) return false;
+        if (window != unmet) {
+            unmet = window;
+            unmetSinceNanos = loop.nanos();
+            loop.schedule(PATIENCE_NANOS, idle);
+        }
+        return loop.nanos() - unmetSinceNanos < PATIENCE_NANOS;
     }
 
     /** Whether consoles may be waiting for an old window. */
@@ -107,6 +137,14 @@ final class SiteStage {
         outlets.close();
     }
 
+    private static int retainedWindows(Query query, int stage) {
+        int most = 0;
+        for (Stage consumer : query.plan().stages())
+            if (consumer.historyWindows() <= MOST_RETAINED_WINDOWS && consumer.inputs().stream().anyMatch(edge -> edge.from() == stage))
+                most = Math.max(most, consumer.historyWindows());
+        return most == 0 ? 0 : most + SLACK_WINDOWS;
+    }
+
     /** One window at a time. */
     final class Track {
         private Runnable release = () -> {};
@@ -126,6 +164,7 @@ final class SiteStage {
                 return;
             }
             release = released;
+            if (equals(old)) replays.add(1);
             List<Integer> partCounts = outlets.partCounts();
             worker.run(urgent, () -> frameOf(sealed, partCounts), frame -> {
                 outlets.publish(frame);

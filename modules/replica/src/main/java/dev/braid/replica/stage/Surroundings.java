@@ -20,7 +20,7 @@ public record Surroundings(
         Inquiry inquiry,
         WorkMeter meter,
         InputBudget budget,
-        MemoryBudget memory) {
+        MemoryBudget memory, FrameCache.Budget frames) {
     Loop loop() {
         return platform.loop();
     }

@@ -21,7 +21,7 @@ class UrgencyTest {
         world.add(
                         "one",
                         "one:1",
-                        platform -> around = new Surroundings(platform, self, null, null, null, null, null, null))
+                        platform -> around = new Surroundings(platform, self, null, null, null, null, null, null, null))
                 .start();
         urgency = new Urgency(around);
         world.runFor(Duration.ofSeconds(10));
