@@ -264,7 +264,7 @@ public final class ReplicaHost implements Replicas {
     private void beat() {
         boolean changed =
                 failures.retry(around.memory().limitBytes() - around.memory().heldBytes());
-        if (shedder.review(around.meter().takeSample(), runningCode)) {
+        if (shedder.review(around.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
             followShedder();
             changed = true;
         }

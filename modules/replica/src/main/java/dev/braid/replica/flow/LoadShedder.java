@@ -47,10 +47,11 @@ public final class LoadShedder {
     }
 
     /** Call once a second. True if {@link #paused} has changed. */
-    public boolean review(WorkMeter.Sample sample, Collection<QueryCode> running) {
-        boolean overloaded = loop.load() >= OVERLOAD && sample.slowestNanos() > SLOW_NANOS;
+    public boolean review(WorkMeter.Sample sample, long ingestLagNanos, Collection<QueryCode> running) {
+        long slowestNanos = Math.max(sample.slowestNanos(), ingestLagNanos);
+        boolean overloaded = loop.load() >= OVERLOAD && slowestNanos > SLOW_NANOS;
         slowSeconds = overloaded ? slowSeconds + 1 : 0;
-        calmSeconds = sample.slowestNanos() > SLOW_NANOS / 2 && loop.load() >= ROOMY_LOAD ? 0 : calmSeconds + 1;
+        calmSeconds = slowestNanos > SLOW_NANOS / 2 && loop.load() >= ROOMY_LOAD ? 0 : calmSeconds + 1;
         if (slowSeconds >= SLOW_SECONDS) return pauseHalf(sample, running);
         if (paused.isEmpty() || calmSeconds < (loop.load() < ROOMY_LOAD ? CALM_SECONDS : LONG_CALM_SECONDS))
             return false;

@@ -8,9 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Notes what the queries' work on this node costs, and which is under way. */
 public final class WorkMeter {
     /**
-     * The live work since the last sample.
+     * The work that somebody waited for since the last sample.
      *
-     * @param slowestNanos the longest that a task took from being asked for to being done
+     * @param slowestNanos the longest that a live task took from being asked for to being done
      */
     public record Sample(Map<Long, Long> nanosByQuery, long slowestNanos) {}
 
@@ -39,7 +39,7 @@ public final class WorkMeter {
         return sample;
     }
 
-    void noteLive(long query, long workNanos, long turnaroundNanos) {
+    void noteAwaited(long query, long workNanos, long turnaroundNanos) {
         nanosByQuery.merge(query, workNanos, Long::sum);
         slowestNanos = Math.max(slowestNanos, turnaroundNanos);
     }

@@ -20,6 +20,9 @@ public final class Worker {
     /** Further behind than this, a query that isn't protected catches up in the background. */
     private static final int LIVE_WINDOWS = 10;
 
+    /** The same goes for a stage that takes this long for a window, or has yet to show that it doesn't. */
+    private static final long CHEAP_NANOS = 50_000_000;
+
     private record Outcome<T>(@Nullable T value, @Nullable Throwable error, long nanos) {}
 
     private final WorkMeter meter;
@@ -28,6 +31,7 @@ public final class Worker {
     private final Consumer<Failure> failed;
     private long windowNanos;
     private long meanNanos;
+    private boolean measured;
     private volatile boolean stopped;
 
     public Worker(WorkMeter meter, QueryCode code, Consumer<Failure> failed) {
@@ -42,12 +46,13 @@ public final class Worker {
         return code.isProtected() || window >= Windows.of(loop.wallMillis()) - LIVE_WINDOWS;
     }
 
-    /** Work that isn't {@code live} gets only what the machine has left. */
-    public <T> void run(boolean live, Supplier<T> work, Consumer<T> done) {
+    /** Work that isn't {@code awaited} gets only what the machine has left. */
+    public <T> void run(boolean awaited, Supplier<T> work, Consumer<T> done) {
+        boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
         Loop.Priority priority = code.isProtected() ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
         long askedNanos = loop.nanos();
         loop.offload(live ? priority : Loop.Priority.BACKGROUND, () -> attempt(work), outcome -> {
-            if (live && !stopped) meter.noteLive(code.query().id(), outcome.nanos(), loop.nanos() - askedNanos);
+            if (awaited && !stopped) meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
             meter.afterWork.run();
             conclude(outcome, done);
         });
@@ -64,7 +69,8 @@ public final class Worker {
 
     /** Charges the work since the last call to one window. */
     public void endWindow() {
-        meanNanos += (windowNanos - meanNanos) / 4;
+        meanNanos += (windowNanos - meanNanos) / (measured ? 4 : 1);
+        measured = true;
         windowNanos = 0;
     }
 

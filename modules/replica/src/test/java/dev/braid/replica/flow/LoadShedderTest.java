@@ -46,7 +46,7 @@ class LoadShedderTest {
             var nanos = new HashMap<Long, Long>();
             for (QueryCode code : running)
                 if (!shedder.paused().contains(code)) nanos.put(code.query().id(), 100_000_000L);
-            shedder.review(new WorkMeter.Sample(nanos, slowestMillis * 1_000_000), running);
+            shedder.review(new WorkMeter.Sample(nanos, slowestMillis * 1_000_000), 0, running);
         }
     }
 

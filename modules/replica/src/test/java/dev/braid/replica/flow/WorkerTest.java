@@ -20,6 +20,7 @@ class WorkerTest {
     @Test
     void liveWorkRunsAtItsQuerysPriorityAndOnlyAProtectedQueryCatchesUpAsLiveWork() {
         loop.nanos = 100_000_000_000L;
+        normal.endWindow();
         for (long window : new long[] {99, 50})
             for (Worker worker : List.of(guarded, normal)) worker.run(worker.mayBeLive(window), () -> 0, _ -> {});
         assertThat(loop.priorities)
@@ -28,6 +29,13 @@ class WorkerTest {
                         Loop.Priority.QUERY,
                         Loop.Priority.PROTECTED_QUERY,
                         Loop.Priority.BACKGROUND);
+    }
+
+    @Test
+    void anUnprotectedStageIsLiveOnlyWhileItIsKnownToBeCheap() {
+        for (int millis : new int[] {5, 5, 900, 5})
+            normal.run(true, () -> loop.nanos += millis * 1_000_000L, _ -> normal.endWindow());
+        assertThat(loop.priorities).containsExactly(Loop.Priority.BACKGROUND, Loop.Priority.QUERY, Loop.Priority.QUERY, Loop.Priority.BACKGROUND);
     }
 
     @Test
