@@ -1,5 +1,7 @@
 package dev.braid.operators;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.braid.frame.Batch;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -69,9 +71,15 @@ final class PlanRun {
         SiteRunner runner = query.siteRunner(stage, TestRows.regionOf(site), site);
         for (int window : inSomeOrder(IntStream.range(0, input.size()).boxed().toList())) {
             List<Batch> batches = input.get(window).get(site);
-            frames.get(stage)
-                    .get(window)
-                    .add(runner.run(window, twist == Twist.SHUFFLED ? TestRows.recut(batches, random) : batches));
+            if (twist != Twist.SHUFFLED) {
+                frames.get(stage).get(window).add(runner.run(window, batches));
+                continue;
+            }
+            SiteRunner.Divided divided = runner.run(window, TestRows.recut(batches, random), List.of(2, 5));
+            for (int slices : List.of(2, 5))
+                assertThat(divided.parts().get(slices))
+                        .containsExactlyElementsOf(query.slice(stage, divided.frame(), slices));
+            frames.get(stage).get(window).add(divided.frame());
         }
     }
 

@@ -77,7 +77,8 @@ final class Failures {
                         .noneMatch(query -> query.id() == entry.query().id()));
         for (Query query : queries)
             shed.computeIfAbsent(query.id(), _ -> new Entry(query, query.finalPartition(), BUSY, 0, loop.wallMillis()));
-        if (shed.size() > before) LOG.warn("Pausing {} more of the queries, since {}", shed.size() - before, BUSY.reason());
+        if (shed.size() > before)
+            LOG.warn("Pausing {} more of the queries, since {}", shed.size() - before, BUSY.reason());
         if (shed.size() < before) LOG.info("Resuming {} of the paused queries", before - shed.size());
     }
 

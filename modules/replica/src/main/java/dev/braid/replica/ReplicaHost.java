@@ -1,6 +1,5 @@
 package dev.braid.replica;
 
-import dev.braid.replica.stage.FrameCache;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -24,6 +23,7 @@ import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.SharedStreams;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.flow.WorkMeter;
+import dev.braid.replica.stage.FrameCache;
 import dev.braid.replica.stage.InputBudget;
 import dev.braid.replica.stage.SiteStages;
 import dev.braid.replica.stage.StageReplica;
@@ -115,7 +115,8 @@ public final class ReplicaHost implements Replicas {
                 inquiry,
                 new WorkMeter(platform.loop(), memory::enforce),
                 new InputBudget(),
-                memory, new FrameCache.Budget(heapBytes));
+                memory,
+                new FrameCache.Budget(heapBytes));
         tables = new TableHost(
                 platform,
                 self,
@@ -127,7 +128,11 @@ public final class ReplicaHost implements Replicas {
         streams.serve(this::open);
         platform.metrics().gauge("braid_replicas", "Stage replicas on this node", replicas::size);
         platform.metrics().gauge("braid_query_memory_bytes", "What all queries hold on this node", memory::heldBytes);
-        platform.metrics().gauge("braid_retained_frame_bytes", "The frames that stages keep in memory for new replicas", around.frames()::heldBytes);
+        platform.metrics()
+                .gauge(
+                        "braid_retained_frame_bytes",
+                        "The frames that stages keep in memory for new replicas",
+                        around.frames()::heldBytes);
         platform.metrics()
                 .gauge(
                         "braid_queries_paused",

@@ -2,7 +2,9 @@ package dev.braid.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
+import dev.braid.operators.SiteRunner;
 import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.PlanText;
@@ -109,9 +111,22 @@ class SharedPlanTest {
         return families.values().stream().mapToInt(List::size).sum();
     }
 
+    /** One member of a trio may divide a window as it computes it, and another from the frame that it retained. */
+    private static void checkDivision(QueryPlan fused, TestData data) {
+        CompiledQuery query = Engine.compile(fused);
+        for (int stage = 0; stage < fused.stages().size(); stage++)
+            for (ReferenceRun.Input input : data.inputs(TestData.FIRST)) {
+                if (!input.stream().equals(fused.stages().get(stage).stream())) continue;
+                SiteRunner.Divided divided = query.siteRunner(stage, input.region(), input.site())
+                        .run(TestData.FIRST, input.batches(), List.of(3));
+                assertThat(divided.parts().get(3)).containsExactlyElementsOf(query.slice(stage, divided.frame(), 3));
+            }
+    }
+
     private static void check(List<Member> family, TestData data, int slices) {
         QueryPlan fused = SharedPlan.of(Lists.map(family, Member::candidate));
         long first = family.stream().mapToLong(Member::first).min().orElseThrow();
+        checkDivision(fused, data);
         var together = new ReferenceRun(fused, Engine.compile(fused), TestData.REGIONS, first, slices);
         List<ReferenceRun> alone = Lists.map(
                 family,

@@ -2,18 +2,28 @@ package dev.braid.operators.run;
 
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Table;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a node's rows as one frame in each window. */
 final class FrameOutput {
     private final FrameWriter writer;
+    private final Coding coding;
     private final @Nullable ResultLimitNode limit;
+    private @Nullable Table kept;
 
     /** The limit is the one that these rows have passed, if they are a result's. */
     FrameOutput(Node rows, @Nullable ResultLimitNode limit, Coding coding) {
         this.limit = limit;
         writer = new FrameWriter(coding);
-        rows.feed(writer);
+        this.coding = coding;
+        rows.feed(chunk -> {
+            writer.push(chunk);
+            if (kept != null) kept.append(chunk);
+        });
     }
 
     /** Notes rows that a producer has already cut off. */
@@ -26,7 +36,21 @@ final class FrameOutput {
         return limit == null || limit.moreRows() == 0 ? frame : FrameWriter.withMoreRows(frame, limit.moreRows());
     }
 
+    /** Keeps the next frame's rows as well, so that they can be divided without decoding it. */
+    void keepRows(Shape shape) {
+        kept = new Table(shape.blankColumns());
+    }
+
+    /** For each number of slices, the parts that {@link Slicer} would make of the last frame. */
+    List<List<byte[]>> divideKept(int[] keys, List<Integer> sliceCounts) {
+        Chunk rows = Objects.requireNonNull(kept).rows();
+        kept = null;
+        return sliceCounts.stream()
+                .map(slices -> Slicer.slice(rows, keys, slices, coding))
+                .toList();
+    }
+
     long bytes() {
-        return writer.bytes();
+        return writer.bytes() + (kept == null ? 0 : kept.weight());
     }
 }

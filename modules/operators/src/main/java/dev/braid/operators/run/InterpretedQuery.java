@@ -22,7 +22,9 @@ import dev.braid.operators.plan.Stage;
 import dev.braid.operators.vector.Boxes;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,31 @@ public final class InterpretedQuery implements CompiledQuery {
     private record Prepared(Program program, List<Shape> shapes) {
         Shape output() {
             return shapes.getLast();
+        }
+
+        boolean isBundled() {
+            return program.operators().getLast() instanceof Operator.Bundle;
+        }
+
+        /** A frame that is no bundle counts as its one section. */
+        Shape section(int index) {
+            return isBundled() ? output().sections().get(index) : output();
+        }
+
+        int[] sliceKeys(int section) {
+            return Builder.array(
+                    program.operators().getLast() instanceof Operator.Bundle(List<Operator.Output> outputs)
+                            ? outputs.get(section).sliceKeys()
+                            : program.sliceKeys());
+        }
+
+        /** Each slice's frame, from each section's parts. */
+        List<byte[]> joined(List<List<byte[]>> sections) {
+            if (!isBundled()) return sections.getFirst();
+            return IntStream.range(0, sections.getFirst().size())
+                    .mapToObj(slice -> Bundles.join(
+                            sections.stream().map(parts -> parts.get(slice)).toList()))
+                    .toList();
         }
     }
 
@@ -76,6 +103,26 @@ public final class InterpretedQuery implements CompiledQuery {
                 return frame;
             }
 
+            @Override
+            public Divided run(long window, List<Batch> batches, List<Integer> sliceCounts) {
+                if (sliceCounts.isEmpty()) return new Divided(run(window, batches), Map.of());
+                Prepared it = prepare(stage);
+                List<FrameOutput> outputs = idle().outputs;
+                for (int i = 0; i < outputs.size(); i++) outputs.get(i).keepRows(it.section(i));
+                byte[] frame = run(window, batches);
+                List<List<List<byte[]>>> sections = IntStream.range(0, outputs.size())
+                        .mapToObj(i -> outputs.get(i).divideKept(it.sliceKeys(i), sliceCounts))
+                        .toList();
+                var parts = new HashMap<Integer, List<byte[]>>();
+                for (int count : sliceCounts)
+                    parts.put(
+                            count,
+                            it.joined(sections.stream()
+                                    .map(section -> section.get(sliceCounts.indexOf(count)))
+                                    .toList()));
+                return new Divided(frame, parts);
+            }
+
             private Pipeline idle() {
                 if (idle == null) {
                     idle = pipeline(stage, context);
@@ -109,22 +156,13 @@ public final class InterpretedQuery implements CompiledQuery {
     public List<byte[]> slice(int stage, byte[] frame, int slices) {
         if (slices == 1) return List.of(frame);
         Prepared producer = prepare(stage);
-        if (!(producer.program().operators().getLast() instanceof Operator.Bundle(List<Operator.Output> outputs)))
-            return Slicer.slice(
-                    producer.output(), Builder.array(producer.program().sliceKeys()), frame, slices, coding);
-        List<byte[]> sections = Bundles.split(frame);
+        List<byte[]> sections = producer.isBundled() ? Bundles.split(frame) : List.of(frame);
         var shares = new ArrayList<List<byte[]>>();
-        for (int i = 0; i < sections.size(); i++)
-            shares.add(Slicer.slice(
-                    producer.output().sections().get(i),
-                    Builder.array(outputs.get(i).sliceKeys()),
-                    sections.get(i),
-                    slices,
-                    FrameReader.coding(sections.get(i))));
-        return IntStream.range(0, slices)
-                .mapToObj(slice -> Bundles.join(
-                        shares.stream().map(share -> share.get(slice)).toList()))
-                .toList();
+        for (int i = 0; i < sections.size(); i++) {
+            Coding its = producer.isBundled() ? FrameReader.coding(sections.get(i)) : coding;
+            shares.add(Slicer.slice(producer.section(i), producer.sliceKeys(i), sections.get(i), slices, its));
+        }
+        return producer.joined(shares);
     }
 
     @Override

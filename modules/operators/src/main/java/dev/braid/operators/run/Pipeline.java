@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a stage, running. */
 final class Pipeline implements StageRunner {
+    final List<FrameOutput> outputs;
+
     private final Context context;
     private final List<Node> nodes;
     private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
-    private final List<FrameOutput> outputs;
     private final boolean bundled;
     private final boolean replicated;
     private byte @Nullable [] frame;

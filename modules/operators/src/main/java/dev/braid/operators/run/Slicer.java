@@ -20,7 +20,11 @@ final class Slicer {
             table.append(chunk);
             Limits.checkTable(table.weight(), "what one stage divides among slices");
         });
-        Chunk all = table.rows();
+        return slice(table.rows(), keys, slices, coding);
+    }
+
+    /** The same for a frame's rows, in its order. */
+    static List<byte[]> slice(Chunk all, int[] keys, int slices, Coding coding) {
         var hashes = new long[all.size()];
         for (int key : keys) addColumn(all.column(key), hashes);
         var sliceOf = new int[all.size()];

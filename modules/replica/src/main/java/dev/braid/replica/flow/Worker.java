@@ -52,7 +52,8 @@ public final class Worker {
         Loop.Priority priority = code.isProtected() ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
         long askedNanos = loop.nanos();
         loop.offload(live ? priority : Loop.Priority.BACKGROUND, () -> attempt(work), outcome -> {
-            if (awaited && !stopped) meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
+            if (awaited && !stopped)
+                meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
             meter.afterWork.run();
             conclude(outcome, done);
         });

@@ -2,7 +2,6 @@ package dev.braid.replica.stage;
 
 import dev.braid.replica.flow.Envelope;
 import dev.braid.replica.flow.QueryCode;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +14,19 @@ record Frame(long window, byte[] whole, Map<Integer, List<byte[]>> divisions) {
     }
 
     static Frame divided(long window, Envelope envelope, QueryCode code, int stage, List<Integer> partCounts) {
+        var payloads = new HashMap<Integer, List<byte[]>>();
+        for (int count : partCounts) payloads.put(count, code.get().slice(stage, envelope.payload(), count));
+        return of(window, envelope, payloads);
+    }
+
+    /** {@code payloads} has the envelope's rows, divided for some numbers of slices. */
+    static Frame of(long window, Envelope envelope, Map<Integer, List<byte[]>> payloads) {
         var divisions = new HashMap<Integer, List<byte[]>>();
-        for (int count : partCounts) {
-            var parts = new ArrayList<byte[]>();
-            for (byte[] payload : code.get().slice(stage, envelope.payload(), count))
-                parts.add(new Envelope(envelope.coverage(), payload).encode());
-            divisions.put(count, parts);
-        }
+        payloads.forEach((count, parts) -> divisions.put(
+                count,
+                parts.stream()
+                        .map(payload -> new Envelope(envelope.coverage(), payload).encode())
+                        .toList()));
         return new Frame(window, envelope.encode(), divisions);
     }
 

@@ -1,15 +1,15 @@
 package dev.braid.replica.stage;
 
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.replica.flow.Envelope;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.flow.Worker;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 

@@ -38,9 +38,9 @@ final class SiteRunners {
         return this;
     }
 
-    byte[] run(long window, List<Batch> batches) {
+    SiteRunner.Divided run(long window, List<Batch> batches, List<Integer> sliceCounts) {
         Metered metered = take();
-        byte[] frame = metered.runner().run(window, batches);
+        SiteRunner.Divided frame = metered.runner().run(window, batches, sliceCounts);
         giveBack(metered);
         return frame;
     }

@@ -1,13 +1,14 @@
 package dev.braid.replica.stage;
 
-import dev.braid.platform.Loop;
-import dev.braid.platform.Metrics;
-import dev.braid.operators.plan.Stage;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
 import dev.braid.ingest.SealedLog;
+import dev.braid.operators.SiteRunner;
+import dev.braid.operators.plan.Stage;
 import dev.braid.overlay.FrameStreams;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.Failure;
 import dev.braid.replica.flow.Envelope;
@@ -69,8 +70,15 @@ final class SiteStage {
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
         limit = Horizons.limit(query, partition.stage());
         worker = new Worker(around.meter(), code, failed);
-        outlets = new Outlets(code, partition.stage(), worker, new FrameCache(around.frames(), retainedWindows(query, partition.stage())), wanted);
-        replays = around.platform().metrics().counter("braid_site_windows_replayed_total", "Old windows that site stages computed from the log");
+        outlets = new Outlets(
+                code,
+                partition.stage(),
+                worker,
+                new FrameCache(around.frames(), retainedWindows(query, partition.stage())),
+                wanted);
+        replays = around.platform()
+                .metrics()
+                .counter("braid_site_windows_replayed_total", "Old windows that site stages computed from the log");
         firstNeeded = Horizons.firstNeeded(query, partition.stage());
         runners = new SiteRunners(code, partition, site, around.memory());
         live = new Track();
@@ -140,7 +148,8 @@ final class SiteStage {
     private static int retainedWindows(Query query, int stage) {
         int most = 0;
         for (Stage consumer : query.plan().stages())
-            if (consumer.historyWindows() <= MOST_RETAINED_WINDOWS && consumer.inputs().stream().anyMatch(edge -> edge.from() == stage))
+            if (consumer.historyWindows() <= MOST_RETAINED_WINDOWS
+                    && consumer.inputs().stream().anyMatch(edge -> edge.from() == stage))
                 most = Math.max(most, consumer.historyWindows());
         return most == 0 ? 0 : most + SLACK_WINDOWS;
     }
@@ -184,10 +193,9 @@ final class SiteStage {
         }
 
         private Frame frameOf(SealedLog.SealedWindow sealed, List<Integer> partCounts) {
-            var envelope = new Envelope(
-                    Coverage.of(partition.zone(), stream, sealed.missingSources()),
-                    runners.run(sealed.window(), sealed.batches()));
-            return Frame.divided(sealed.window(), envelope, code, partition.stage(), partCounts);
+            SiteRunner.Divided rows = runners.run(sealed.window(), sealed.batches(), partCounts);
+            var envelope = new Envelope(Coverage.of(partition.zone(), stream, sealed.missingSources()), rows.frame());
+            return Frame.of(sealed.window(), envelope, rows.parts());
         }
 
         private void finish() {

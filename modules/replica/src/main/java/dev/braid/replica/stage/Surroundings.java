@@ -20,7 +20,8 @@ public record Surroundings(
         Inquiry inquiry,
         WorkMeter meter,
         InputBudget budget,
-        MemoryBudget memory, FrameCache.Budget frames) {
+        MemoryBudget memory,
+        FrameCache.Budget frames) {
     Loop loop() {
         return platform.loop();
     }

@@ -35,7 +35,9 @@ class WorkerTest {
     void anUnprotectedStageIsLiveOnlyWhileItIsKnownToBeCheap() {
         for (int millis : new int[] {5, 5, 900, 5})
             normal.run(true, () -> loop.nanos += millis * 1_000_000L, _ -> normal.endWindow());
-        assertThat(loop.priorities).containsExactly(Loop.Priority.BACKGROUND, Loop.Priority.QUERY, Loop.Priority.QUERY, Loop.Priority.BACKGROUND);
+        assertThat(loop.priorities)
+                .containsExactly(
+                        Loop.Priority.BACKGROUND, Loop.Priority.QUERY, Loop.Priority.QUERY, Loop.Priority.BACKGROUND);
     }
 
     @Test
