@@ -59,3 +59,25 @@ In three runs of the demo on that overloaded machine, 102 of 114, 109 of 120 and
 time. In the first run, none was late during a cut and a kill. In the others, late windows came both before and during the
 faults, so these runs say little about delay. The screenshots are from the third, late marks included. Firefox and Safari
 were not tried, nor was the network view with more than five sites.
+
+## One stream for a page
+
+A page opened a stream for each query at each of two gateways, and one more for each history that it loaded. All of them used the browser's pool of six
+connections without cookies. Two or three windows in sight filled the pool, and a shared link, which needs history before it shows anything, waited for ever.
+
+| Option | For | Against |
+| --- | --- | --- |
+| A shared worker that holds the streams for all tabs | Any number of tabs | A second place for the login and for failover, and no use to other clients |
+| WebSocket | Not counted in the pool, and subscriptions can change in place | A second protocol at the gateway and through every proxy |
+| One event stream with several queries | The same events and the same code at the gateway | A change of queries needs a new request |
+
+We took the third. The new request costs nothing, since each query resumes at its own cursor. History moved to the other pool, that of requests with cookies, so
+it never waits behind live streams. With a shared reply, a query that replays could take every turn when the client drains, so the subscriptions take turns at being first.
+
+Smaller choices:
+
+- **A focused row.** Keying rows by prefix keeps the focus only while the prefix stays in the top 20, which is often one second. Keyboard focus now pauses the page, and the bar says so.
+- **Late marks** are in the tab's storage and not at the gateway. Lateness is a fact about one delivery, and a replay is always late.
+- **An earlier version's columns** are read from its rows, which always have every column. The types are lost, so such a timestamp shows as a number.
+- **The editor's check** is a dry run of the real call. The first browser run sent `dry_run` to a node that did not know it yet, which ran the script. A flag that makes
+  a call harmless fails in the wrong direction, but the page always comes from the node that it calls.

@@ -114,7 +114,7 @@ function checkSoon(app, sql) {
   clearTimeout(timer);
   if (!sql.trim()) return;
   timer = setTimeout(async () => {
-    const outcome = await app.cluster.change('POST', 'explain', sql).catch(refusalOf);
+    const outcome = await app.cluster.change('POST', `${scriptPath(app)}?dry_run=true`, sql).catch(refusalOf);
     if (sql === draft()) verdict = { sql, ...outcome };
     app.refresh();
   }, TYPING_PAUSE_MS);

@@ -15,32 +15,49 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Three real nodes that run Lanternet's queries. */
+/** Real nodes that run Lanternet's queries. */
 public final class OneSite implements AutoCloseable {
     public static final int NODES = 3;
 
+    private record Site(String name, String region, String location) {}
+
+    private static final List<Site> SITES = List.of(
+            new Site("ams", "europe", "[52.37, 4.90]"),
+            new Site("nyc", "north_america", "[40.71, -74.01]"),
+            new Site("syd", "oceania", "[-33.87, 151.21]"));
+
     private final Path directory;
-    private final int[] httpPorts = new int[NODES];
-    private final Process[] nodes = new Process[NODES];
+    private final int[] httpPorts;
+    private final Process[] nodes;
 
     /** Writes the cluster file, with any further settings, and starts nothing. */
     public OneSite(Path directory, String settings) throws IOException, InterruptedException {
+        this(directory, settings, 1);
+    }
+
+    /** Each site has {@link #NODES} nodes, which are numbered through all sites. */
+    public OneSite(Path directory, String settings, int sites) throws IOException, InterruptedException {
         this.directory = directory;
+        httpPorts = new int[sites * NODES];
+        nodes = new Process[sites * NODES];
         var cluster = new StringBuilder(settings + "\n" + """
                 secret_file: cluster.key
                 sql: ["%s/examples/lanternet.sql"]
                 sites:
-                  - name: ams
-                    region: europe
-                    location: [52.37, 4.90]
-                    streams: [measurements, route_changes]
-                    consoles: true
-                    nodes:
                 """.formatted(Installation.ROOT));
-        for (int node = 0; node < NODES; node++) {
+        for (int node = 0; node < nodes.length; node++) {
+            Site site = SITES.get(node / NODES);
+            if (node % NODES == 0) cluster.append("""
+                      - name: %s
+                        region: %s
+                        location: %s
+                        streams: [measurements, route_changes]
+                        consoles: true
+                        nodes:
+                    """.formatted(site.name(), site.region(), site.location()));
             httpPorts[node] = freePort();
-            cluster.append("      - {name: ams-%d, peer: \"127.0.0.1:%d\", http: \"%s\"}\n"
-                    .formatted(node, freePort(), address(node)));
+            cluster.append("      - {name: %s, peer: \"127.0.0.1:%d\", http: \"%s\"}\n"
+                    .formatted(name(node), freePort(), address(node)));
         }
         Files.writeString(directory.resolve("cluster.yaml"), cluster);
         Files.writeString(directory.resolve("cluster.key"), outputOf("keygen"));
@@ -50,6 +67,10 @@ public final class OneSite implements AutoCloseable {
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return socket.getLocalPort();
         }
+    }
+
+    private static String name(int node) {
+        return SITES.get(node / NODES).name() + "-" + node % NODES;
     }
 
     public String address(int node) {
@@ -67,7 +88,7 @@ public final class OneSite implements AutoCloseable {
     /** Starts those that aren't running, and waits until all are ready. */
     public void startAll() throws IOException, InterruptedException {
         launch();
-        for (int node = 0; node < NODES; node++)
+        for (int node = 0; node < nodes.length; node++)
             while (!isReady(url(node))) {
                 assertAlive();
                 Thread.sleep(200);
@@ -75,9 +96,9 @@ public final class OneSite implements AutoCloseable {
     }
 
     void launch() throws IOException {
-        for (int node = 0; node < NODES; node++) {
+        for (int node = 0; node < nodes.length; node++) {
             if (nodes[node] != null && nodes[node].isAlive()) continue;
-            String name = "ams-" + node;
+            String name = name(node);
             nodes[node] = braid("node", "--cluster", "cluster.yaml", "--name", name, "--data", name)
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(
@@ -101,7 +122,7 @@ public final class OneSite implements AutoCloseable {
 
     @Override
     public void close() {
-        for (int node = 0; node < NODES; node++) if (nodes[node] != null) kill(node);
+        for (int node = 0; node < nodes.length; node++) if (nodes[node] != null) kill(node);
     }
 
     private static boolean isReady(String base) throws InterruptedException {

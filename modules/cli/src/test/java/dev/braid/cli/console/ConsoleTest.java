@@ -158,7 +158,10 @@ class ConsoleTest {
         ConsolePage tab = openAsAnalyst();
         tab.visit("SQL");
         String draft = "CREATE QUERY anomalies AS SELECT COUNT(*) AS n FROM measurements;";
+        tab.field("SQL").fill("CREATE STREAM other (ts TIMESTAMP NOT NULL);");
+        tab.await("#verdict:has-text('Only an admin may declare a stream')");
         tab.field("SQL").fill(draft);
+        tab.await("#verdict:has-text('write CREATE OR REPLACE')");
 
         tab.visit("Queries");
         tab.press("Edit");
