@@ -114,7 +114,11 @@ function checkSoon(app, sql) {
   clearTimeout(timer);
   if (!sql.trim()) return;
   timer = setTimeout(async () => {
-    const outcome = await app.cluster.change('POST', `${scriptPath(app)}?dry_run=true`, sql).catch(refusalOf);
+    const outcome = await app.cluster.change('POST', `${scriptPath(app)}?dry_run=true`, sql).catch((error) => {
+      // No answer is no verdict, so the next drawing asks again.
+      if (!(error instanceof Refusal && error.isFinal)) scheduled = undefined;
+      return refusalOf(error);
+    });
     if (sql === draft()) verdict = { sql, ...outcome };
     app.refresh();
   }, TYPING_PAUSE_MS);
