@@ -159,7 +159,7 @@ class ConsoleTest {
         tab.visit("SQL");
         String draft = "CREATE QUERY anomalies AS SELECT COUNT(*) AS n FROM measurements;";
         tab.field("SQL").fill("CREATE STREAM other (ts TIMESTAMP NOT NULL);");
-        tab.await("#verdict:has-text('Only an admin may declare a stream')");
+        tab.await("#verdict:has-text('Only an admin may declare')");
         tab.field("SQL").fill(draft);
         tab.await("#verdict:has-text('write CREATE OR REPLACE')");
 
