@@ -27,7 +27,18 @@ Considered on paper, and not built:
 `experiments/client-overload` offers batches of 2,000 rows through `BatchSender`. Three nodes shared one core of a busy machine,
 with only the first compiler tier, and ran Lanternet's queries. The client had another core.
 
-OVERLOAD
+Saved rows a second, in three runs each, on the same nodes' code:
+
+| Offered | Client | Saved, in thousands | Failed requests |
+| --- | --- | --- | --- |
+| 400,000, near capacity; 50 sources | New | 400, 318, 396 | None |
+| 1.6 million; 50 sources | New | 350, 260, 290 | 73, 58, 276 |
+| 6.4 million; 100 sources, colder nodes | New | 272, 273, 286 | 1,915, 2,116, 1,760 |
+| The same | c73b1ab's | 276, 253, 245 | 3,740, 2,276, 2,396 |
+
+So goodput does not collapse, but at four times capacity it is 73% to 88% of what the same run held, short of the 90% aimed for.
+With these nodes the old client doesn't collapse either, so most of that gain is the nodes'. Receipts then take about a second, and every
+batch goes to two nodes. That is the likely cause of the shortfall, and it was not tested.
 
 The first attempt used both compiler tiers and measured mostly their work: at 800,000 rows a second one run of the new client
 saved 357,000 and one of the old all of it, and at 6.4 million they saved 544,000 and 853,000. That pair was not repeated, so it
