@@ -1,6 +1,7 @@
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
 import dev.braid.operators.SiteRunner;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,10 +16,10 @@ class SliceSpeed {
             var nanos = new long[3];
             for (int way = 0; way < 3; way++)
                 for (int index = 0; index < windows.size(); index++) {
-                    long start = Stages.threadNanos();
+                    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
                     byte[] frame = runner.run(Workload.FIRST_WINDOW + index, windows.get(index), way == 2 ? List.of(4) : List.of()).frame();
                     if (way == 1) query.slice(0, frame, 4);
-                    nanos[way] += Stages.threadNanos() - start;
+                    nanos[way] += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
                 }
             System.out.printf("ms a window: whole %.1f, from the frame %.1f, as written %.1f%n", nanos[0] / 1e7, nanos[1] / 1e7, nanos[2] / 1e7);
         }
