@@ -1,5 +1,8 @@
 package dev.braid.node.shell;
 
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ThreadPoolExecutor;
 import dev.braid.platform.Loop.Priority;
 import dev.braid.platform.RunQueue;
 import dev.braid.platform.RunQueue.Running;
@@ -21,6 +24,19 @@ final class Scheduler {
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("worker-", 1).factory());
+
+    /** The kernel runs these last, so they also give way to the compilers and to other nodes on the machine. */
+    private final ExecutorService backgroundWorkers = Executors.newCachedThreadPool(task -> Thread.ofPlatform()
+            .daemon()
+            .name("background")
+            .unstarted(() -> {
+                Niceness.lowerThisThread();
+                task.run();
+            }));
+
+    /** Starts urgent work for a background thread, which would hand its niceness on to any thread that it made. */
+    private final ThreadPoolExecutor dispatcher = new ThreadPoolExecutor(
+            1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().daemon().name("dispatcher").factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     @SuppressWarnings("ThreadLocalUsage") // A node has one scheduler.
     private final ThreadLocal<Priority> current = new ThreadLocal<>();
@@ -52,8 +68,15 @@ final class Scheduler {
         while (!closed) {
             Running<Runnable> next = queue.next(System.nanoTime());
             if (next == null) break;
-            workers.execute(() -> work(next));
+            start(next);
         }
+    }
+
+    private void start(Running<Runnable> turn) {
+        if (turn.priority() == Priority.BACKGROUND) {
+            dispatcher.prestartCoreThread();
+            backgroundWorkers.execute(() -> workInBackground(turn));
+        } else workers.execute(() -> work(turn));
     }
 
     synchronized void measured(double load) {
@@ -69,6 +92,8 @@ final class Scheduler {
     synchronized void close() {
         closed = true;
         workers.shutdown();
+        backgroundWorkers.shutdown();
+        dispatcher.shutdown();
     }
 
     private synchronized boolean isOutranked(Priority priority) {
@@ -80,13 +105,32 @@ final class Scheduler {
 
     private void work(Running<Runnable> first) {
         for (Running<Runnable> turn = first; turn != null; ) {
-            current.set(turn.priority());
-            yieldCpu();
-            boolean metered = turn.priority() == Priority.BACKGROUND;
-            long before = metered ? threads.getCurrentThreadCpuTime() : 0;
-            turn.task().run();
-            turn = finish(turn, metered ? threads.getCurrentThreadCpuTime() - before : 0);
+            run(turn);
+            turn = finish(turn, 0);
+            if (turn != null && turn.priority() == Priority.BACKGROUND) {
+                startUnlessClosed(turn);
+                return;
+            }
         }
+    }
+
+    private void workInBackground(Running<Runnable> turn) {
+        long before = threads.getCurrentThreadCpuTime();
+        run(turn);
+        long cpuNanos = threads.getCurrentThreadCpuTime() - before;
+        dispatcher.execute(() -> {
+            if (finish(turn, cpuNanos) instanceof Running<Runnable> next) startUnlessClosed(next);
+        });
+    }
+
+    private synchronized void startUnlessClosed(Running<Runnable> turn) {
+        if (!closed) start(turn);
+    }
+
+    private void run(Running<Runnable> turn) {
+        current.set(turn.priority());
+        yieldCpu();
+        turn.task().run();
     }
 
     private synchronized @Nullable Running<Runnable> finish(Running<Runnable> turn, long cpuNanos) {

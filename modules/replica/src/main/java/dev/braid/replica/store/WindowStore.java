@@ -96,7 +96,8 @@ public final class WindowStore {
         }
         Segment segment = segment(numberOf(from));
         segment.retain();
-        loop.offload(Loop.Priority.BACKGROUND, () -> readIntact(segment, slots), values -> {
+        // It takes next to no CPU, and must not wait behind a long replay.
+        loop.offload(Loop.Priority.QUERY, () -> readIntact(segment, slots), values -> {
             if (values.size() < slots.size()) segment.forget(slots.get(values.size()));
             segment.release();
             reply.accept(values);
