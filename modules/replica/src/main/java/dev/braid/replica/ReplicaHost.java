@@ -17,22 +17,22 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
-import dev.braid.replica.flow.LoadShedder;
-import dev.braid.replica.flow.MemoryBudget;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.SharedStreams;
 import dev.braid.replica.flow.StreamName;
-import dev.braid.replica.flow.WorkMeter;
-import dev.braid.replica.stage.FrameCache;
-import dev.braid.replica.stage.InputBudget;
-import dev.braid.replica.stage.SiteStages;
+import dev.braid.replica.output.FrameCache;
+import dev.braid.replica.protocol.ReplicaMessage;
+import dev.braid.replica.protocol.StatusPoller;
+import dev.braid.replica.resources.LoadShedder;
+import dev.braid.replica.resources.MemoryBudget;
+import dev.braid.replica.resources.WorkMeter;
+import dev.braid.replica.run.InputBudget;
+import dev.braid.replica.run.StageContext;
+import dev.braid.replica.site.SiteStages;
 import dev.braid.replica.stage.StageReplica;
-import dev.braid.replica.stage.Surroundings;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.replica.table.TableHost;
 import dev.braid.replica.table.TableName;
-import dev.braid.replica.talk.Inquiry;
-import dev.braid.replica.talk.Message;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,7 +67,7 @@ public final class ReplicaHost implements Replicas {
     private final NodeId self;
     private final Ingest ingest;
     private final Function<QueryPlan, CompiledQuery> compiler;
-    private final Surroundings around;
+    private final StageContext context;
     private final Map<Long, QueryCode> code = new HashMap<>();
     private final Map<Partition, StageReplica> replicas = new LinkedHashMap<>();
     /** How far the replicas that have left this node had come. A version must not end below what they gave. */
@@ -99,7 +99,7 @@ public final class ReplicaHost implements Replicas {
         this.ingest = ingest;
         this.compiler = compiler;
         failures = new Failures(platform.loop(), self);
-        var inquiry = new Inquiry(platform.loop(), messenger, Messenger.Channel.REPLICA);
+        var poller = new StatusPoller(platform.loop(), messenger, Messenger.Channel.REPLICA);
         var memory = new MemoryBudget(
                 platform.loop(),
                 heapBytes,
@@ -107,12 +107,12 @@ public final class ReplicaHost implements Replicas {
                         giveUp(partition, new Failure(Failure.Kind.SHORT_OF_MEMORY, reason), bytes));
         shedder = new LoadShedder(platform.loop());
         crashNote = CrashNote.read(platform.disk());
-        around = new Surroundings(
+        context = new StageContext(
                 platform,
                 self,
                 messenger,
                 streams,
-                inquiry,
+                poller,
                 new WorkMeter(platform.loop(), memory::enforce),
                 new InputBudget(),
                 memory,
@@ -121,7 +121,7 @@ public final class ReplicaHost implements Replicas {
                 platform,
                 self,
                 streams,
-                around.meter(),
+                context.meter(),
                 ingest,
                 () -> platform.loop().defer(this::stopReadersOfLostTables));
         messenger.listen(Messenger.Channel.REPLICA, this::receive);
@@ -132,7 +132,7 @@ public final class ReplicaHost implements Replicas {
                 .gauge(
                         "braid_retained_frame_bytes",
                         "The frames that stages keep in memory for new replicas",
-                        around.frames()::heldBytes);
+                        context.frames()::heldBytes);
         platform.metrics()
                 .gauge(
                         "braid_queries_paused",
@@ -194,12 +194,12 @@ public final class ReplicaHost implements Replicas {
     @Override
     public @Nullable CrashNote blameForFullHeap() {
         return CrashNote.ofFullHeap(
-                around.meter().underWay().values(), around.memory().largestUnprotected(), runningCode);
+                context.meter().underWay().values(), context.memory().largestUnprotected(), runningCode);
     }
 
     @Override
     public @Nullable CrashNote blameForExit() {
-        return CrashNote.ofExit(around.meter().underWay());
+        return CrashNote.ofExit(context.meter().underWay());
     }
 
     /** The note stays for as long as its version runs, so that no later start runs that either. */
@@ -254,7 +254,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private StageReplica start(Dataflow flow, Query query, Partition partition) {
-        var replica = new StageReplica(around, flow, partition, codeOf(query), failure -> giveUp(partition, failure));
+        var replica = new StageReplica(context, flow, partition, codeOf(query), failure -> giveUp(partition, failure));
         replicas.put(partition, replica);
         return replica;
     }
@@ -268,8 +268,8 @@ public final class ReplicaHost implements Replicas {
     /** One wake-up a second serves all the replicas that are on time. */
     private void beat() {
         boolean changed =
-                failures.retry(around.memory().limitBytes() - around.memory().heldBytes());
-        if (shedder.review(around.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
+                failures.retry(context.memory().limitBytes() - context.memory().heldBytes());
+        if (shedder.review(context.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
             followShedder();
             changed = true;
         }
@@ -306,7 +306,7 @@ public final class ReplicaHost implements Replicas {
             SealedLog log = trio.members().contains(self) ? ingest.sealedLog(trio.name()) : null;
             if (log == null) continue;
             SiteStages stages =
-                    trios.computeIfAbsent(trio.name(), _ -> new SiteStages(around, topology.site(trio.site()), log));
+                    trios.computeIfAbsent(trio.name(), _ -> new SiteStages(context, topology.site(trio.site()), log));
             for (Query query : flow.catalog().queriesAndJobs())
                 for (int stage = 0; stage < query.plan().stages().size(); stage++) {
                     var partition = new Partition(query.id(), stage, trio.name(), 0, 1);
@@ -332,17 +332,18 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void receive(NodeId from, byte[] bytes) {
-        Message message = Message.decode(bytes);
-        if (message instanceof Message.Status status && !around.inquiry().receive(from, status)) return;
+        ReplicaMessage message = ReplicaMessage.decode(bytes);
+        if (message instanceof ReplicaMessage.Status status && !context.poller().receive(from, status)) return;
         StageReplica replica = replicas.get(message.partition());
         if (replica != null) replica.receive(from, message);
-        else if (message instanceof Message.StandIn) standIn(message.partition());
-        else if (message instanceof Message.Ask ask
+        else if (message instanceof ReplicaMessage.StandIn) standIn(message.partition());
+        else if (message instanceof ReplicaMessage.Ask ask
                 && failures.of(ask.partition()) instanceof Failure failure
                 && failure.isPause()) {
             // Silence would have a stand-in called, which would only bring the same work to another node.
-            var status = new Message.Status(ask.partition(), 0, false, Message.Status.NO_SNAPSHOT, List.of());
-            around.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
+            var status =
+                    new ReplicaMessage.Status(ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, List.of());
+            context.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
         }
     }
 
@@ -353,7 +354,7 @@ public final class ReplicaHost implements Replicas {
     }
 
     private void giveUp(Partition partition, Failure failure) {
-        giveUp(partition, failure, around.memory().heldBy(partition));
+        giveUp(partition, failure, context.memory().heldBy(partition));
     }
 
     private void giveUp(Partition partition, Failure failure, long heldBytes) {

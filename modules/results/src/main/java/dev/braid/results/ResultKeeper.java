@@ -10,8 +10,8 @@ import dev.braid.overlay.Messenger;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.store.WindowStore;
-import dev.braid.replica.talk.Message;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -28,14 +28,14 @@ public final class ResultKeeper implements Results {
     static final String DIRECTORY = "results";
 
     private static final long CHASE_NANOS = 400_000_000;
-    private static final long HOUSEKEEPING_NANOS = 10_000_000_000L;
+    private static final long MAINTENANCE_NANOS = 10_000_000_000L;
 
     /** Just after a window turns overdue, so that one look a second is enough while all is well. */
     private static final long LOOK_AT_MILLIS = 820;
 
-    private record Kept(Version version, VersionChain chain) {}
+    private record Kept(VersionFeed version, VersionChain chain) {}
 
-    private final Neighbourhood around;
+    private final ResultsContext context;
     private final Function<QueryPlan, CompiledQuery> compiler;
     private final Map<Long, Kept> kept = new TreeMap<>();
     private final Map<String, VersionChain> feeds = new TreeMap<>();
@@ -52,17 +52,17 @@ public final class ResultKeeper implements Results {
             Gate gate,
             Function<QueryPlan, CompiledQuery> compiler) {
         this.compiler = compiler;
-        around = new Neighbourhood(platform, self, messenger, streams, gate);
+        context = new ResultsContext(platform, self, messenger, streams, gate);
         messenger.listen(Messenger.Channel.RESULTS, this::receive);
     }
 
     public void catalog(Catalog catalog) {
         known = true;
-        serving = catalog.topology().contains(around.self)
-                && catalog.topology().siteOf(around.self).consoles();
+        serving = catalog.topology().contains(context.self)
+                && catalog.topology().siteOf(context.self).consoles();
         var queries = new TreeMap<Long, Query>();
         if (serving) {
-            around.update(catalog);
+            context.update(catalog);
             for (Query query : catalog.queries()) queries.put(query.id(), query);
         }
         var touched = new LinkedHashSet<>(feeds.values());
@@ -74,14 +74,15 @@ public final class ResultKeeper implements Results {
         for (Query query : queries.values()) versionOf(query).learn(query);
         for (Kept each : kept.values()) each.version().follow();
         feeds.values().removeIf(VersionChain::isEmpty);
-        Set<String> wanted = queries.values().stream().map(Shelf::directory).collect(Collectors.toSet());
-        if (!wanted.containsAll(directories)) WindowStore.deleteAllBut(around.platform.disk(), DIRECTORY, wanted);
+        Set<String> wanted =
+                queries.values().stream().map(ResultStore::directory).collect(Collectors.toSet());
+        if (!wanted.containsAll(directories)) WindowStore.deleteAllBut(context.platform.disk(), DIRECTORY, wanted);
         directories = wanted;
         touched.forEach(VersionChain::changed);
         if (serving && !watching) {
             watching = true;
             chase();
-            around.loop.schedule(around.loop.random().nextLong(HOUSEKEEPING_NANOS), this::keepHouse);
+            context.loop.schedule(context.loop.random().nextLong(MAINTENANCE_NANOS), this::maintain);
         }
     }
 
@@ -107,7 +108,7 @@ public final class ResultKeeper implements Results {
     public List<Standing> standings() {
         var standings = new ArrayList<Standing>();
         for (Kept each : kept.values()) {
-            Version version = each.version();
+            VersionFeed version = each.version();
             boolean held = version.query().holdWindow() != Query.OPEN;
             standings.add(new Standing(version.query().id(), version.next(), held, version.failure()));
         }
@@ -121,12 +122,12 @@ public final class ResultKeeper implements Results {
         return warnings;
     }
 
-    private Version versionOf(Query query) {
+    private VersionFeed versionOf(Query query) {
         Kept present = kept.get(query.id());
         if (present != null) return present.version();
         VersionChain chain = feeds.get(query.name());
         if (chain == null || !chain.continuesWith(query)) chain = new VersionChain();
-        var version = new Version(around, query, new QueryCode(query, compiler), chain::changed);
+        var version = new VersionFeed(context, query, new QueryCode(query, compiler), chain::changed);
         chain.add(version);
         feeds.put(query.name(), chain);
         kept.put(query.id(), new Kept(version, chain));
@@ -142,14 +143,14 @@ public final class ResultKeeper implements Results {
     private void chase() {
         boolean overdue = false;
         for (Kept each : kept.values()) overdue |= each.version().chase();
-        long untilLook = 1 + Math.floorMod(LOOK_AT_MILLIS - around.loop.wallMillis() - 1, Windows.LENGTH_MILLIS);
-        around.loop.schedule(overdue ? CHASE_NANOS : untilLook * 1_000_000, this::chase);
+        long untilLook = 1 + Math.floorMod(LOOK_AT_MILLIS - context.loop.wallMillis() - 1, Windows.LENGTH_MILLIS);
+        context.loop.schedule(overdue ? CHASE_NANOS : untilLook * 1_000_000, this::chase);
     }
 
-    private void keepHouse() {
-        for (Kept each : kept.values()) each.version().keepHouse();
-        around.meter.takeSample();
-        around.loop.schedule(HOUSEKEEPING_NANOS, this::keepHouse);
+    private void maintain() {
+        for (Kept each : kept.values()) each.version().maintain();
+        context.meter.takeSample();
+        context.loop.schedule(MAINTENANCE_NANOS, this::maintain);
     }
 
     private void receive(NodeId from, byte[] bytes) {
@@ -157,8 +158,8 @@ public final class ResultKeeper implements Results {
             PeerMessage message = PeerMessage.decode(bytes);
             Kept about = kept.get(message.query());
             if (about != null) about.version().receive(from, message);
-        } else if (Message.decode(bytes) instanceof Message.Status status) {
-            around.inquiry.receive(from, status);
+        } else if (ReplicaMessage.decode(bytes) instanceof ReplicaMessage.Status status) {
+            context.poller.receive(from, status);
         }
     }
 }

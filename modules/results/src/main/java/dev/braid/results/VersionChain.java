@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class VersionChain implements ResultFeed {
     private static final String DROPPED = "the query was dropped";
 
-    private final List<Version> versions = new ArrayList<>();
+    private final List<VersionFeed> versions = new ArrayList<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private long expiredBefore;
 
@@ -20,11 +20,11 @@ final class VersionChain implements ResultFeed {
         return !versions.isEmpty() && versions.getLast().query().endWindow() == query.firstWindow();
     }
 
-    void add(Version version) {
+    void add(VersionFeed version) {
         versions.add(version);
     }
 
-    void remove(Version version) {
+    void remove(VersionFeed version) {
         versions.remove(version);
         expiredBefore = Math.max(expiredBefore, version.next());
     }
@@ -40,7 +40,7 @@ final class VersionChain implements ResultFeed {
     @Override
     public long oldestKept() {
         long oldest = versions.isEmpty() ? expiredBefore : versions.getFirst().oldestKept();
-        for (Version version : versions) {
+        for (VersionFeed version : versions) {
             if (version.oldestKept() > version.query().firstWindow()) oldest = version.oldestKept();
             boolean leavesGap =
                     version.complete() && version.next() < version.query().endWindow();
@@ -58,7 +58,7 @@ final class VersionChain implements ResultFeed {
     @Override
     public @Nullable String endedBecause() {
         if (versions.isEmpty()) return DROPPED;
-        Version current = current();
+        VersionFeed current = current();
         if (!current.complete()) return current.failure();
         String reason =
                 current.query().isOpen() ? current.failure() : current.query().stoppedBecause();
@@ -72,7 +72,7 @@ final class VersionChain implements ResultFeed {
 
     @Override
     public void read(long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
-        for (Version version : versions) {
+        for (VersionFeed version : versions) {
             if (from >= version.oldestKept() && from < version.next()) {
                 version.read(from, reply, gone);
                 return;
@@ -91,8 +91,8 @@ final class VersionChain implements ResultFeed {
         listeners.add(listener);
     }
 
-    private Version current() {
-        for (Version version : versions) if (!version.complete()) return version;
+    private VersionFeed current() {
+        for (VersionFeed version : versions) if (!version.complete()) return version;
         return versions.getLast();
     }
 }

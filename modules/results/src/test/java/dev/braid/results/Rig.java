@@ -22,7 +22,7 @@ import dev.braid.platform.Platform;
 import dev.braid.replica.ReplicaHost;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.StreamName;
-import dev.braid.replica.talk.Message;
+import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -218,7 +218,7 @@ final class Rig {
     /** Calls a stand-in and asks it for the present window, whatever the replicas are doing. */
     void callStandIn(String node, String standIn, Partition partition) {
         var called = new NodeId(standIn);
-        byte[] call = new Message.StandIn(partition).encode();
+        byte[] call = new ReplicaMessage.StandIn(partition).encode();
         on(node).overlay().send(called, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, call);
         subscribe(node, partition, List.of(called), now(), _ -> {});
     }

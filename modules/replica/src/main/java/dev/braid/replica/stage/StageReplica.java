@@ -14,8 +14,20 @@ import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.output.Frame;
+import dev.braid.replica.output.Outlets;
+import dev.braid.replica.protocol.ReplicaMessage;
+import dev.braid.replica.recovery.Backfill;
+import dev.braid.replica.recovery.RecoveryController;
+import dev.braid.replica.recovery.SnapshotServer;
+import dev.braid.replica.recovery.TwinStatus;
+import dev.braid.replica.run.Assignment;
+import dev.braid.replica.run.MovingAverage;
+import dev.braid.replica.run.Pace;
+import dev.braid.replica.run.RestartPoints;
+import dev.braid.replica.run.StageContext;
+import dev.braid.replica.run.StageRun;
 import dev.braid.replica.store.WindowStore;
-import dev.braid.replica.talk.Message;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.List;
@@ -51,12 +63,12 @@ public final class StageReplica {
     private final Loop loop;
     private final Consumer<String> failed;
     private final WindowStore spool;
-    private final Origins origins;
-    private final Front front;
-    private final Backlist backlist;
-    private final SnapshotShelf shelf;
+    private final RestartPoints restartPoints;
+    private final RecoveryController recovery;
+    private final Backfill backfill;
+    private final SnapshotServer snapshotServer;
     private final TreeMap<Long, Digest> digests = new TreeMap<>();
-    private final Average outputBytes = new Average();
+    private final MovingAverage outputBytes = new MovingAverage();
     private final long startNanos;
     private Loop.@Nullable Timer timer;
     private @Nullable StandIn standIn;
@@ -69,22 +81,22 @@ public final class StageReplica {
     private boolean closed;
 
     public StageReplica(
-            Surroundings around, Dataflow dataflow, Partition partition, QueryCode code, Consumer<Failure> givenUp) {
+            StageContext context, Dataflow dataflow, Partition partition, QueryCode code, Consumer<Failure> givenUp) {
         failed = reason -> givenUp.accept(Failure.broken(reason));
-        loop = around.loop();
+        loop = context.loop();
         producedMillis = loop.wallMillis();
-        assignment = new Assignment(around, dataflow, partition, code, this::wanted, givenUp);
+        assignment = new Assignment(context, dataflow, partition, code, this::wanted, givenUp);
         String directory = directory(assignment.query(), partition);
         var outcomes = new Outcomes();
-        spool = new WindowStore(around.platform(), directory);
+        spool = new WindowStore(context.platform(), directory);
         producedBefore = spool.end();
-        origins = new Origins(assignment, directory, spool, failed);
-        front = new Front(assignment, origins, spool, outcomes);
-        backlist = new Backlist(assignment, origins, spool, front, outcomes);
-        shelf = new SnapshotShelf(assignment);
+        restartPoints = new RestartPoints(assignment, directory, spool, failed);
+        recovery = new RecoveryController(assignment, restartPoints, spool, outcomes);
+        backfill = new Backfill(assignment, restartPoints, spool, recovery, outcomes);
+        snapshotServer = new SnapshotServer(assignment);
         startNanos = hopeNanos = reviewedNanos = loop.nanos();
         reviewIn(0);
-        front.startIfNew();
+        recovery.startIfNew();
     }
 
     public static String directory(Query query, Partition partition) {
@@ -98,13 +110,13 @@ public final class StageReplica {
 
     public void update(Dataflow dataflow) {
         assignment.update(dataflow);
-        for (Run run : new Run[] {front.live(), backlist.rebuild()}) if (run != null) run.connect();
+        for (StageRun run : new StageRun[] {recovery.live(), backfill.rebuild()}) if (run != null) run.connect();
     }
 
     /** Makes it a replica that consumers have called and the catalog doesn't know of, or an ordinary one again. */
     public void standsIn(boolean standsIn) {
         standIn = standsIn ? new StandIn(loop) : null;
-        if (front.live() instanceof Run live) live.holdBack(standsIn);
+        if (recovery.live() instanceof StageRun live) live.holdBack(standsIn);
     }
 
     /** Whether it stands in, and some consumer still calls for that. */
@@ -117,46 +129,47 @@ public final class StageReplica {
         if (timer == null) review();
     }
 
-    public void receive(NodeId from, Message message) {
+    public void receive(NodeId from, ReplicaMessage message) {
         switch (message) {
-            case Message.Ask ask ->
+            case ReplicaMessage.Ask ask ->
                 assignment
-                        .around
+                        .context
                         .messenger()
                         .send(
                                 from,
                                 ask.replyOn(),
                                 Messenger.Priority.CONTROL,
                                 status(from, ask.window()).encode());
-            case Message.Status _ -> reviewIn(0);
-            case Message.Dispute dispute -> failed.accept(dispute.reason());
-            case Message.StandIn _ -> {
+            case ReplicaMessage.Status _ -> reviewIn(0);
+            case ReplicaMessage.Dispute dispute -> failed.accept(dispute.reason());
+            case ReplicaMessage.StandIn _ -> {
                 if (standIn != null) standIn.renew();
             }
-            case Message.AskPiece ask -> {
-                Run live = front.live();
-                if (live != null) shelf.serve(from, ask, live);
+            case ReplicaMessage.AskPiece ask -> {
+                StageRun live = recovery.live();
+                if (live != null) snapshotServer.serve(from, ask, live);
             }
-            case Message.Piece piece -> front.receive(from, piece);
+            case ReplicaMessage.Piece piece -> recovery.receive(from, piece);
         }
     }
 
     public Replicas.Report report() {
-        Run live = front.live();
+        StageRun live = recovery.live();
         long next = live == null ? 0 : live.next();
-        long needsFrom = assignment.unbounded() ? origins.startFor(Long.MAX_VALUE / 2) : assignment.replayStart(next);
-        if (hasLostState()) needsFrom = assignment.around.liveEdge();
+        long needsFrom =
+                assignment.unbounded() ? restartPoints.startFor(Long.MAX_VALUE / 2) : assignment.replayStart(next);
+        if (hasLostState()) needsFrom = assignment.context.liveEdge();
         // A replica that only ever jumps ahead must not look on time, and a frame under way can't be called back.
         long given = Math.max(producedBefore, live != null && live.finishing() ? next + 1 : 0);
         return new Replicas.Report(
                 assignment.partition,
                 given > 0 ? given : next,
-                live != null && live.right() && (level || (front.onTime() && isProven(live))),
+                live != null && live.right() && (level || (recovery.onTime() && isProven(live))),
                 new TreeMap<>(digests),
                 assignment.worker.nanosPerWindow(),
                 assignment.inputBytes.mean(),
                 outputBytes.mean(),
-                assignment.stateBytes,
+                assignment.stateBytes(),
                 needsFrom,
                 null);
     }
@@ -174,28 +187,30 @@ public final class StageReplica {
     public void close() {
         closed = true;
         if (timer != null) timer.cancel();
-        front.drop();
-        backlist.drop();
+        recovery.drop();
+        backfill.drop();
         assignment.worker.stop();
         assignment.outlets.close();
         spool.close();
     }
 
     private boolean hasLostState() {
-        return assignment.unbounded() && front.live() == null && !origins.reaches(assignment.around.liveEdge());
+        return assignment.unbounded()
+                && recovery.live() == null
+                && !restartPoints.reaches(assignment.context.liveEdge());
     }
 
     /** Consumers take up to two windows to notice that a replica has restarted, and until then its twin is alone. */
-    private boolean isProven(Run live) {
-        boolean idle = live.next() > assignment.around.liveEdge() || live.next() >= assignment.limit();
+    private boolean isProven(StageRun live) {
+        boolean idle = live.next() > assignment.context.liveEdge() || live.next() >= assignment.limit();
         return idle
                 || (live.settled() && digests.size() >= PROVING_WINDOWS && loop.nanos() - startNanos >= PROVING_NANOS);
     }
 
     private void wanted(long window) {
-        Run live = front.live();
+        StageRun live = recovery.live();
         if (live != null && live.right() && window >= Math.max(live.next(), producedBefore)) return;
-        if (spool.has(window)) loop.defer(backlist::serveSpooled);
+        if (spool.has(window)) loop.defer(backfill::serveSpooled);
         else if (timer == null) reviewIn(TROUBLED_REVIEW_NANOS);
     }
 
@@ -208,15 +223,15 @@ public final class StageReplica {
         timer = null;
         boolean woken = loop.nanos() - reviewedNanos > PAUSE_NANOS;
         reviewedNanos = loop.nanos();
-        if (woken) front.woken();
-        boolean onTime = front.onTime();
-        boolean calm = onTime && backlist.idle() && !isOnCall();
+        if (woken) recovery.woken();
+        boolean onTime = recovery.onTime();
+        boolean calm = onTime && backfill.idle() && !isOnCall();
         if (calm) level = false;
         else recover(onTime);
         if (closed) return;
-        Run live = front.live();
+        StageRun live = recovery.live();
         if (live != null) {
-            if (onTime) live.pace(Pace.STEADY);
+            if (onTime) live.pace(Pace.LIVE);
             live.upkeep();
             if (!woken) live.seekStandIns();
             trimSpool(live.next());
@@ -224,16 +239,16 @@ public final class StageReplica {
                     || loop.wallMillis() < Windows.endMillis(live.next()) + EXPECTED_MILLIS;
         }
         spool.flush();
-        shelf.tidy();
+        snapshotServer.tidy();
         if (!calm) reviewIn(isOnCall() ? StandIn.REVIEW_NANOS : TROUBLED_REVIEW_NANOS);
     }
 
     private void recover(boolean onTime) {
-        Twins twins = Twins.ask(assignment, backlist.firstOwed());
+        TwinStatus twins = TwinStatus.ask(assignment, backfill.firstOwed());
         if (standIn != null) {
             standIn.observe(twins);
             if (!standIn.mayPrepare()) {
-                front.drop();
+                recovery.drop();
                 return;
             }
             twins = twins.withoutTheSilent();
@@ -244,14 +259,14 @@ public final class StageReplica {
                     "no replica of " + assignment + " has its tables, and the input has expired"));
             return;
         }
-        if (!onTime) front.steer(twins);
-        Run live = front.live();
+        if (!onTime) recovery.steer(twins);
+        StageRun live = recovery.live();
         // The first few windows cost little, and open the paths to every producer while the twins may yet answer.
         if (live != null) live.holdBack(isOnCall());
         if (isOnCall()) return;
-        backlist.review(twins);
-        backlist.serveSpooled();
-        live = front.live();
+        backfill.review(twins);
+        backfill.serveSpooled();
+        live = recovery.live();
         level = live != null && live.stalled() && twins.settled() && twins.servingNext() <= live.next();
     }
 
@@ -269,21 +284,21 @@ public final class StageReplica {
         spool.dropBefore(keepFrom);
     }
 
-    private Message.Status status(NodeId asker, long window) {
-        Run live = front.live();
+    private ReplicaMessage.Status status(NodeId asker, long window) {
+        StageRun live = recovery.live();
         boolean right = live != null && live.right();
-        Run responsible = live != null && window < live.gives() ? backlist.rebuild() : live;
+        StageRun responsible = live != null && window < live.gives() ? backfill.rebuild() : live;
         boolean moving =
-                live != null && right && live.next() < assignment.limit() && (front.onTime() || !live.stalled());
-        return new Message.Status(
+                live != null && right && live.next() < assignment.limit() && (recovery.onTime() || !live.stalled());
+        return new ReplicaMessage.Status(
                 assignment.partition,
                 live != null && right ? live.next() : 0,
                 spool.has(window),
-                moving ? shelf.costInWindows(asker) : Message.Status.NO_SNAPSHOT,
+                moving ? snapshotServer.costInWindows(asker) : ReplicaMessage.Status.NO_SNAPSHOT,
                 responsible == null || window == Outlets.NONE ? List.of() : responsible.holdUps());
     }
 
-    private final class Outcomes implements Run.Listener {
+    private final class Outcomes implements StageRun.Listener {
         @Override
         public void produced(Frame frame, Digest digest) {
             assignment.outlets.publish(frame);
@@ -293,23 +308,23 @@ public final class StageReplica {
             producedBefore = Math.max(producedBefore, frame.window() + 1);
             digests.put(frame.window(), digest);
             if (digests.size() > REPORTED_DIGESTS) digests.pollFirstEntry();
-            Run live = front.live();
-            if (live != null) origins.checkpointIfDue(live);
+            StageRun live = recovery.live();
+            if (live != null) restartPoints.checkpointIfDue(live);
         }
 
         @Override
-        public void gone(Run run, long window) {
-            origins.inputGone(window);
-            if (run.equals(front.live())) front.drop();
-            else backlist.drop();
+        public void gone(StageRun run, long window) {
+            restartPoints.inputGone(window);
+            if (run.equals(recovery.live())) recovery.drop();
+            else backfill.drop();
         }
 
         @Override
         public void disputed(String reason) {
             Query query = assignment.query();
             for (Replica last : assignment.dataflow().replicas(query.id(), query.finalStage(), ""))
-                assignment.around.send(
-                        last.node(), Messenger.Priority.CONTROL, new Message.Dispute(last.partition(), reason));
+                assignment.context.send(
+                        last.node(), Messenger.Priority.CONTROL, new ReplicaMessage.Dispute(last.partition(), reason));
             failed.accept(reason);
         }
     }

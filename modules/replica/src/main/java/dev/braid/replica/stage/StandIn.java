@@ -1,6 +1,7 @@
 package dev.braid.replica.stage;
 
 import dev.braid.platform.Loop;
+import dev.braid.replica.recovery.TwinStatus;
 
 /** The terms of a replica that consumers have called, because those in the catalog are silent. */
 final class StandIn {
@@ -44,7 +45,7 @@ final class StandIn {
     }
 
     /** It takes no consumer's word, since that one may be the one that is cut off. */
-    void observe(Twins twins) {
+    void observe(TwinStatus twins) {
         long now = loop.nanos();
         if (!twins.answering().isEmpty() || now - askedNanos > STALL_NANOS) silentSinceNanos = now;
         askedNanos = now;

@@ -1,2 +1,2 @@
-/** Running a partition, and getting it back to the front. */
+/** One replica of a placed stage, from its start to its retirement. */
 package dev.braid.replica.stage;

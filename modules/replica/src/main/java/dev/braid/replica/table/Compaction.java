@@ -5,7 +5,7 @@ import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.Envelope;
-import dev.braid.replica.flow.Worker;
+import dev.braid.replica.resources.Worker;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;

@@ -15,7 +15,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.QueryCode;
-import dev.braid.replica.flow.WorkMeter;
+import dev.braid.replica.resources.WorkMeter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,0 +1,2 @@
+/** A partition's frames, and the streams that carry them. */
+package dev.braid.replica.output;

@@ -1,0 +1,139 @@
+package dev.braid.replica.protocol;
+
+import dev.braid.catalog.Partition;
+import dev.braid.cluster.NodeId;
+import dev.braid.overlay.Messenger;
+import dev.braid.platform.Loop;
+import dev.braid.replica.flow.Producer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Asks replicas how they are doing, for as long as somebody here keeps wanting to know. It has no timer of its own. */
+public final class StatusPoller {
+    private static final long ASK_EVERY_NANOS = 350_000_000;
+    private static final int JAM_STRETCH = 4;
+    private static final long ANSWER_NANOS = 300_000_000;
+    private static final long FRESH_NANOS = 1_500_000_000;
+
+    /** After such a break, as after a pause, silence since the last question proves nothing. */
+    private static final long LAPSE_NANOS = 2_500_000_000L;
+
+    private record Subject(NodeId node, Partition partition) {}
+
+    private static final class Exchange {
+        boolean unanswered;
+        long unansweredSinceNanos;
+        long askedNanos;
+        long answeredNanos;
+
+        ReplicaMessage.@Nullable Status answer;
+    }
+
+    private final Loop loop;
+    private final Messenger messenger;
+    private final Messenger.Channel replyOn;
+    private final Map<Subject, Exchange> exchanges = new HashMap<>();
+
+    public StatusPoller(Loop loop, Messenger messenger, Messenger.Channel replyOn) {
+        this.loop = loop;
+        this.messenger = messenger;
+        this.replyOn = replyOn;
+    }
+
+    /** Asks, unless it just did, and gives the last answer if that is fresh. */
+    public ReplicaMessage.@Nullable Status ask(NodeId node, Partition partition, long window) {
+        long now = loop.nanos();
+        var subject = new Subject(node, partition);
+        Exchange exchange = exchanges.get(subject);
+        boolean afresh = exchange == null || now - exchange.askedNanos > LAPSE_NANOS;
+        if (exchange == null || afresh) {
+            exchanges.values().removeIf(old -> now - old.askedNanos > LAPSE_NANOS);
+            exchange = new Exchange();
+            exchanges.put(subject, exchange);
+        }
+        if (afresh || now - exchange.askedNanos >= stretched(ASK_EVERY_NANOS, node)) {
+            exchange.askedNanos = now;
+            if (!exchange.unanswered) exchange.unansweredSinceNanos = now;
+            exchange.unanswered = true;
+            byte[] question = new ReplicaMessage.Ask(partition, window, replyOn).encode();
+            messenger.send(node, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, question);
+        }
+        return freshAnswer(exchange, node);
+    }
+
+    private ReplicaMessage.@Nullable Status freshAnswer(Exchange exchange, NodeId node) {
+        return loop.nanos() - exchange.answeredNanos < stretched(FRESH_NANOS, node) ? exchange.answer : null;
+    }
+
+    /** In a jam every consumer is late at once, and their questions would crowd out the frames that they wait for. */
+    private long stretched(long nanos, NodeId node) {
+        return messenger.jammed(node) ? JAM_STRETCH * nanos : nanos;
+    }
+
+    /** Whether a replica that was just asked has not had the time to answer yet. */
+    public boolean pending(NodeId node, Partition partition) {
+        Exchange exchange = exchanges.get(new Subject(node, partition));
+        return exchange != null
+                && freshAnswer(exchange, node) == null
+                && loop.nanos() - exchange.unansweredSinceNanos
+                        < stretched(ANSWER_NANOS + 2 * messenger.roundTripNanos(node), node);
+    }
+
+    /** True if this is the replica's first answer for a while, which somebody may be waiting for. */
+    public boolean receive(NodeId from, ReplicaMessage.Status status) {
+        Exchange exchange = exchanges.get(new Subject(from, status.partition()));
+        if (exchange == null) return false;
+        boolean first = freshAnswer(exchange, from) == null;
+        exchange.unanswered = false;
+        exchange.answer = status;
+        exchange.answeredNanos = loop.nanos();
+        return first;
+    }
+
+    /** Whether every replica of a producer has had the time to answer, and none has. */
+    public boolean allSilent(Producer producer, long window) {
+        boolean silent = true;
+        for (NodeId node : producer.replicas())
+            silent &= ask(node, producer.partition(), window) == null && !pending(node, producer.partition());
+        return silent;
+    }
+
+    /** Whether a sender has finished the window before this one. Its answer may be a second old. */
+    public boolean anyHasReached(Producer producer, long window) {
+        boolean reached = false;
+        for (NodeId node : producer.senders()) {
+            ReplicaMessage.Status status = ask(node, producer.partition(), window);
+            reached |= status != null && status.next() >= window - 1;
+        }
+        return reached;
+    }
+
+    public void callStandIn(NodeId node, Partition partition) {
+        byte[] call = new ReplicaMessage.StandIn(partition).encode();
+        messenger.send(node, Messenger.Channel.REPLICA, Messenger.Priority.CONTROL, call);
+    }
+
+    /** The sites that keep a producer's window from coming. Each call learns from one more stage upstream. */
+    public List<String> holdUps(Producer producer, long window) {
+        if (producer.ingests()) return producer.sites();
+        ReplicaMessage.Status best = null;
+        boolean pending = false;
+        for (NodeId node :
+                producer.senders().subList(0, Math.min(2, producer.senders().size()))) {
+            ReplicaMessage.Status status = ask(node, producer.partition(), window);
+            pending |= pending(node, producer.partition());
+            if (status != null && (best == null || nearerDone(status, best))) best = status;
+        }
+        if (best == null) return pending ? List.of() : producer.sites();
+        return best.holds() || best.waitingFor().isEmpty() ? producer.sites() : best.waitingFor();
+    }
+
+    private static boolean nearerDone(ReplicaMessage.Status one, ReplicaMessage.Status other) {
+        if (one.next() != other.next()) return one.next() > other.next();
+        return other.waitingFor().isEmpty()
+                || (!one.waitingFor().isEmpty()
+                        && one.waitingFor().size() < other.waitingFor().size());
+    }
+}

@@ -1,0 +1,2 @@
+/** What replicas ask and tell each other. */
+package dev.braid.replica.protocol;

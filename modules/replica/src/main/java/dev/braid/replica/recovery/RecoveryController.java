@@ -1,0 +1,196 @@
+package dev.braid.replica.recovery;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
+import dev.braid.replica.flow.Horizons;
+import dev.braid.replica.output.Outlets;
+import dev.braid.replica.protocol.ReplicaMessage;
+import dev.braid.replica.run.Assignment;
+import dev.braid.replica.run.Pace;
+import dev.braid.replica.run.RestartPoints;
+import dev.braid.replica.run.Snapshot;
+import dev.braid.replica.run.StageRun;
+import dev.braid.replica.store.WindowStore;
+import dev.braid.wire.Windows;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a replica's live run where it is of use. Unmet wants say what consumers still need, and twins say where the
+ * others are. A run that is behind goes on, starts afresh further ahead or takes a twin's snapshot, whichever moves the
+ * fewest bytes.
+ */
+public final class RecoveryController {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoveryController.class);
+
+    private static final int SLACK_WINDOWS = CatchUpPolicy.SLACK_WINDOWS;
+
+    /** Wants this close to the highest belong to live consumers, since none looks further ahead than this. */
+    private static final int FRONT_WINDOWS = 200;
+
+    /** What fetching its tables afresh is taken to cost, in windows of input. */
+    private static final int SEED_WINDOWS = 120;
+
+    private static final long OVERDUE_MILLIS = 1200;
+    private static final long SNAPSHOT_BAR_NANOS = 15_000_000_000L;
+
+    private final Assignment assignment;
+    private final Loop loop;
+    private final Outlets outlets;
+    private final RestartPoints restartPoints;
+    private final WindowStore spool;
+    private final StageRun.Listener listener;
+    private final CatchUpPolicy policy;
+    private final Headway headway = new Headway();
+    private final Metrics.Counter replays;
+    private final Metrics.Counter snapshots;
+    private @Nullable StageRun live;
+    private @Nullable SnapshotFetch fetch;
+    private long snapshotsFromNanos;
+    private long reached;
+
+    public RecoveryController(
+            Assignment assignment, RestartPoints restartPoints, WindowStore spool, StageRun.Listener listener) {
+        this.assignment = assignment;
+        this.restartPoints = restartPoints;
+        this.spool = spool;
+        this.listener = listener;
+        loop = assignment.context.loop();
+        outlets = assignment.outlets;
+        policy = new CatchUpPolicy(assignment.context);
+        snapshotsFromNanos = loop.nanos();
+        Metrics metrics = assignment.context.platform().metrics();
+        String help = "Times that a replica started or jumped ahead";
+        replays = metrics.counter("braid_replica_starts_total", help, "from", "replay");
+        snapshots = metrics.counter("braid_replica_starts_total", help, "from", "snapshot");
+    }
+
+    /** Null before the first start and while a snapshot is being fetched. */
+    @Nullable
+    public StageRun live() {
+        return live;
+    }
+
+    /** Whether its output is right, and neither the clock nor a consumer says that it should be further. */
+    public boolean onTime() {
+        return live != null
+                && live.right()
+                && (live.next() >= assignment.limit() || !(behind(live) || headway.eases()));
+    }
+
+    /** A query that is only just beginning has no history to ask anybody about. */
+    public void startIfNew() {
+        long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
+        if (assignment.context.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0) replayTo(first, Pace.LIVE);
+    }
+
+    public void woken() {
+        policy.woken();
+    }
+
+    /** Called often while the replica is not on time. */
+    public void steer(TwinStatus twins) {
+        headway.observe(lag(twins), loop.nanos());
+        if (fetch != null) {
+            if (twins.answering().contains(fetch.donor) ? fetch.persist() : !twins.settled()) return;
+            endFetch();
+        }
+        long wanted = frontWant(live == null ? 0 : live.gives());
+        policy.observe(wanted, outlets.needed(wanted));
+        StageRun before = live;
+        if (before == null) {
+            long target = twins.next() > 0 ? twins.next() : wanted;
+            if (target == Outlets.NONE) target = Math.max(reached, spool.end());
+            if (target > 0 && policy.decided(twins))
+                moveTo(Math.max(target, restartPoints.checkpointWindow()), Long.MAX_VALUE, twins);
+            return;
+        }
+        long target = wanted == Outlets.NONE ? twins.next() : wanted;
+        // A replay that starts slowly would be begun again and again for a gain of a few windows.
+        long slack = SLACK_WINDOWS + (before.right() ? 0 : before.gives() - restartPoints.startFor(before.gives()));
+        if (policy.decided(twins)) moveTo(target, target - before.next() - slack, twins);
+        if (before.equals(live))
+            before.pace(headway.adjust(policy.pace(before.next(), before.gives(), twins, headway.eases())));
+    }
+
+    /** Moves a run that is still building its history back, if live consumers turn out to need an earlier window. */
+    boolean backTo(long window, TwinStatus twins) {
+        if (live == null || live.right() || frontWant(window) != window) return false;
+        if (assignment.unbounded() || !restartPoints.reaches(window)) return false;
+        replayTo(window, policy.pace(restartPoints.startFor(window), window, twins, false));
+        return true;
+    }
+
+    public void receive(NodeId from, ReplicaMessage.Piece piece) {
+        Snapshot snapshot = fetch == null ? null : fetch.receive(from, piece);
+        if (snapshot == null) return;
+        endFetch();
+        snapshots.add(1);
+        LOG.info("{} goes on from its twin's snapshot of window {}", assignment, snapshot.window());
+        live = new StageRun(
+                assignment, snapshot, snapshot.window(), headway.adjust(Pace.BACKGROUND_CATCH_UP), listener);
+    }
+
+    /** Ends the live run. The next call of {@link #steer} starts another. */
+    public void drop() {
+        if (live == null) return;
+        reached = live.gives();
+        live.close();
+        live = null;
+    }
+
+    /** A slow fetch ends behind the front. Another at once would end there too, for ever. */
+    private void endFetch() {
+        if (fetch != null && fetch.hurried()) headway.starve();
+        fetch = null;
+        snapshotsFromNanos = loop.nanos() + SNAPSHOT_BAR_NANOS;
+    }
+
+    /** By how many windows a twin that is near the present leads. */
+    private long lag(TwinStatus twins) {
+        boolean present = twins.servingNext() > assignment.context.liveEdge() - 2 * SLACK_WINDOWS;
+        return live != null && present ? twins.servingNext() - live.next() : 0;
+    }
+
+    private boolean behind(StageRun run) {
+        long wanted = outlets.firstWanted(run.next());
+        return loop.wallMillis() > Windows.endMillis(run.next()) + OVERDUE_MILLIS
+                || (wanted != Outlets.NONE && wanted >= run.next() + SLACK_WINDOWS && run.stalled());
+    }
+
+    /** The lowest window from {@code from} on that a live consumer waits for. */
+    private long frontWant(long from) {
+        return outlets.firstWanted(Math.max(from, outlets.lastWanted() - FRONT_WINDOWS));
+    }
+
+    /** Takes the cheaper way to the target, if that costs no more than {@code budget} windows of input. */
+    private void moveTo(long wish, long budget, TwinStatus twins) {
+        long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
+        long target = restartPoints.firstReachable(Math.max(first, Math.min(wish, assignment.limit())));
+        if (live != null && target <= live.next()) return;
+        long replayCost = restartPoints.reaches(target)
+                ? target - restartPoints.startFor(target) + (assignment.tables.isEmpty() ? 0 : SEED_WINDOWS)
+                : Long.MAX_VALUE;
+        TwinStatus.Donor donor = loop.nanos() - snapshotsFromNanos >= 0 ? twins.donor() : null;
+        // Waiting for the twin's next window and then fetching takes about as long as replaying a few.
+        long snapshotCost =
+                donor == null ? Long.MAX_VALUE : SLACK_WINDOWS + donor.cost() + Math.max(0, target - donor.next());
+        if (donor != null && snapshotCost < replayCost && snapshotCost <= budget) {
+            drop();
+            LOG.info("{} fetches a snapshot from {}", assignment, donor.node());
+            fetch = new SnapshotFetch(assignment, donor.node());
+        } else if (replayCost != Long.MAX_VALUE && replayCost <= budget && (live == null || !live.seeding())) {
+            if (live != null) headway.jump();
+            replayTo(target, headway.adjust(policy.pace(restartPoints.startFor(target), target, twins, false)));
+        }
+    }
+
+    private void replayTo(long target, Pace pace) {
+        drop();
+        replays.add(1);
+        live = StageRun.toward(target, assignment, restartPoints, pace, listener);
+        LOG.info("{} starts at window {}, with {} windows to replay first", assignment, target, target - live.next());
+    }
+}

@@ -1,0 +1,86 @@
+package dev.braid.replica.resources;
+
+import dev.braid.platform.Loop;
+import dev.braid.replica.flow.QueryCode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Chooses which queries a node pauses for want of CPU. The scheduler already lets protected work go first, but the rest still
+ * costs the loop, the collector and any other node on the machine. Every node goes by the same order, so they mostly agree.
+ */
+public final class LoadShedder {
+    private static final double OVERLOAD = 0.9;
+    private static final double ROOMY_LOAD = 0.75;
+
+    /** A few hops that each take this long use up the deadline. */
+    private static final long SLOW_NANOS = 400_000_000;
+
+    /** Pausing less work than this each second would help nobody. */
+    private static final long LEAST_WORK_NANOS = 50_000_000;
+
+    /** One slow second may be the collector's doing, or a pause. */
+    private static final int SLOW_SECONDS = 2;
+
+    private static final int CALM_SECONDS = 5;
+
+    /** Other programs may keep the machine busy without being in the way, so after this long the load is not asked. */
+    private static final int LONG_CALM_SECONDS = 30;
+
+    private final Loop loop;
+    private final List<QueryCode> paused = new ArrayList<>();
+    private int slowSeconds;
+    private int calmSeconds;
+    private int stride = 1;
+
+    public LoadShedder(Loop loop) {
+        this.loop = loop;
+    }
+
+    public List<QueryCode> paused() {
+        return paused;
+    }
+
+    /** Call when the catalog changes. */
+    public void forgetAllBut(Collection<QueryCode> running) {
+        paused.removeIf(code -> code.isProtected() || !running.contains(code));
+    }
+
+    /** Call once a second. True if {@link #paused} has changed. */
+    public boolean review(WorkMeter.Sample sample, long ingestLagNanos, Collection<QueryCode> running) {
+        long slowestNanos = Math.max(sample.slowestNanos(), ingestLagNanos);
+        boolean overloaded = loop.load() >= OVERLOAD && slowestNanos > SLOW_NANOS;
+        slowSeconds = overloaded ? slowSeconds + 1 : 0;
+        calmSeconds = slowestNanos > SLOW_NANOS / 2 && loop.load() >= ROOMY_LOAD ? 0 : calmSeconds + 1;
+        if (slowSeconds >= SLOW_SECONDS) return pauseHalf(sample, running);
+        if (paused.isEmpty() || calmSeconds < (loop.load() < ROOMY_LOAD ? CALM_SECONDS : LONG_CALM_SECONDS))
+            return false;
+        paused.sort(QueryCode.LEAST_IMPORTANT_FIRST);
+        for (int left = stride; left > 0 && !paused.isEmpty(); left--) paused.removeLast();
+        stride = loop.load() < ROOMY_LOAD && !paused.isEmpty() ? 2 * stride : 1;
+        calmSeconds = 0;
+        return true;
+    }
+
+    /** Pauses the least important queries that did half of the work which is not protected. Those that got no turn go too. */
+    private boolean pauseHalf(WorkMeter.Sample sample, Collection<QueryCode> running) {
+        List<QueryCode> candidates = running.stream()
+                .filter(code -> !code.isProtected() && !paused.contains(code))
+                .sorted(QueryCode.LEAST_IMPORTANT_FIRST)
+                .toList();
+        long total = candidates.stream().mapToLong(code -> nanos(sample, code)).sum();
+        if (total < LEAST_WORK_NANOS) return false;
+        long freed = 0;
+        for (int i = 0; freed < total / 2; i++) {
+            paused.add(candidates.get(i));
+            freed += nanos(sample, candidates.get(i));
+        }
+        stride = 1;
+        return true;
+    }
+
+    private static long nanos(WorkMeter.Sample sample, QueryCode code) {
+        return sample.nanosByQuery().getOrDefault(code.query().id(), 0L);
+    }
+}

@@ -1,0 +1,189 @@
+package dev.braid.replica.resources;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Priority;
+import dev.braid.platform.Loop;
+import dev.braid.replica.flow.QueryCode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a node's heap among the runners of all its queries, and pauses partitions, the least important first, when they
+ * hold too much. Runners report from worker threads as they grow, so one window's work can't jump far past the limit.
+ */
+public final class MemoryBudget {
+    /** The rest is for ingest, waiting input, snapshots, the collector, and the copies that a growing table needs. */
+    private static final int HEAP_SHARE = 2;
+
+    /** Changes smaller than this are not worth the lock. */
+    private static final long STEP_BYTES = 64 << 10;
+
+    /** Ends work whose outcome nobody wants, since its memory is no longer counted. */
+    static final class Abandoned extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    /** Is called on the loop, and must close the partition's accounts. */
+    public interface Evictor {
+        void evict(Partition partition, long heldBytes, String reason);
+    }
+
+    private final Loop loop;
+    private final long limitBytes;
+    private final Evictor evictor;
+    private final List<Account> accounts = new ArrayList<>();
+    private final List<Runnable> dueEvictions = new ArrayList<>();
+    private long heldBytes;
+
+    public MemoryBudget(Loop loop, long heapBytes, Evictor evictor) {
+        this.loop = loop;
+        this.evictor = evictor;
+        limitBytes = heapBytes / HEAP_SHARE;
+    }
+
+    public synchronized Account open(Partition partition, QueryCode code) {
+        var account = new Account(partition, code);
+        accounts.add(account);
+        return account;
+    }
+
+    public synchronized long heldBytes() {
+        return heldBytes;
+    }
+
+    public long limitBytes() {
+        return limitBytes;
+    }
+
+    public synchronized long heldBy(Partition partition) {
+        return accounts.stream()
+                .filter(account -> account.partition.equals(partition))
+                .mapToLong(account -> account.bytes)
+                .sum();
+    }
+
+    /** The query that holds most among those that are not protected, if that is a good part of the room. */
+    public synchronized @Nullable QueryCode largestUnprotected() {
+        List<Account> unprotected =
+                accounts.stream().filter(account -> !account.code.isProtected()).toList();
+        Map<QueryCode, Long> held = byQuery(unprotected);
+        return unprotected.stream()
+                .map(account -> account.code)
+                .filter(code -> held.getOrDefault(code, 0L) > limitBytes / 4)
+                .max(Comparator.comparingLong(code -> held.getOrDefault(code, 0L)))
+                .orElse(null);
+    }
+
+    /** Call on the loop after a runner's work, however that ended. It may have condemned partitions that are idle. */
+    public synchronized void enforce() {
+        if (dueEvictions.isEmpty()) return;
+        dueEvictions.forEach(loop::defer);
+        dueEvictions.clear();
+    }
+
+    private synchronized void charge(Account account, long bytes) {
+        if (account.ended) return;
+        heldBytes += bytes - account.bytes;
+        account.bytes = bytes;
+        while (heldBytes > limitBytes) evict(victim());
+    }
+
+    private synchronized void close(Account account) {
+        if (accounts.remove(account)) heldBytes -= account.bytes;
+        account.ended = true;
+    }
+
+    private Account victim() {
+        List<Account> holders =
+                accounts.stream().filter(account -> account.bytes > 0).toList();
+        Priority lowest = Collections.min(holders, Comparator.comparing(Account::priority))
+                .priority();
+        List<Account> candidates = holders.stream()
+                .filter(account -> account.priority().compareTo(lowest) <= 0)
+                .toList();
+        if (lowest == Priority.PROTECTED) return furthestAhead(candidates);
+        QueryCode culprit = culprit(candidates);
+        return Collections.max(
+                candidates.stream()
+                        .filter(account -> account.code.equals(culprit))
+                        .toList(),
+                Comparator.comparingLong(account -> account.bytes));
+    }
+
+    /** A query with over half of the room, or else the newest that is not tiny beside the largest of its priority. */
+    private QueryCode culprit(List<Account> candidates) {
+        Map<QueryCode, Long> held = byQuery(candidates);
+        long most = Collections.max(held.values());
+        long least = most > limitBytes / 2 ? most : most / 4;
+        return Collections.min(
+                held.keySet().stream()
+                        .filter(code -> held.getOrDefault(code, 0L) >= least)
+                        .toList(),
+                QueryCode.LEAST_IMPORTANT_FIRST);
+    }
+
+    /** Large protected partitions that don't fit together take turns. The one that is furthest behind always gets on. */
+    private static Account furthestAhead(List<Account> candidates) {
+        long most =
+                candidates.stream().mapToLong(account -> account.bytes).max().orElseThrow();
+        return Collections.max(
+                candidates.reversed().stream()
+                        .filter(account -> account.bytes >= most / 4)
+                        .toList(),
+                Comparator.comparingLong(account -> account.window));
+    }
+
+    private static Map<QueryCode, Long> byQuery(List<Account> some) {
+        var held = new HashMap<QueryCode, Long>();
+        for (Account account : some) held.merge(account.code, account.bytes, Long::sum);
+        return held;
+    }
+
+    private void evict(Account chosen) {
+        long bytes = heldBy(chosen.partition);
+        String reason = "one of its stages needs over " + (bytes >> 20) + " MiB, and the node has " + (limitBytes >> 20)
+                + " MiB for all its queries";
+        for (Account account : List.copyOf(accounts)) if (account.partition.equals(chosen.partition)) close(account);
+        dueEvictions.add(() -> evictor.evict(chosen.partition, bytes, reason));
+    }
+
+    /** One runner's meter, which also lets more urgent work go first. It throws once the runner's partition must pause. */
+    public final class Account implements LongConsumer {
+        private final Partition partition;
+        private final QueryCode code;
+        private volatile long window;
+        private volatile long bytes;
+        private volatile boolean ended;
+
+        private Account(Partition partition, QueryCode code) {
+            this.partition = partition;
+            this.code = code;
+        }
+
+        /** Notes the first window that the runner is still going to give. */
+        public void reached(long next) {
+            window = next;
+        }
+
+        @Override
+        public void accept(long nowHeld) {
+            if (Math.abs(nowHeld - bytes) >= STEP_BYTES) charge(this, nowHeld);
+            if (ended) throw new Abandoned();
+            loop.yieldCpu();
+        }
+
+        public void close() {
+            MemoryBudget.this.close(this);
+        }
+
+        private Priority priority() {
+            return code.query().priority();
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package dev.braid.replica.resources;
+
+import dev.braid.operators.QueryLimitException;
+import dev.braid.operators.TooBigException;
+import dev.braid.operators.vector.Limits;
+import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
+import dev.braid.replica.flow.QueryCode;
+import dev.braid.wire.Windows;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs one partition's work off the loop, at its query's priority, and keeps a failure of that work from harming the node. */
+public final class Worker {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+
+    /** Further behind than this, a query that isn't protected catches up in the background. */
+    private static final int LIVE_WINDOWS = 10;
+
+    /** The same goes for a stage that takes this long for a window, or has yet to show that it doesn't. */
+    private static final long CHEAP_NANOS = 50_000_000;
+
+    private record Outcome<T>(@Nullable T value, @Nullable Throwable error, long nanos) {}
+
+    private final WorkMeter meter;
+    private final Loop loop;
+    private final QueryCode code;
+    private final Consumer<Failure> failed;
+    private long windowNanos;
+    private long meanNanos;
+    private boolean measured;
+    private volatile boolean stopped;
+
+    public Worker(WorkMeter meter, QueryCode code, Consumer<Failure> failed) {
+        this.meter = meter;
+        this.code = code;
+        this.failed = failed;
+        loop = meter.loop;
+    }
+
+    /** Whether work on a window may count as live, if somebody waits for it. */
+    public boolean mayBeLive(long window) {
+        return code.isProtected() || window >= Windows.of(loop.wallMillis()) - LIVE_WINDOWS;
+    }
+
+    /** Work that isn't {@code awaited} gets only what the machine has left. */
+    public <T> void run(boolean awaited, Supplier<T> work, Consumer<T> done) {
+        boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
+        Loop.Priority priority = code.isProtected() ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
+        long askedNanos = loop.nanos();
+        loop.offload(live ? priority : Loop.Priority.BACKGROUND, () -> attempt(work), outcome -> {
+            if (awaited && !stopped)
+                meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
+            meter.afterWork.run();
+            conclude(outcome, done);
+        });
+    }
+
+    public boolean isStopped() {
+        return stopped;
+    }
+
+    /** Runs work that is too small to be worth a hand-off on the loop itself. */
+    public <T> void runHere(Supplier<T> work, Consumer<T> done) {
+        conclude(attempt(work), done);
+    }
+
+    /** Charges the work since the last call to one window. */
+    public void endWindow() {
+        meanNanos += (windowNanos - meanNanos) / (measured ? 4 : 1);
+        measured = true;
+        windowNanos = 0;
+    }
+
+    public long nanosPerWindow() {
+        return meanNanos;
+    }
+
+    /** Skips the work that is still waiting, and drops the outcome of whatever is under way. */
+    public void stop() {
+        stopped = true;
+    }
+
+    private <T> void conclude(Outcome<T> outcome, Consumer<T> done) {
+        if (stopped) return;
+        windowNanos += outcome.nanos();
+        Throwable error = outcome.error();
+        if (error == null) done.accept(Objects.requireNonNull(outcome.value()));
+        else if (!(error instanceof MemoryBudget.Abandoned)) failed.accept(failureOf(error));
+    }
+
+    // An operator's bug or appetite would strike every replica alike, so stopping the node would take all queries with
+    // it.
+    private <T> Outcome<T> attempt(Supplier<T> work) {
+        if (stopped) return new Outcome<>(null, null, 0);
+        long start = loop.nanos();
+        meter.underWay.put(Thread.currentThread(), code);
+        try {
+            T value = code.isProtected() ? Limits.lifted(work) : work.get();
+            return new Outcome<>(value, null, loop.nanos() - start);
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError error) {
+            return new Outcome<>(null, error, loop.nanos() - start);
+        } finally {
+            meter.underWay.remove(Thread.currentThread());
+        }
+    }
+
+    private static Failure failureOf(Throwable error) {
+        String message = String.valueOf(error.getMessage());
+        return switch (error) {
+            case TooBigException _ -> new Failure(Failure.Kind.OVER_LIMIT, message);
+            case QueryLimitException _ -> Failure.broken(message);
+            case OutOfMemoryError _ ->
+                new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
+            default -> {
+                LOG.error("An operator failed", error);
+                yield Failure.broken("an operator failed: " + error);
+            }
+        };
+    }
+}

@@ -1,0 +1,2 @@
+/** Sharing a node's memory and processors among queries. */
+package dev.braid.replica.resources;

@@ -1,0 +1,96 @@
+package dev.braid.replica.run;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Zones;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Stage;
+import dev.braid.replica.Failure;
+import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Horizons;
+import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.output.FrameCache;
+import dev.braid.replica.output.Outlets;
+import dev.braid.replica.resources.Worker;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A partition that this node was told to run: what the catalog says of it, and what its runs share. */
+public final class Assignment {
+    public final StageContext context;
+    public final Partition partition;
+    public final Stage stage;
+    final QueryCode code;
+    public final List<LatestTable> tables;
+    public final Worker worker;
+    public final Outlets outlets;
+    public final MovingAverage inputBytes = new MovingAverage();
+    long stateBytes;
+
+    private Dataflow dataflow;
+    private Query query;
+
+    public Assignment(
+            StageContext context,
+            Dataflow dataflow,
+            Partition partition,
+            QueryCode code,
+            LongConsumer wanted,
+            Consumer<Failure> failed) {
+        this.context = context;
+        this.dataflow = dataflow;
+        this.partition = partition;
+        this.code = code;
+        query = Objects.requireNonNull(dataflow.query(partition.query()));
+        stage = query.plan().stages().get(partition.stage());
+        tables = code.tables().stream()
+                .filter(table -> table.stage() == partition.stage())
+                .toList();
+        worker = new Worker(context.meter(), code, failed);
+        outlets = new Outlets(code, partition.stage(), worker, new FrameCache(context.frames(), 0), wanted);
+    }
+
+    public void update(Dataflow changed) {
+        dataflow = changed;
+        query = Objects.requireNonNull(changed.query(partition.query()));
+    }
+
+    public Dataflow dataflow() {
+        return dataflow;
+    }
+
+    public Query query() {
+        return query;
+    }
+
+    /** What its newest run held after its last step. */
+    public long stateBytes() {
+        return stateBytes;
+    }
+
+    @Override
+    public String toString() {
+        String slice = partition.slices() == 1 ? "" : " slice " + partition.slice() + "/" + partition.slices();
+        return (query.name() + " stage " + partition.stage() + " " + partition.zone()).strip() + slice;
+    }
+
+    /** The first window that it may not compute. */
+    public long limit() {
+        return Horizons.limit(query, partition.stage());
+    }
+
+    public boolean unbounded() {
+        return stage.historyWindows() == Stage.UNBOUNDED;
+    }
+
+    List<String> zonesFeeding(Stage.Edge edge) {
+        return Zones.feeding(dataflow.catalog().topology(), query, edge, partition.zone());
+    }
+
+    /** Where an empty runner must start in order to be right at a window. */
+    public long replayStart(long window) {
+        return Math.max(query.inputFromWindow(), window - stage.historyWindows());
+    }
+}

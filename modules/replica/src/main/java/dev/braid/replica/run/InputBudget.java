@@ -1,0 +1,32 @@
+package dev.braid.replica.run;
+
+/** Shares a node's room for waiting input among the runs that are behind. */
+public final class InputBudget {
+    static final int LIVE_WINDOWS = 5;
+    private static final int LEAST_WINDOWS = 2;
+    private static final int MOST_WINDOWS = 64;
+
+    /** What may pile up for as long as another input is missing, which can be hours. */
+    private static final long STALLED_BYTES = 4 << 20;
+
+    /** What may be under way while runs are taking it in. */
+    private static final long FLOWING_BYTES = 48 << 20;
+
+    /** What a run that nobody waits for may have under way. Its producers hold as much, until it has arrived. */
+    private static final long BACKGROUND_BYTES = 4 << 20;
+
+    private int wideRuns;
+
+    /** A run counts as steady before its first pace and after its last. */
+    void paceChanged(Pace from, Pace to) {
+        if (from.wide() != to.wide()) wideRuns += to.wide() ? 1 : -1;
+    }
+
+    /** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */
+    int lookAhead(Pace pace, long bytesPerWindow, boolean pilingUp) {
+        if (bytesPerWindow == 0) return LIVE_WINDOWS;
+        long bytes = (pace.wide() && pilingUp ? STALLED_BYTES : FLOWING_BYTES) / Math.max(2, wideRuns);
+        if (pace.background()) bytes = Math.min(bytes, BACKGROUND_BYTES);
+        return Math.clamp(bytes / bytesPerWindow, LEAST_WINDOWS, pace.wide() ? MOST_WINDOWS : LIVE_WINDOWS);
+    }
+}

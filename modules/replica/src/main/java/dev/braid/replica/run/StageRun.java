@@ -1,0 +1,369 @@
+package dev.braid.replica.run;
+
+import dev.braid.operators.plan.Stage;
+import dev.braid.platform.Loop;
+import dev.braid.replica.output.Frame;
+import dev.braid.replica.resources.MemoryBudget;
+import dev.braid.replica.table.TableFetch;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One pass of a partition over consecutive windows. It gives a frame only when it has every input and all history. */
+public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
+    /** Fewer bytes than this wait for the rest of their window, since a hand-off would cost more than it saves. */
+    private static final int FEED_BYTES = 4096;
+
+    private static final long WINDOW_NANOS = Windows.LENGTH_MILLIS * 1_000_000;
+    private static final long STALL_NANOS = 1_000_000_000;
+
+    /** Hears what a run comes to. */
+    public interface Listener {
+        void produced(Frame frame, Digest digest);
+
+        /** The input of this window is no longer kept anywhere. */
+        void gone(StageRun run, long window);
+
+        void disputed(String reason);
+    }
+
+    /** How far a hand-off takes the window, after any upkeep that is owed. */
+    private enum Goal {
+        UPKEEP,
+        FEED,
+        FINISH
+    }
+
+    private final Assignment assignment;
+    private final Loop loop;
+    private final Listener listener;
+    private final MemoryBudget.Account memory;
+    private final Computation computation;
+    private final long first;
+    private final long rightFrom;
+    private final TableSeeds seeds;
+    private final List<ZoneInput> inputs = new ArrayList<>();
+    private List<Consumer<Snapshot>> snapshotTakers = new ArrayList<>();
+    private Loop.@Nullable Timer timer;
+    private Pace pace = Pace.LIVE;
+    private long next;
+    private long end = Long.MAX_VALUE;
+    private long finishedNanos;
+    private long completeWindow;
+    private long completeNanos;
+    private long windowBytes;
+    private boolean advanceOwed;
+    private boolean settled;
+    private boolean busy;
+    private boolean finishing;
+    private boolean closed;
+
+    /** A run that is right from {@code target} at the latest. */
+    public static StageRun toward(
+            long target, Assignment assignment, RestartPoints restartPoints, Pace pace, Listener listener) {
+        Snapshot origin = restartPoints.originFor(target);
+        boolean whole =
+                origin.bytes() != null || origin.window() == assignment.query().inputFromWindow();
+        return new StageRun(assignment, origin, whole ? origin.window() : target, pace, listener);
+    }
+
+    /** Starts from {@code origin}. The windows before {@code rightFrom} only build history. */
+    public StageRun(Assignment assignment, Snapshot origin, long rightFrom, Pace pace, Listener listener) {
+        this.assignment = assignment;
+        this.rightFrom = rightFrom;
+
+        this.listener = listener;
+        loop = assignment.context.loop();
+        memory = assignment.context.memory().open(assignment.partition, assignment.code);
+        computation = new Computation(assignment.code, assignment.partition, origin, memory);
+        first = next = origin.window();
+        memory.reached(gives());
+        finishedNanos = loop.nanos();
+        List<Stage.Edge> edges = assignment.stage.inputs();
+        for (int i = 0; i < edges.size(); i++) {
+            Stage.Edge edge = edges.get(i);
+            for (String zone : assignment.zonesFeeding(edge)) {
+                long firstFrame = assignment.dataflow().firstFrame(assignment.query(), edge.from(), zone);
+                inputs.add(new ZoneInput(
+                        assignment.context.streams(), assignment.partition, i, edge, zone, firstFrame, next, this));
+            }
+        }
+        seeds = origin.bytes() == null ? new TableSeeds(assignment, first, this) : new TableSeeds(assignment);
+        pace(pace);
+        connect();
+        perform(Goal.UPKEEP);
+    }
+
+    /** The first window that it has not finished. */
+    public long next() {
+        return next;
+    }
+
+    /** The first window that it is still going to give. */
+    public long gives() {
+        return Math.max(next, rightFrom);
+    }
+
+    /** Whether the frame of {@link #next()} is being made. */
+    public boolean finishing() {
+        return finishing;
+    }
+
+    /** Whether it has finished a window at the pace of one that is on time. */
+    public boolean settled() {
+        return settled;
+    }
+
+    public boolean right() {
+        return next >= rightFrom && !seeding();
+    }
+
+    /** Whether it is still fetching its tables. */
+    public boolean seeding() {
+        return !seeds.isDone();
+    }
+
+    /** Whether it has not finished a window for a while. */
+    public boolean stalled() {
+        return loop.nanos() - finishedNanos > STALL_NANOS;
+    }
+
+    /** Follows the catalog. */
+    public void connect() {
+        for (ZoneInput input : inputs) {
+            input.connect(assignment
+                    .dataflow()
+                    .producers(assignment.query(), input.edge.from(), input.zone, assignment.partition.stage()));
+            allow(input, true);
+        }
+        seeds.connect();
+        loop.defer(this::pump);
+    }
+
+    public void pace(Pace changed) {
+        assignment.context.budget().paceChanged(pace, changed);
+        pace = changed;
+        seeds.urgent(!pace.background());
+        for (ZoneInput input : inputs) {
+            input.pace(pace);
+            allow(input, false);
+        }
+    }
+
+    /** Moves the last window into the history. That waits for a quiet time, since stages downstream may share the threads. */
+    public void upkeep() {
+        if (!busy && awaitsUpkeep()) perform(next < limit() ? Goal.FEED : Goal.UPKEEP);
+    }
+
+    /** Has other nodes stand in for producers whose replicas are all silent. */
+    public void seekStandIns() {
+        for (ZoneInput input : inputs) {
+            boolean late = input.window() == next && assignment.context.liveEdge() > next - input.edge.lagWindows();
+            input.reviewStandIns(assignment.context.poller(), late && next < limit());
+        }
+    }
+
+    /** Makes it wait before this window. */
+    public void stopBefore(long window) {
+        end = window;
+        pace(pace);
+        pump();
+    }
+
+    /** Makes it wait after the few windows that it asks for at first, or lets it go on. */
+    public void holdBack(boolean held) {
+        long window = held ? first + InputBudget.LIVE_WINDOWS : Long.MAX_VALUE;
+        if (window != end) stopBefore(window);
+    }
+
+    /** Calls back at the next boundary between windows, if the run gets there. */
+    public void snapshot(Consumer<Snapshot> taker) {
+        snapshotTakers.add(taker);
+    }
+
+    public List<String> holdUps() {
+        var sites = new TreeSet<String>();
+        for (ZoneInput input : inputs) if (input.window() == next) input.addHoldUps(assignment.context.poller(), sites);
+        seeds.addHoldUps(sites);
+        return List.copyOf(sites);
+    }
+
+    public void close() {
+        assignment.context.budget().paceChanged(pace, Pace.LIVE);
+        closed = true;
+        memory.close();
+        cancelTimer();
+        seeds.close();
+        inputs.forEach(ZoneInput::close);
+    }
+
+    @Override
+    public void arrived(ZoneInput input) {
+        allow(input, true);
+        pump();
+    }
+
+    @Override
+    public void partArrived() {
+        pump();
+    }
+
+    @Override
+    public void gone(long window) {
+        if (!closed) listener.gone(this, window);
+    }
+
+    @Override
+    public void disputed(String reason) {
+        listener.disputed(reason);
+    }
+
+    private long limit() {
+        return Math.min(end, assignment.limit());
+    }
+
+    /** Raising the limit is free while a frame is being acknowledged. At other times it waits until it matters. */
+    private void allow(ZoneInput input, boolean free) {
+        boolean blocking = input.window() == next && input.readyBytes() < 0;
+        int windows = assignment.context.budget().lookAhead(pace, assignment.inputBytes.mean(), !blocking && stalled());
+        if (free || input.allowedBefore() < next + windows * 3 / 5)
+            input.allowBefore(Math.min(next + windows, limit()));
+    }
+
+    private void pump() {
+        if (busy || closed || next >= limit()) return;
+        if (seeding()) {
+            List<Computation.Seed> arrived = seeds.takeArrived();
+            if (!arrived.isEmpty())
+                hand(new Computation.Step(false, false, arrived, List.of(), Computation.Ending.STAY_OPEN, List.of()));
+            return;
+        }
+        boolean complete = true;
+        boolean timedByInput = false;
+        long readyBytes = 0;
+        for (ZoneInput input : inputs) {
+            timedByInput |= input.edge.lagWindows() == 0 && input.firstWindow <= next;
+            if (input.window() != next) continue;
+            long bytes = input.readyBytes();
+            if (bytes < 0) complete = false;
+            else readyBytes += bytes;
+        }
+        if (complete && (timedByInput || hasEnded())) perform(Goal.FINISH);
+        else if (readyBytes >= FEED_BYTES && !awaitsUpkeep()) perform(Goal.FEED);
+        else if (timer == null && complete) wakeAtWindowsEnd();
+    }
+
+    /** Without history there is next to no upkeep, and it goes with the next window's work. */
+    private boolean awaitsUpkeep() {
+        return advanceOwed && assignment.stage.historyWindows() != 0;
+    }
+
+    /**
+     * With no input of its own window to wait for, a stage would run into the future. The clock may be slow, so a later frame
+     * counts as proof too, and so does a second that has passed since the frames of the window before were all in.
+     */
+    private boolean hasEnded() {
+        boolean begun = false;
+        for (ZoneInput input : inputs) {
+            if (input.provesEnded(next)) return true;
+            begun |= input.firstWindow <= next;
+        }
+        if (begun && completeWindow != next) {
+            completeWindow = next;
+            completeNanos = loop.nanos();
+        }
+        return next < assignment.context.liveEdge() || (begun && loop.nanos() - completeNanos >= WINDOW_NANOS);
+    }
+
+    private void wakeAtWindowsEnd() {
+        long millis = Math.clamp(Windows.endMillis(next) - loop.wallMillis(), 0, Windows.LENGTH_MILLIS);
+        timer = loop.schedule(millis * 1_000_000, () -> {
+            timer = null;
+            pump();
+        });
+    }
+
+    private void perform(Goal goal) {
+        boolean finish = goal == Goal.FINISH;
+        cancelTimer();
+        boolean snapshot = advanceOwed && right() && !snapshotTakers.isEmpty();
+        Computation.Ending ending =
+                !finish ? Computation.Ending.STAY_OPEN : right() ? Computation.Ending.FINISH : Computation.Ending.PASS;
+        var step = new Computation.Step(
+                advanceOwed,
+                snapshot,
+                List.of(),
+                goal == Goal.UPKEEP ? List.of() : takeReady(),
+                ending,
+                assignment.outlets.partCounts());
+
+        advanceOwed = false;
+        hand(step);
+    }
+
+    private void hand(Computation.Step step) {
+        boolean finish = step.ending() != Computation.Ending.STAY_OPEN;
+        busy = true;
+        finishing = step.ending() == Computation.Ending.FINISH;
+        assignment.worker.run(
+                pace.urgent() && assignment.worker.mayBeLive(gives()),
+                () -> computation.perform(step),
+                result -> performed(result, finish));
+    }
+
+    private List<Computation.Delivery> takeReady() {
+        var deliveries = new ArrayList<Computation.Delivery>();
+        for (ZoneInput input : inputs) {
+            long bytes = input.window() == next ? input.readyBytes() : -1;
+            if (bytes < 0) continue;
+            windowBytes += bytes;
+            List<byte[]> frames = input.take();
+            boolean last = true;
+            for (ZoneInput other : inputs) last &= other.edgeIndex != input.edgeIndex || other.window() > next;
+            deliveries.add(new Computation.Delivery(input.edgeIndex, input.edge.lagWindows() > 0, frames, last));
+        }
+        return deliveries;
+    }
+
+    private void performed(Computation.Result result, boolean finished) {
+        if (closed) return;
+        assignment.stateBytes = result.stateBytes();
+        if (finished) finished(result);
+        Snapshot snapshot = result.snapshot();
+        if (snapshot != null) {
+            List<Consumer<Snapshot>> takers = snapshotTakers;
+            snapshotTakers = new ArrayList<>();
+            for (Consumer<Snapshot> taker : takers) taker.accept(snapshot);
+        }
+        busy = false;
+        pump();
+    }
+
+    private void finished(Computation.Result result) {
+        Frame frame = result.frame();
+        if (frame != null && frame.window() != next)
+            throw new IllegalStateException("finished " + frame.window() + ", not " + next);
+
+        next++;
+        settled = pace == Pace.LIVE;
+        memory.reached(gives());
+        finishing = false;
+        advanceOwed = true;
+        finishedNanos = loop.nanos();
+        assignment.inputBytes.add(Math.max(1, windowBytes));
+        assignment.worker.endWindow();
+        windowBytes = 0;
+        if (frame != null) listener.produced(frame, Objects.requireNonNull(result.digest()));
+        for (ZoneInput input : inputs) allow(input, false);
+    }
+
+    private void cancelTimer() {
+        if (timer != null) timer.cancel();
+        timer = null;
+    }
+}

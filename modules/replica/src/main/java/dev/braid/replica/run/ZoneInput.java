@@ -1,0 +1,199 @@
+package dev.braid.replica.run;
+
+import dev.braid.catalog.Partition;
+import dev.braid.cluster.NodeId;
+import dev.braid.operators.plan.Stage;
+import dev.braid.overlay.FrameStreams;
+import dev.braid.replica.flow.Producer;
+import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.protocol.StatusPoller;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a run reads from one zone over one edge. Windows are counted as the consumer's, so with the edge's lag added. A
+ * window is handed on only when every slice of the zone has given it, so the zone can be sliced anew at any moment.
+ */
+final class ZoneInput {
+    /** Hears what the streams say. */
+    interface Listener {
+        void arrived(ZoneInput input);
+
+        void gone(long window);
+
+        void disputed(String reason);
+    }
+
+    final int edgeIndex;
+    final Stage.Edge edge;
+    final String zone;
+
+    /** Before this window the zone counts as empty. */
+    final long firstWindow;
+
+    private final FrameStreams streams;
+    private final Partition consumer;
+    private final Listener listener;
+    private final List<Slice> slices = new ArrayList<>();
+    private long window;
+    private long allowedBefore;
+    private Pace pace = Pace.LIVE;
+
+    ZoneInput(
+            FrameStreams streams,
+            Partition consumer,
+            int edgeIndex,
+            Stage.Edge edge,
+            String zone,
+            long firstFrame,
+            long from,
+            Listener listener) {
+        this.streams = streams;
+        this.consumer = consumer;
+        this.edgeIndex = edgeIndex;
+        this.edge = edge;
+        this.zone = zone;
+        this.listener = listener;
+        firstWindow = firstFrame + edge.lagWindows();
+        window = Math.max(from, firstWindow);
+    }
+
+    /** Subscribes to the zone's producers, or follows a change in them. */
+    void connect(List<Producer> producers) {
+        if (producers.size() == slices.size()) {
+            for (int i = 0; i < slices.size(); i++) slices.get(i).follow(producers.get(i));
+            return;
+        }
+        close();
+        for (Producer producer : producers) slices.add(new Slice(producer));
+    }
+
+    /** The next window to be taken. */
+    long window() {
+        return window;
+    }
+
+    /** The size of that window's frames, or -1 while some have not come. */
+    long readyBytes() {
+        long bytes = slices.isEmpty() ? -1 : 0;
+        for (Slice slice : slices) {
+            if (slice.frames.isEmpty()) return -1;
+            bytes += slice.frames.getFirst().length;
+        }
+        return bytes;
+    }
+
+    /** Whether it holds a frame of this window of the producers' or a later one, which proves that the window has ended. */
+    boolean provesEnded(long producerWindow) {
+        for (Slice slice : slices)
+            if (!slice.frames.isEmpty() && window + slice.frames.size() - edge.lagWindows() > producerWindow)
+                return true;
+        return false;
+    }
+
+    List<byte[]> take() {
+        window++;
+        var frames = new ArrayList<byte[]>(slices.size());
+        for (Slice slice : slices) frames.add(slice.frames.removeFirst());
+        return frames;
+    }
+
+    long allowedBefore() {
+        return allowedBefore;
+    }
+
+    void allowBefore(long end) {
+        if (end <= allowedBefore) return;
+        allowedBefore = end;
+        for (Slice slice : slices) slice.subscription.allowBefore(end - edge.lagWindows());
+    }
+
+    void pace(Pace changed) {
+        if (changed == pace) return;
+        pace = changed;
+        slices.forEach(Slice::tellPace);
+    }
+
+    void addHoldUps(StatusPoller poller, Set<String> sites) {
+        for (Slice slice : slices)
+            if (slice.frames.isEmpty()) sites.addAll(poller.holdUps(slice.producer, window - edge.lagWindows()));
+    }
+
+    void reviewStandIns(StatusPoller poller, boolean late) {
+        for (Slice slice : slices) slice.reviewStandIns(poller, late && slice.frames.isEmpty());
+    }
+
+    void close() {
+        for (Slice slice : slices) slice.subscription.close();
+        slices.clear();
+    }
+
+    private final class Slice implements FrameStreams.Sink {
+        final ArrayDeque<byte[]> frames = new ArrayDeque<>(4);
+        final FrameStreams.Subscription subscription;
+        Producer producer;
+        List<NodeId> standIns = List.of();
+
+        Slice(Producer producer) {
+            this.producer = producer;
+            // A shared job gives each member's streams under the member's own name.
+            Partition own = producer.partition().of(consumer.query());
+            StreamName name =
+                    edge.sliced() ? new StreamName(own, consumer.slice(), consumer.slices()) : StreamName.whole(own);
+            subscription = streams.subscribe(name.key(), window - edge.lagWindows(), producer.senders(), this);
+            tellPace();
+            if (allowedBefore > 0) subscription.allowBefore(allowedBefore - edge.lagWindows());
+        }
+
+        void tellPace() {
+            subscription.neededFrom(pace.urgent() ? 0 : Long.MAX_VALUE);
+            subscription.insist(pace == Pace.STARVED);
+        }
+
+        void follow(Producer changed) {
+            boolean moved = !changed.senders().equals(producer.senders());
+            producer = changed;
+            if (moved) tellSenders();
+        }
+
+        /** Stand-ins stay until a replica is back at the window that is needed, whatever the catalog does meanwhile. */
+        void reviewStandIns(StatusPoller poller, boolean late) {
+            if (standIns.isEmpty() && (!late || producer.standIns().isEmpty())) return;
+            long needed = window + frames.size() - edge.lagWindows();
+            List<NodeId> before = standIns;
+            if (before.isEmpty()) {
+                if (poller.allSilent(producer, needed)) standIns = producer.standIns();
+            } else if (poller.anyHasReached(producer, needed)) standIns = List.of();
+            for (NodeId node : standIns) poller.callStandIn(node, producer.partition());
+            if (!standIns.equals(before)) tellSenders();
+        }
+
+        /** Only one stand-in goes first. With two racing, a restarted replica would get no want to tell it where to start. */
+        private void tellSenders() {
+            var senders = new ArrayList<>(standIns);
+            senders.addAll(Math.min(1, senders.size()), producer.senders());
+            subscription.senders(senders);
+        }
+
+        @Override
+        public void frame(long frameWindow, byte[] frame) {
+            long expected = window + frames.size() - edge.lagWindows();
+            if (frameWindow != expected)
+                throw new IllegalStateException(producer + " gave window " + frameWindow + ", not " + expected);
+            frames.add(frame);
+            listener.arrived(ZoneInput.this);
+        }
+
+        @Override
+        public void mismatch(long frameWindow, NodeId one, NodeId other) {
+            listener.disputed(Producer.mismatch(producer.partition(), frameWindow, one, other));
+        }
+
+        @Override
+        public void gone(long frameWindow) {
+            listener.gone(frameWindow + edge.lagWindows());
+        }
+    }
+}

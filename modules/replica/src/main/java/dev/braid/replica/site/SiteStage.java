@@ -1,0 +1,217 @@
+package dev.braid.replica.site;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.cluster.Site;
+import dev.braid.ingest.SealedLog;
+import dev.braid.operators.SiteRunner;
+import dev.braid.operators.plan.Stage;
+import dev.braid.overlay.FrameStreams;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Metrics;
+import dev.braid.replica.Coverage;
+import dev.braid.replica.Failure;
+import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.Horizons;
+import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.output.Frame;
+import dev.braid.replica.output.FrameCache;
+import dev.braid.replica.output.Outlets;
+import dev.braid.replica.resources.Worker;
+import dev.braid.replica.run.StageContext;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** A site stage at one member of its trio. It has no state, and computes a window from the seal when that is wanted. */
+final class SiteStage {
+    /** This many of the newest sealed windows count as live work. */
+    private static final int LIVE_WINDOWS = 2;
+
+    /** A new replica may start a little behind the front. */
+    private static final int SLACK_WINDOWS = 16;
+
+    /** A longer history would take the room of many shorter ones. Its stage's twin gives a snapshot instead. */
+    private static final int MOST_RETAINED_WINDOWS = 300;
+
+    private static final long PATIENCE_NANOS = 200_000_000;
+
+    final String stream;
+    final Track live;
+    final Track old;
+
+    private final Partition partition;
+    private final QueryCode code;
+    private final SiteRunners runners;
+    private final Worker worker;
+    private final Outlets outlets;
+    private final Metrics.Counter replays;
+    private final Runnable idle;
+    private final long firstNeeded;
+    private final Loop loop;
+    private final boolean retains;
+    private long limit;
+    private long unmet;
+    private long unmetSinceNanos;
+
+    /** {@code wanted} hears of each want that it can't meet at once, and {@code idle} of each track that falls free. */
+    SiteStage(
+            StageContext context,
+            Query query,
+            Partition partition,
+            Site site,
+            QueryCode code,
+            LongConsumer wanted,
+            Runnable idle,
+            Consumer<Failure> failed) {
+        this.partition = partition;
+        this.code = code;
+        this.idle = idle;
+        loop = context.loop();
+        retains = retainedWindows(query, partition.stage()) > 0;
+        stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
+        limit = Horizons.limit(query, partition.stage());
+        worker = new Worker(context.meter(), code, failed);
+        outlets = new Outlets(
+                code,
+                partition.stage(),
+                worker,
+                new FrameCache(context.frames(), retainedWindows(query, partition.stage())),
+                wanted);
+        replays = context.platform()
+                .metrics()
+                .counter("braid_site_windows_replayed_total", "Old windows that site stages computed from the log");
+        firstNeeded = Horizons.firstNeeded(query, partition.stage());
+        runners = new SiteRunners(code, partition, site, context.memory());
+        live = new Track();
+        old = new Track();
+        live.prepare();
+    }
+
+    FrameStreams.Source open(StreamName name, FrameStreams.Outlet outlet) {
+        return outlets.open(name, outlet);
+    }
+
+    void update(Query query) {
+        limit = Horizons.limit(query, partition.stage());
+    }
+
+    /** What the live track should compute now, if anything. */
+    long nextLive(long sealedBefore) {
+        if (live.busy) return Outlets.NONE;
+        long end = Math.min(sealedBefore, limit);
+        long wanted = outlets.firstWanted(sealedBefore - LIVE_WINDOWS);
+        if (wanted < end) return wanted;
+        // A member that rests computes one window unasked, so that its code is loaded when it has to stand in.
+        return live.last == 0 && end > firstNeeded ? end - 1 : Outlets.NONE;
+    }
+
+    /** The same for the other track. Going round keeps one consumer's long rebuild from starving another's short catch-up. */
+    long nextOld(long sealedBefore) {
+        if (old.busy) return Outlets.NONE;
+        long end = Math.min(sealedBefore - LIVE_WINDOWS, limit);
+        long window = outlets.firstWanted(old.last + 1);
+        if (window >= end) window = outlets.firstWanted(0);
+        return window < end && !(live.busy && live.last == window) && !leavesToMates(window) ? window : Outlets.NONE;
+    }
+
+    /** A member that has rested or restarted lacks frames that its mates retain. It computes them only if they stay wanted. */
+    private boolean leavesToMates(long window) {
+        if (!retains || window == old.last + 1 || outlets.has(window - 1)) return false;
+        if (window != unmet) {
+            unmet = window;
+            unmetSinceNanos = loop.nanos();
+            loop.schedule(PATIENCE_NANOS, idle);
+        }
+        return loop.nanos() - unmetSinceNanos < PATIENCE_NANOS;
+    }
+
+    /** Whether consoles may be waiting for an old window. */
+    boolean isNeeded(long window) {
+        return outlets.needed(window) && worker.mayBeLive(window);
+    }
+
+    boolean isProtected() {
+        return code.isProtected();
+    }
+
+    long nanosPerWindow() {
+        return worker.nanosPerWindow();
+    }
+
+    void close() {
+        worker.stop();
+        runners.close();
+        live.letGo();
+        old.letGo();
+        outlets.close();
+    }
+
+    private static int retainedWindows(Query query, int stage) {
+        int most = 0;
+        for (Stage consumer : query.plan().stages())
+            if (consumer.historyWindows() <= MOST_RETAINED_WINDOWS
+                    && consumer.inputs().stream().anyMatch(edge -> edge.from() == stage))
+                most = Math.max(most, consumer.historyWindows());
+        return most == 0 ? 0 : most + SLACK_WINDOWS;
+    }
+
+    /** One window at a time. */
+    final class Track {
+        private Runnable release = () -> {};
+        private boolean busy;
+        private long last;
+
+        /** Keeps the track for a window that is being read. */
+        void claim(long window) {
+            busy = true;
+            last = window;
+        }
+
+        /** {@code released} is called once the batches are no longer held. */
+        void compute(SealedLog.SealedWindow sealed, boolean urgent, Runnable released) {
+            if (worker.isStopped()) {
+                released.run();
+                return;
+            }
+            release = released;
+            if (equals(old)) replays.add(1);
+            List<Integer> partCounts = outlets.partCounts();
+            worker.run(urgent, () -> frameOf(sealed, partCounts), frame -> {
+                outlets.publish(frame);
+                worker.endWindow();
+                finish();
+            });
+        }
+
+        void gone() {
+            outlets.gone(last);
+            finish();
+        }
+
+        private void prepare() {
+            busy = true;
+            worker.run(true, runners::prepare, _ -> finish());
+        }
+
+        private Frame frameOf(SealedLog.SealedWindow sealed, List<Integer> partCounts) {
+            SiteRunner.Divided rows = runners.run(sealed.window(), sealed.batches(), partCounts);
+            var envelope = new Envelope(Coverage.of(partition.zone(), stream, sealed.missingSources()), rows.frame());
+            return Frame.of(sealed.window(), envelope, rows.parts());
+        }
+
+        private void finish() {
+            busy = false;
+            letGo();
+            idle.run();
+        }
+
+        private void letGo() {
+            Runnable released = release;
+            release = () -> {};
+            released.run();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Site stages, which a trio computes from its log on demand. */
+package dev.braid.replica.site;

@@ -1,2 +1,0 @@
-/** The questions that replicas answer. */
-package dev.braid.replica.talk;

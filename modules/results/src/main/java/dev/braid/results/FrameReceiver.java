@@ -1,0 +1,136 @@
+package dev.braid.results;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.overlay.FrameStreams;
+import dev.braid.replica.flow.Producer;
+import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.flow.StreamName;
+import dev.braid.replica.resources.Worker;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** A subscription to a final stage, whose frames it renders and hands on in order. */
+final class FrameReceiver implements FrameStreams.Sink {
+    /** A frame this small takes less time to render than to pass to another thread and back. */
+    private static final int SMALL_BYTES = 8192;
+
+    private static final long RETRY_NANOS = 1_000_000_000;
+
+    /** Takes what comes. */
+    interface Listener {
+        /** Windows from this one on wait in the intake. */
+        long limit();
+
+        void rendered(long window, byte[] stored);
+
+        void gone(long window);
+
+        void failed(String reason);
+    }
+
+    private final ResultsContext context;
+    private final QueryCode code;
+    private final Listener listener;
+    private final Worker worker;
+    private final boolean live;
+    private final FrameStreams.Subscription subscription;
+    private final TreeMap<Long, byte[]> frames = new TreeMap<>();
+    private final Runnable retry = this::pump;
+    private Producer producer;
+    private long next;
+    private long allowedBefore;
+    private boolean warm;
+    private boolean busy;
+
+    FrameReceiver(
+            ResultsContext context, QueryCode code, Producer producer, long from, boolean live, Listener listener) {
+        this.context = context;
+        this.code = code;
+        this.producer = producer;
+        this.live = live;
+        this.listener = listener;
+        next = from;
+        worker = new Worker(context.meter, code, failure -> {
+            busy = false;
+            if (failure.isPause()) context.loop.schedule(RETRY_NANOS, retry);
+            else listener.failed(failure.reason());
+        });
+        subscription =
+                context.streams.subscribe(StreamName.whole(producer.partition()).key(), from, producer.senders(), this);
+        if (!live) subscription.neededFrom(Long.MAX_VALUE);
+    }
+
+    long next() {
+        return next;
+    }
+
+    void follow(Producer changed) {
+        if (!changed.senders().equals(producer.senders())) subscription.senders(changed.senders());
+        producer = changed;
+    }
+
+    void lookAhead(int windows) {
+        long end = Math.min(next + windows, listener.limit());
+        if (end <= allowedBefore) return;
+        allowedBefore = end;
+        subscription.allowBefore(end);
+    }
+
+    void skipTo(long window) {
+        if (window <= next) return;
+        next = window;
+        frames.headMap(window).clear();
+        subscription.skipTo(window);
+    }
+
+    void pump() {
+        while (!busy
+                && next < listener.limit()
+                && frames.containsKey(next)
+                && context.mayTake(producer.partition(), next, retry)) {
+            long window = next;
+            byte[] frame = Objects.requireNonNull(frames.get(window));
+            if (warm && frame.length <= SMALL_BYTES) {
+                worker.runHere(() -> ResultStore.render(code, frame), stored -> hand(window, stored));
+                if (window == next) return;
+                continue;
+            }
+            busy = true;
+            worker.run(live, () -> ResultStore.render(code, frame), stored -> {
+                busy = false;
+                warm = true;
+                if (window == next && next < listener.limit()) hand(window, stored);
+                pump();
+            });
+        }
+    }
+
+    void close() {
+        worker.stop();
+        frames.clear();
+        subscription.close();
+    }
+
+    @Override
+    public void frame(long window, byte[] frame) {
+        if (window >= next) frames.put(window, frame);
+        pump();
+    }
+
+    @Override
+    public void mismatch(long window, NodeId one, NodeId other) {
+        listener.failed(Producer.mismatch(producer.partition(), window, one, other));
+    }
+
+    @Override
+    public void gone(long window) {
+        listener.gone(window);
+    }
+
+    private void hand(long window, byte[] stored) {
+        worker.endWindow();
+        frames.remove(window);
+        next++;
+        listener.rendered(window, stored);
+    }
+}

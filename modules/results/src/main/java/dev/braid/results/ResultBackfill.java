@@ -1,0 +1,218 @@
+package dev.braid.results;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.overlay.Messenger;
+import dev.braid.platform.Loop;
+import dev.braid.replica.flow.Producer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills the holes below a version's newest window, one at a time: first those that a console waits for, then the rest in
+ * the background. It asks other console nodes, and if the nearest lack a window too, has the final stage give it again.
+ */
+final class ResultBackfill implements FrameReceiver.Listener {
+    private static final int FETCH_WINDOWS = 64;
+    private static final int PEERS_BEFORE_RECOMPUTING = 4;
+    private static final long ANSWER_NANOS = 300_000_000;
+    private static final long BACKGROUND_ANSWER_NANOS = 3_000_000_000L;
+    private static final long NONE = -1;
+
+    private record Reader(Consumer<List<ResultWindow>> reply, Runnable gone) {}
+
+    private final ResultsContext context;
+    private final VersionFeed version;
+    private final ResultStore results;
+    private final TreeMap<Long, List<Reader>> readers = new TreeMap<>();
+    private final Map<NodeId, Long> lacking = new HashMap<>();
+    private Loop.@Nullable Timer timer;
+    private @Nullable FrameReceiver recomputing;
+    private long recomputeEnd;
+    private boolean beyondRecomputing;
+    private long sought = NONE;
+    private int asked;
+    private int turn;
+    private long filledBefore;
+    private long lostBefore;
+
+    ResultBackfill(ResultsContext context, VersionFeed version, ResultStore results) {
+        this.context = context;
+        this.version = version;
+        this.results = results;
+    }
+
+    /** Some window below this one is held nowhere and can't be computed again. */
+    long lostBefore() {
+        return lostBefore;
+    }
+
+    void fetch(long window, Consumer<List<ResultWindow>> reply, Runnable gone) {
+        readers.computeIfAbsent(window, _ -> new ArrayList<>()).add(new Reader(reply, gone));
+        step();
+    }
+
+    /** Looks for holes from a window on. */
+    void fillFrom(long window) {
+        filledBefore = window;
+        step();
+    }
+
+    void receive(NodeId from, PeerMessage.Found found) {
+        if (found.from() != sought) return;
+        if (found.windows().isEmpty()) {
+            lacking.put(from, found.lacksBefore() >= found.next() ? Long.MAX_VALUE : found.lacksBefore());
+            if (asked < context.peers().size()) ask();
+            else concludeIfLost();
+        } else {
+            turn = Math.max(0, context.peers().indexOf(from));
+            add(sought, found.windows());
+        }
+    }
+
+    void close() {
+        stop();
+        refuseBefore(Long.MAX_VALUE);
+    }
+
+    @Override
+    public long limit() {
+        return recomputeEnd;
+    }
+
+    @Override
+    public void rendered(long window, byte[] stored) {
+        if (recomputing != null && window == sought) recomputing.lookAhead(FETCH_WINDOWS);
+        add(window, List.of(stored));
+    }
+
+    @Override
+    public void gone(long window) {
+        if (window != sought) return;
+        beyondRecomputing = true;
+        concludeIfLost();
+    }
+
+    @Override
+    public void failed(String reason) {
+        version.failed(reason);
+    }
+
+    private void add(long from, List<byte[]> windows) {
+        List<byte[]> stored = windows.subList(0, Math.clamp(version.next() - from, 0, windows.size()));
+        List<ResultWindow> decoded = results.decode(from, stored);
+        for (int i = 0; i < stored.size(); i++) {
+            results.addOld(from + i, stored.get(i));
+            List<Reader> waiting = readers.remove(from + i);
+            if (waiting != null)
+                for (Reader reader : waiting) reader.reply().accept(decoded.subList(i, decoded.size()));
+        }
+        step();
+    }
+
+    private void step() {
+        refuseBefore(version.oldestKept());
+        long window = readers.isEmpty() ? nextHole() : readers.firstKey();
+        if (window == sought) return;
+        sought = window;
+        if (window == NONE) {
+            // A console that has just been served will probably ask for the window after.
+            setTimer(BACKGROUND_ANSWER_NANOS, this::stop);
+            return;
+        }
+        asked = 0;
+        lacking.clear();
+        beyondRecomputing = false;
+        if (recomputing != null && (recomputing.next() != window || window >= recomputeEnd)) stopRecomputing();
+        if (recomputing == null) {
+            ask();
+        } else {
+            recomputing.lookAhead(FETCH_WINDOWS);
+            askIn(BACKGROUND_ANSWER_NANOS);
+        }
+    }
+
+    private long nextHole() {
+        if (results.store.full()) return NONE;
+        filledBefore = results.stretchEnd(true, Math.max(filledBefore, version.oldestKept()), version.next());
+        return filledBefore < version.next() && !results.store.has(filledBefore) ? filledBefore : NONE;
+    }
+
+    private void ask() {
+        List<NodeId> peers = context.peers();
+        Producer stage = context.finalStage(version.query());
+        if (stage == null) stopRecomputing();
+        else if (recomputing != null) recomputing.follow(stage);
+        else if (asked >= Math.min(peers.size(), PEERS_BEFORE_RECOMPUTING)) recompute(stage);
+        boolean urgent = !readers.isEmpty();
+        long wait = urgent ? ANSWER_NANOS : BACKGROUND_ANSWER_NANOS;
+        if (!peers.isEmpty()) {
+            NodeId peer = peers.get((turn + asked) % peers.size());
+            long end = results.stretchEnd(false, sought + 1, Math.min(version.next(), sought + FETCH_WINDOWS));
+            var fetch = new PeerMessage.Fetch(version.query().id(), sought, (int) (end - sought), urgent);
+            context.send(peer, Messenger.Priority.CONTROL, fetch);
+            wait += 2 * context.roundTripNanos(peer);
+        }
+        asked++;
+        askIn(wait);
+    }
+
+    private void askIn(long nanos) {
+        setTimer(nanos, () -> {
+            if (!concludeIfLost()) ask();
+        });
+    }
+
+    private void setTimer(long nanos, Runnable task) {
+        if (timer != null) timer.cancel();
+        timer = context.loop.schedule(nanos, task);
+    }
+
+    private void recompute(Producer stage) {
+        recomputeEnd = results.stretchEnd(false, sought + 1, version.next());
+        recomputing = new FrameReceiver(context, version.code(), stage, sought, false, this);
+        recomputing.lookAhead(FETCH_WINDOWS);
+    }
+
+    /** A window is lost only on the word of every other console node, and of the final stage if it still runs. */
+    private boolean concludeIfLost() {
+        boolean running = context.finalStage(version.query()) != null;
+        if ((running && !beyondRecomputing) || !lacking.keySet().containsAll(context.peers())) return false;
+        long end = results.stretchEnd(false, sought + 1, version.next());
+        if (running) end = Math.min(end, sought + FETCH_WINDOWS);
+        for (NodeId peer : context.peers()) end = Math.min(end, lacking.getOrDefault(peer, end));
+        if (!running && version.query().stoppedBecause() != null && end == version.next()) {
+            version.brokeOffAt(sought);
+            while (!readers.isEmpty() && readers.lastKey() >= sought)
+                refuse(readers.pollLastEntry().getValue());
+        } else lostBefore = Math.max(lostBefore, Math.max(sought + 1, end));
+        stop();
+        step();
+        return true;
+    }
+
+    private void refuseBefore(long window) {
+        while (!readers.isEmpty() && readers.firstKey() < window)
+            refuse(readers.pollFirstEntry().getValue());
+    }
+
+    private static void refuse(List<Reader> waiting) {
+        for (Reader reader : waiting) reader.gone().run();
+    }
+
+    private void stop() {
+        sought = NONE;
+        turn = 0;
+        if (timer != null) timer.cancel();
+        stopRecomputing();
+    }
+
+    private void stopRecomputing() {
+        if (recomputing != null) recomputing.close();
+        recomputing = null;
+    }
+}

@@ -1,0 +1,112 @@
+package dev.braid.results;
+
+import dev.braid.catalog.Query;
+import dev.braid.operators.Result;
+import dev.braid.platform.Platform;
+import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.store.WindowStore;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The windows of one version that this node holds: the newest in memory, and all on disk. */
+final class ResultStore {
+    private static final int RECENT_WINDOWS = 16;
+
+    private static final int READ_WINDOWS = 64;
+
+    /** Comes before the number of rows that were cut off, if any were. No JSON starts with it. */
+    private static final int MORE_ROWS = 0;
+
+    /** How many windows one search looks at, which is 16 files. */
+    private static final int SEARCH_WINDOWS = 4096;
+
+    final WindowStore store;
+
+    private final List<String> leftOutSites;
+    private final WindowCache recent = new WindowCache(RECENT_WINDOWS);
+
+    /** History that found the disk full, on its way to a console. */
+    private final WindowCache passing = new WindowCache(2 * READ_WINDOWS);
+
+    ResultStore(Platform platform, Query query) {
+        store = new WindowStore(platform, directory(query));
+        leftOutSites = query.leftOutSites();
+    }
+
+    static String directory(Query query) {
+        return ResultKeeper.DIRECTORY + "/" + Dataflow.fileName(query);
+    }
+
+    /** What is stored, and passed between nodes, for a frame of the final stage. Any thread may call it. */
+    static byte[] render(QueryCode code, byte[] frame) {
+        Envelope envelope = Envelope.decode(frame);
+        Result result = Result.of(code.get(), envelope.payload());
+        WireWriter out = new WireWriter(result.rowsJson().length + 16)
+                .varint(envelope.coverage().totalMissing());
+        if (result.moreRows() > 0) out.u8(MORE_ROWS).varint(result.moreRows());
+        return out.raw(result.rowsJson()).toBytes();
+    }
+
+    void addNewest(long window, byte[] stored) {
+        recent.add(result(window, stored));
+        store.put(window, stored);
+    }
+
+    void addOld(long window, byte[] stored) {
+        if (store.full()) passing.add(result(window, stored));
+        if (!store.has(window)) store.put(window, stored);
+    }
+
+    /** Replies with consecutive windows below {@code end}, or with none if the first is not held. */
+    void read(long from, long end, Consumer<List<ResultWindow>> reply) {
+        List<ResultWindow> found = recent.read(from, end);
+        if (found.isEmpty()) found = passing.read(from, end);
+        if (!found.isEmpty()) reply.accept(found);
+        else readStored(from, end, stored -> reply.accept(decode(from, stored)));
+    }
+
+    void readStored(long from, long end, Consumer<List<byte[]>> reply) {
+        store.read(from, Math.clamp(end - from, 0, READ_WINDOWS), reply);
+    }
+
+    List<ResultWindow> decode(long from, List<byte[]> stored) {
+        var results = new ArrayList<ResultWindow>();
+        for (byte[] bytes : stored) results.add(result(from + results.size(), bytes));
+        return results;
+    }
+
+    /** Where a stretch of windows that are all held, or all lacking, ends. It may stop short in a long one. */
+    long stretchEnd(boolean held, long from, long end) {
+        long last = Math.min(end, from + SEARCH_WINDOWS);
+        long window = from;
+        while (window < last && store.has(window) == held) window++;
+        return window;
+    }
+
+    /** Frees the memory of a version that has no more live readers. */
+    void rest() {
+        recent.clear();
+        passing.clear();
+        store.rest();
+    }
+
+    void close() {
+        store.close();
+    }
+
+    private ResultWindow result(long window, byte[] stored) {
+        var in = new WireReader(stored);
+        int missingSources = in.bounded(Integer.MAX_VALUE);
+        long moreRows = 0;
+        if (stored[in.position()] == MORE_ROWS) {
+            in.skip(1);
+            moreRows = in.varint();
+        }
+        return new ResultWindow(window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows);
+    }
+}

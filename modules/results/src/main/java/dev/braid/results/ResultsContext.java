@@ -1,0 +1,95 @@
+package dev.braid.results;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.overlay.FrameStreams;
+import dev.braid.overlay.Messenger;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Platform;
+import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.Producer;
+import dev.braid.replica.protocol.StatusPoller;
+import dev.braid.replica.resources.WorkMeter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** This node's view of the cluster: its services, the newest catalog, and the other console nodes. */
+final class ResultsContext {
+    final Platform platform;
+    final Loop loop;
+    final NodeId self;
+    final FrameStreams streams;
+    final StatusPoller poller;
+    final WorkMeter meter;
+
+    private final Messenger messenger;
+    private final Gate gate;
+    private @Nullable Dataflow dataflow;
+    private List<NodeId> peers = List.of();
+
+    ResultsContext(Platform platform, NodeId self, Messenger messenger, FrameStreams streams, Gate gate) {
+        this.gate = gate;
+        this.platform = platform;
+        this.self = self;
+        this.messenger = messenger;
+        this.streams = streams;
+        loop = platform.loop();
+        meter = new WorkMeter(loop, () -> {});
+        poller = new StatusPoller(loop, messenger, Messenger.Channel.RESULTS);
+    }
+
+    void update(Catalog catalog) {
+        dataflow = new Dataflow(catalog, self);
+        Site here = catalog.topology().siteOf(self);
+        var first = new ArrayList<NodeId>();
+        var rest = new ArrayList<NodeId>();
+        for (Node mate : here.nodes()) if (!mate.id().equals(self)) first.add(mate.id());
+        for (Site site : catalog.topology().nearestTo(here)) {
+            if (!site.consoles()) continue;
+            int chosen = Math.floorMod(self.code(), site.nodes().size());
+            for (int i = 0; i < site.nodes().size(); i++)
+                (i == chosen ? first : rest).add(site.nodes().get(i).id());
+        }
+        first.addAll(rest);
+        peers = first;
+    }
+
+    Dataflow dataflow() {
+        return Objects.requireNonNull(dataflow);
+    }
+
+    /** Site mates, then one node of each other console site by distance, then the rest. */
+    List<NodeId> peers() {
+        return peers;
+    }
+
+    /** Null once the version has no replicas. */
+    @Nullable
+    Producer finalStage(Query query) {
+        return dataflow().finalStage(query);
+    }
+
+    /** Only a final stage that reads site stages can finish a window inside one site, and so leave no other trace of it. */
+    boolean mayTake(Partition last, long window, Runnable retry) {
+        Query query = dataflow().query(last.query());
+        return query == null || !Dataflow.finalStageReadsSites(query.plan()) || gate.opens(last, window, retry);
+    }
+
+    void send(NodeId to, Messenger.Priority priority, PeerMessage message) {
+        messenger.send(to, Messenger.Channel.RESULTS, priority, message.encode());
+    }
+
+    boolean jammed(NodeId peer) {
+        return messenger.jammed(peer);
+    }
+
+    long roundTripNanos(NodeId peer) {
+        return messenger.roundTripNanos(peer);
+    }
+}
