@@ -1,8 +1,5 @@
 package dev.braid.node.shell;
 
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadPoolExecutor;
 import dev.braid.platform.Loop.Priority;
 import dev.braid.platform.RunQueue;
 import dev.braid.platform.RunQueue.Running;
@@ -10,6 +7,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +26,21 @@ final class Scheduler {
             Thread.ofPlatform().daemon().name("worker-", 1).factory());
 
     /** The kernel runs these last, so they also give way to the compilers and to other nodes on the machine. */
-    private final ExecutorService backgroundWorkers = Executors.newCachedThreadPool(task -> Thread.ofPlatform()
-            .daemon()
-            .name("background")
-            .unstarted(() -> {
+    private final ExecutorService backgroundWorkers = Executors.newCachedThreadPool(
+            task -> Thread.ofPlatform().daemon().name("background").unstarted(() -> {
                 Niceness.lowerThisThread();
                 task.run();
             }));
 
     /** Starts urgent work for a background thread, which would hand its niceness on to any thread that it made. */
     private final ThreadPoolExecutor dispatcher = new ThreadPoolExecutor(
-            1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().daemon().name("dispatcher").factory(), new ThreadPoolExecutor.DiscardPolicy());
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("dispatcher").factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
 
     @SuppressWarnings("ThreadLocalUsage") // A node has one scheduler.
     private final ThreadLocal<Priority> current = new ThreadLocal<>();
