@@ -28,8 +28,10 @@ and a deleted key is never forgotten.
 ## Details that mattered
 
 - **The member holds its own log,** without asking the placer. A site that is cut off and suspended goes on compacting and expiring.
-- **Old windows stay computable.** Eight checkpoints are spread over the retention time, at the same windows on every member. With only the newest, a suspension
+- **Old windows stay computable.** Eight to sixteen checkpoints are spread over the log, at the same windows on every member. Spreading them over the retention time instead would have held three hours of log at a site whose size cap allows one. With only the newest, a suspension
   that cuts in the past could not have been seeded.
+- **The table's name is written in terms of column names.** The first name was a digest of the site stage's program. The simulator then replaced a query after
+  `ALTER STREAM` had added a column, which shifted the program's indexes, and found the table empty.
 - **A marker after the sync.** A checkpoint whose parts were all present but torn by a power cut would have let the log go.
 - **A slow seed must not be restarted.** A stage with no history jumps ahead whenever it is three windows behind, so a large table would never have arrived.
 - **Starting in the past** is refused while a trio can't be told to keep its input, and a longer retention no longer offers what the shorter one let go.
@@ -42,5 +44,5 @@ window, whose own frames never come.
 
 ## Left as it was
 
-A `LATEST` over an aggregate, a join or a union keeps the old checkpoints, since no trio has its rows. A real loss there now stops the query once every twin has
+A `LATEST` over an aggregate, a join or a union keeps checkpoints of its whole stage, since no trio has its rows. They are now written in pieces, with no limit of 64 MiB. A real loss there now stops the query once every twin has
 said for 20 s that it has nothing, and a replacement rebuilds the table from the kept input instead of starting it empty.

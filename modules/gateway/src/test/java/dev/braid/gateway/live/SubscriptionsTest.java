@@ -102,6 +102,26 @@ class SubscriptionsTest {
     }
 
     @Test
+    void aThousandReplaysTakeTurnsAtTheDiskAndALiveWindowWaitsForNone() {
+        var live = new Bench(1);
+        for (int window = 0; window < 100; window++) live.feed.add("[]");
+        live.subscribe(FIRST + 100);
+        live.feed.readNanos = 1_000_000;
+        var replays = new ArrayList<Bench>();
+        for (int console = 0; console < 1000; console++) {
+            replays.add(new Bench(console));
+            live.subscriptions.subscribe(live.feed, FIRST, replays.getLast());
+        }
+        live.world.runFor(ofMillis(10));
+        live.feed.add("[]");
+        live.world.runFor(ofMillis(2));
+        assertThat(live.shown).extracting(Shown::window).containsExactly(FIRST + 100);
+        assertThat(replays).filteredOn(replay -> !replay.shown.isEmpty()).hasSizeBetween(1, 100);
+        live.world.runFor(ofMillis(5000));
+        assertThat(replays).allMatch(replay -> replay.shown.size() == 101);
+    }
+
+    @Test
     void aStaleConsoleIsToldWhichSitesItWaitsFor() {
         var bench = new Bench(1).subscribe(FIRST);
         bench.world.runFor(ofMillis(2900));

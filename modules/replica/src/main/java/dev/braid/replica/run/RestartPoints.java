@@ -1,17 +1,13 @@
 package dev.braid.replica.run;
 
-import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Loop;
+import dev.braid.replica.store.CheckpointFile;
 import dev.braid.replica.store.WindowStore;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The states from which a run can start without a twin: empty, or for unbounded history the checkpoint on disk. */
 public final class RestartPoints {
-    private static final int VERSION = 1;
     private static final int CHECKPOINT_EVERY_WINDOWS = 60;
 
     /** Word that input is gone is checked again after this long, in case a disk has come back. */
@@ -19,20 +15,18 @@ public final class RestartPoints {
 
     private final Assignment assignment;
     private final Loop loop;
-    private final AtomicFile file;
+    private final CheckpointFile file;
     private final WindowStore spool;
-    private final Consumer<String> failed;
     private long checkpointWindow;
     private long attemptWindow;
     private long goneWindow;
     private long goneNanos;
 
-    public RestartPoints(Assignment assignment, String directory, WindowStore spool, Consumer<String> failed) {
-        this.failed = failed;
+    public RestartPoints(Assignment assignment, String directory, WindowStore spool) {
         this.assignment = assignment;
         this.spool = spool;
         loop = assignment.context.loop();
-        file = new AtomicFile(assignment.context.platform().disk(), directory + "/checkpoint");
+        file = new CheckpointFile(assignment.context.platform(), directory);
         if (assignment.unbounded()) readCheckpoint();
         attemptWindow = Math.max(checkpointWindow, assignment.query().inputFromWindow());
     }
@@ -74,29 +68,18 @@ public final class RestartPoints {
         live.snapshot(snapshot -> spool.sync(() -> write(snapshot)));
     }
 
+    public void close() {
+        file.close();
+    }
+
     private void write(Snapshot snapshot) {
-        byte[] record = new WireWriter()
-                .u8(VERSION)
-                .varint(snapshot.window())
-                .raw(Objects.requireNonNull(snapshot.bytes()))
-                .toBytes();
-        if (record.length > AtomicFile.MAX_BYTES) {
-            failed.accept("its state takes over " + (AtomicFile.MAX_BYTES >> 20)
-                    + " MiB on disk. Keep fewer keys in LATEST.");
-            return;
-        }
-        file.write(record, durable -> {
-            if (durable) checkpointWindow = snapshot.window();
-        });
+        var checkpoint = new CheckpointFile.Checkpoint(snapshot.window(), Objects.requireNonNull(snapshot.bytes()));
+        file.write(checkpoint, () -> checkpointWindow = snapshot.window());
     }
 
     private @Nullable Snapshot readCheckpoint() {
-        byte[] record = file.read();
-        checkpointWindow = 0;
-        if (record == null) return null;
-        var in = new WireReader(record);
-        if (in.u8() != VERSION) return null;
-        checkpointWindow = in.varint();
-        return new Snapshot(checkpointWindow, in.raw(in.remaining()));
+        CheckpointFile.Checkpoint checkpoint = file.read();
+        checkpointWindow = checkpoint == null ? 0 : checkpoint.window();
+        return checkpoint == null ? null : new Snapshot(checkpoint.window(), checkpoint.state());
     }
 }

@@ -90,7 +90,7 @@ public final class StageReplica {
         var outcomes = new Outcomes();
         spool = new WindowStore(context.platform(), directory);
         producedBefore = spool.end();
-        restartPoints = new RestartPoints(assignment, directory, spool, failed);
+        restartPoints = new RestartPoints(assignment, directory, spool);
         recovery = new RecoveryController(assignment, restartPoints, spool, outcomes);
         backfill = new Backfill(assignment, restartPoints, spool, recovery, outcomes);
         snapshotServer = new SnapshotServer(assignment);
@@ -191,6 +191,7 @@ public final class StageReplica {
         backfill.drop();
         assignment.worker.stop();
         assignment.outlets.close();
+        restartPoints.close();
         spool.close();
     }
 

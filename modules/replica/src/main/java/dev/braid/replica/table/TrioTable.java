@@ -28,7 +28,7 @@ final class TrioTable {
     /** The most log that a new replica waits to have compacted. */
     private static final long CHECKPOINT_WINDOWS = 60;
 
-    /** Besides the newest, this many checkpoints are spread over the retention time. The log outlives it by one gap. */
+    /** Besides the newest, at least this many checkpoints are spread over the log, which expires one gap at a time. */
     private static final int SPREAD_CHECKPOINTS = 8;
 
     private static final int NEWEST_CHECKPOINTS = 3;
@@ -136,7 +136,9 @@ final class TrioTable {
 
     /** All members put their checkpoints at the same windows, so that one usually has what another asks for. */
     private long nextSpread(long after) {
-        long gap = Math.max(1, keepWindows / SPREAD_CHECKPOINTS / interval()) * interval();
+        // The log's size may keep it far shorter than the retention time.
+        long logWindows = log.sealedBefore() - log.oldestKept();
+        long gap = Long.highestOneBit(Math.max(1, logWindows / SPREAD_CHECKPOINTS / interval())) * interval();
         return (after / gap + 1) * gap;
     }
 

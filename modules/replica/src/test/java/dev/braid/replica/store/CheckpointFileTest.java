@@ -1,0 +1,67 @@
+package dev.braid.replica.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.platform.AtomicFile;
+import dev.braid.platform.Platform;
+import dev.braid.replica.store.CheckpointFile.Checkpoint;
+import dev.braid.wire.WireWriter;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class CheckpointFileTest {
+    private final World world = new World(1);
+    private final List<Long> durable = new ArrayList<>();
+    private Platform platform;
+    private final Machine machine =
+            world.add("one", "one:1", given -> platform = given).start();
+
+    @Test
+    void theFormerReleasesCheckpointServesUntilANewOneIsDurable() {
+        byte[] former = new WireWriter().u8(1).varint(7).raw(state(7, 100)).toBytes();
+        new AtomicFile(platform.disk(), "a/checkpoint").write(former, _ -> {});
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(file().read().state()).isEqualTo(state(7, 100));
+        write(8, AtomicFile.MAX_BYTES + 1);
+        world.runFor(Duration.ofSeconds(1));
+        assertThat(file().read().state().length).isEqualTo(AtomicFile.MAX_BYTES + 1);
+        assertThat(platform.disk().list("a")).hasSize(1);
+    }
+
+    @Test
+    void aPowerCutAtAnyMomentLeavesTheLastDurableCheckpointOrALaterOne() {
+        write(0, 600_000);
+        world.runFor(Duration.ofSeconds(1));
+        for (long window = 1; window < 60; window++) {
+            write(window, 600_000);
+            world.runFor(Duration.ofNanos(window * window * 2000));
+            machine.losePower();
+            machine.start();
+            Checkpoint found = file().read();
+            assertThat(found.window()).isGreaterThanOrEqualTo(durable.getLast());
+            assertThat(found.state()).isEqualTo(state(found.window(), 600_000));
+        }
+        assertThat(durable.size()).isBetween(2, 59);
+        machine.disk().flipBit("a/checkpoint-2");
+        assertThat(file().read()).isNull();
+    }
+
+    private CheckpointFile file() {
+        return new CheckpointFile(platform, "a");
+    }
+
+    private void write(long window, int bytes) {
+        file().write(new Checkpoint(window, state(window, bytes)), () -> durable.add(window));
+    }
+
+    private static byte[] state(long window, int bytes) {
+        var state = new byte[bytes];
+        new SplittableRandom(window).nextBytes(state);
+        return state;
+    }
+}
