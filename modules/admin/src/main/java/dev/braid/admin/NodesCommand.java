@@ -20,9 +20,9 @@ public final class NodesCommand extends Group {
 
     @Command(description = "Lists the nodes with their health and work.")
     int list(@Mixin Connection cluster) throws IOException {
-        cluster.show(
-                cluster.get("nodes"),
-                page -> Screen.table(
+        JsonNode nodes = cluster.get("nodes");
+        if (!cluster.json) Screen.blindness(nodes);
+        cluster.show(nodes, page -> Screen.table(
                         page.path("nodes"),
                         "NODE,SITE,HEALTH,LOAD,DISK FREE,REPLICAS,TRIOS,ROLE",
                         node -> List.of(

@@ -36,28 +36,27 @@ public final class RoutesCommand implements Tool {
     }
 
     private void print(JsonNode page) {
-        if (!page.path("from_placer").asBoolean(true)) {
-            Screen.print("The placer does not answer, so the links are not known. Ask one node with --node.");
-            return;
-        }
+        boolean blind = Screen.blindness(page);
         var links = Connection.object().arrayNode();
         for (JsonNode link : page.path("links"))
             if (site != null
                     || node != null
                     || !link.path("up").asBoolean()
                     || link.path("loss").asDouble() >= NOTABLE_LOSS) links.add(link);
-        if (links.isEmpty()) Screen.print("No link is known to be down or lossy.");
+        int unknown = page.path("links_unknown").asInt();
+        if (unknown > 0) Screen.print("The state of " + Screen.count(unknown, "link") + " is not known.");
+        if (links.isEmpty() && !blind) Screen.print("No " + (unknown > 0 ? "other " : "") + "link is down or lossy.");
         Screen.table(
                 links,
                 "FROM,TO,LINK,ROUND TRIP,LOSS",
                 link -> List.of(
                         link.path("from").asText(),
                         link.path("to").asText(),
-                        link.path("up").asBoolean() ? "up" : "DOWN",
+                        link.path("up").asBoolean() ? link.path("state").asText() : "DOWN",
                         link.path("round_trip_ms").asText() + " ms",
                         Math.round(100 * link.path("loss").asDouble()) + "%"));
         JsonNode flows = page.path(node == null ? "detours" : "flows");
-        Screen.print(flows.isEmpty() ? "No traffic takes a detour." : "");
+        Screen.print(flows.isEmpty() && !blind ? "No traffic takes a detour." : "");
         Screen.table(
                 flows,
                 "FROM,TO,PATHS,FOR,CHANGES,PER SECOND,BECAUSE",

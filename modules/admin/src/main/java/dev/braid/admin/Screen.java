@@ -51,6 +51,13 @@ final class Screen {
         }
     }
 
+    /** Says so if the node that answered can't see the cluster, and returns whether that is so. */
+    static boolean blindness(JsonNode page) {
+        boolean blind = page.hasNonNull("blind_because");
+        if (blind) print(page.path("blind_because").asText() + ". Ask a node elsewhere with --at.");
+        return blind;
+    }
+
     static void problems(JsonNode page) {
         for (JsonNode problem : page.path("problems")) {
             JsonNode since = problem.path("since_ms");

@@ -215,19 +215,6 @@ class LostSiteTest {
     }
 
     private JsonNode request(String line, String body) {
-        String[] parts = line.split(" ");
-        var request = new Control.Request(
-                parts[0], List.of(parts[1].split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
-        var responses = new ArrayList<Control.Response>();
-        SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
-        node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
-        world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
-        String json = new String(responses.getFirst().json(), StandardCharsets.UTF_8);
-        assertThat(responses.getFirst().status()).as(json).isEqualTo(200);
-        try {
-            return new ObjectMapper().readTree(json);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
+return Requests.ok(cluster, new NodeId("s1-1"), line, body);
+}
 }

@@ -1,4 +1,5 @@
 package dev.braid.control.api;
+import java.util.Objects;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -34,6 +35,11 @@ final class Diagnosis {
 
     private static final long CLOCK_ERROR_MILLIS = 1000;
     private static final long LOW_DISK_BYTES = 1L << 30;
+    private static final String LINK_CUT = "link-cut";
+    /** By then a dead node's neighbours have reported it. */
+    private static final long SETTLING_MILLIS = 6000;
+
+    private static final long RETURNING_NANOS = Seconds.nanos(15);
     private static final int MOST_PROBLEMS = 100;
     private static final int MOST_NAMED = 8;
     private static final int MOST_OF_A_KIND = 5;
@@ -50,14 +56,16 @@ final class Diagnosis {
     private final Office office;
     private final ClusterState state;
     private final ClusterView view;
-    private final List<Query> running;
+    private final Observations seen;
+ private final List<Query> running;
     private final List<Problem> problems = new ArrayList<>();
 
     Diagnosis(Office office) {
         this.office = office;
         state = office.state();
         view = office.view();
-        running = state.running();
+        seen = new Observations(office);
+ running = state.running();
     }
 
     List<Problem> problems() {
@@ -79,9 +87,9 @@ final class Diagnosis {
         } else
             add(
                     "no-placer",
-                    office.post().self() + " gets no answer from the placer, " + state.placer(),
+                    Objects.requireNonNull(seen.blindBecause()),
                     0,
-                    "Results flow as before, but nothing is repaired or changed, and this report is only one node's",
+                    "This report is only one node's. Without a placer results still flow, but nothing is repaired or changed",
                     "Another member takes over within seconds if most of "
                             + state.catalog().members()
                             + " are up. If this lasts, start them, or ask a node elsewhere");
@@ -241,15 +249,16 @@ final class Diagnosis {
     }
 
     private void nodeWarnings() {
-        var seen = new HashSet<String>();
+        var told = new HashSet<String>();
         var warnings = new ArrayList<>(office.warnings().get());
-        for (Node node : state.topology().nodes())
-            warnings.addAll(view.details(node.id()).warnings());
+        for (Node node : office.placer().isInCharge() ? state.topology().nodes() : List.<Node>of()) warnings.addAll(view.details(node.id()).warnings());
+        // A node that dies or returns looks like a cut link to its peers for a while.
+        boolean linkCutsAreReal = warnings.stream().anyMatch(warning -> warning.code().equals(LINK_CUT)) && (!aNodeCameOrWent() || aLinkIsDown());
         boolean someoneAway = state.topology().nodes().stream().anyMatch(node -> isAway(node.id()));
         var counts = new HashMap<String, Integer>();
         for (Warning warning : warnings) {
             if ((someoneAway && ECHOES_OF_AN_ABSENCE.contains(warning.code()))
-                    || !seen.add(FIGURES.matcher(warning.problem()).replaceAll(""))) continue;
+                    || (warning.code().equals(LINK_CUT) && !(linkCutsAreReal && view.millis() - warning.sinceMillis() >= SETTLING_MILLIS)) || !told.add(FIGURES.matcher(warning.problem()).replaceAll(""))) continue;
             if (counts.merge(warning.code(), 1, Integer::sum) <= MOST_OF_A_KIND)
                 problems.add(new Problem(warning, List.of()));
         }
@@ -261,6 +270,17 @@ final class Diagnosis {
                         0,
                         "As above",
                         "See `braid routes`, and the nodes' metrics");
+    }
+
+    private boolean aNodeCameOrWent() {
+        return state.topology().nodes().stream()
+                .anyMatch(node -> seen.health(node.id()) != Health.UP || view.upNanos(node.id()) < RETURNING_NANOS);
+    }
+
+    private boolean aLinkIsDown() {
+        return state.topology().sites().stream()
+                .flatMap(site -> seen.linksFrom(site).stream())
+                .anyMatch(link -> link.state() == Observations.LinkState.DOWN);
     }
 
     private boolean isExplained(Query query) {

@@ -1,4 +1,6 @@
 package dev.braid.control.api;
+import java.util.OptionalLong;
+import dev.braid.control.report.Health;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -32,17 +34,18 @@ final class NetworkPages {
 
     void network(Call call) {
         ClusterState state = office.state();
-        ObjectNode page = routesPage(call);
-        ArrayNode sites = page.putArray("sites");
+        var seen = new Observations(office);
+ ObjectNode page = routesPage(call, seen);
+ ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) {
             ObjectNode line = CatalogPages.describe(site)
-                    .put("suspended", state.suspendedSites().contains(site.name()));
+                    .put("suspended", state.suspendedSites().contains(site.name())).put("health", Json.word(seen.health(site)));
             for (int i = 0; i < site.nodes().size(); i++)
                 ((ObjectNode) line.path("nodes").path(i))
                         .put(
                                 "health",
                                 Json.word(
-                                        office.view().health(site.nodes().get(i).id())));
+                                        seen.health(site.nodes().get(i).id())));
             sites.add(line);
         }
         ArrayNode replicas = page.putArray("replicas");
@@ -58,13 +61,13 @@ final class NetworkPages {
                 if (state.catalog().findJob(replica.partition().query()) instanceof SharedJob job)
                     line.put("shared_job", job.query().name());
                 Json.putOptional(
-                        line, "windows_behind", Progress.replicaBehind(office.view(), query, Copy.of(replica)));
+                        line, "windows_behind", office.placer().isInCharge() ? Progress.replicaBehind(office.view(), query, Copy.of(replica)) : OptionalLong.empty());
             }
         call.answer(page);
     }
 
     void routes(Call call) {
-        call.answer(routesPage(call));
+        call.answer(routesPage(call, new Observations(office)));
     }
 
     /** Every flow of this node as it is right now, the direct ones too. */
@@ -73,7 +76,7 @@ final class NetworkPages {
         String site = office.state().topology().node(office.post().self()).site();
         ArrayNode links = page.putArray("links");
         for (Routes.Link link : office.routes().links())
-            addLink(links, site, link.toSite(), link.up(), link.roundTripMicros() / 1000.0, link.loss());
+            addLink(links, Observations.Link.of(site, link));
         ArrayNode flows = page.putArray("flows");
         for (Routes.Flow flow : office.routes().flows())
             addFlow(flows, office.post().self(), flow);
@@ -89,34 +92,38 @@ final class NetworkPages {
                 .put("serving", replica.serving());
     }
 
-    private ObjectNode routesPage(Call call) {
+    private ObjectNode routesPage(Call call, Observations seen) {
         Topology topology = office.state().topology();
         String only = call.parameter("site");
         List<Site> sites = only == null ? topology.sites() : List.of(Call.site(topology, only));
         ObjectNode page = StatusPages.header(office);
         ArrayNode links = page.putArray("links");
         ArrayNode detours = page.putArray("detours");
+        int unknown = 0;
         for (Site site : sites) {
-            office.view().links().from(site.name()).forEach((to, link) -> {
-                boolean notable = sites.size() <= MOST_SITES_IN_FULL || !link.isUp() || link.loss() >= NOTABLE_LOSS;
-                if (notable && links.size() < MOST_LINES && topology.findSite(to) != null)
-                    addLink(links, site.name(), to, link.isUp(), link.roundTripMillis(), link.loss());
-            });
-            for (Node node : site.nodes())
+            for (Observations.Link link : seen.linksFrom(site)) {
+                if (link.state() == Observations.LinkState.UNKNOWN) unknown++;
+                boolean notable = sites.size() <= MOST_SITES_IN_FULL
+                        || link.state() == Observations.LinkState.DOWN
+                        || link.loss() >= NOTABLE_LOSS;
+                if (notable && links.size() < MOST_LINES) addLink(links, link);
+            }
+            for (Node node : office.placer().isInCharge() ? site.nodes() : List.<Node>of())
                 for (Routes.Flow flow : office.view().details(node.id()).detours())
-                    if (detours.size() < MOST_LINES) addFlow(detours, node.id(), flow);
+                    // A flow to a dead node tries relays too, and that says nothing about a link.
+                    if (detours.size() < MOST_LINES && seen.health(flow.to()) == Health.UP) addFlow(detours, node.id(), flow);
         }
-        return page;
+        return page.put("links_unknown", unknown);
     }
 
-    private static void addLink(
-            ArrayNode links, String from, String to, boolean up, double roundTripMillis, double loss) {
+    private static void addLink(ArrayNode links, Observations.Link link) {
         links.addObject()
-                .put("from", from)
-                .put("to", to)
-                .put("up", up)
-                .put("round_trip_ms", (double) Math.round(10 * roundTripMillis) / 10)
-                .put("loss", (double) Math.round(1000 * loss) / 1000);
+                .put("from", link.from())
+                .put("to", link.to())
+                .put("state", Json.word(link.state()))
+                .put("up", link.state() != Observations.LinkState.DOWN)
+                .put("round_trip_ms", (double) Math.round(10 * link.roundTripMillis()) / 10)
+                .put("loss", (double) Math.round(1000 * link.loss()) / 1000);
     }
 
     private static void addFlow(ArrayNode flows, NodeId from, Routes.Flow flow) {

@@ -1,4 +1,5 @@
 package dev.braid.control.api;
+import dev.braid.control.report.Reporter;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.control.placer.Placer;
@@ -34,6 +35,7 @@ public record Office(
         Shelf shelf,
         Spreader spreader,
         ClusterView view,
+ Reporter reporter,
         Placer placer,
         Planner planner,
         Routes routes,

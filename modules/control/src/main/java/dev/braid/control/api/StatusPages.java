@@ -45,11 +45,12 @@ final class StatusPages {
         Json.putTexts(page, "members", state.catalog().members());
         page.put("sites", state.topology().sites().size());
         ObjectNode nodes = page.putObject("nodes");
+ var seen = new Observations(office);
         for (Health health : Health.values())
             nodes.put(
                     Json.word(health),
                     state.topology().nodes().stream()
-                            .filter(node -> office.view().health(node.id()) == health)
+                            .filter(node -> seen.health(node.id()) == health)
                             .count());
         ArrayNode queries = page.putArray("queries");
         for (Query query : CatalogPages.existing(state)) queries.add(progress(query));
@@ -119,6 +120,7 @@ final class StatusPages {
                 trios.computeIfAbsent(member, _ -> new ArrayList<>()).add(trio.name());
         ObjectNode page = header(office);
         ArrayNode nodes = page.putArray("nodes");
+ var seen = new Observations(office);
         for (Node node : state.topology().nodes()) {
             NodeId id = node.id();
             ObjectNode line = nodes.addObject()
@@ -126,11 +128,11 @@ final class StatusPages {
                     .put("site", node.site())
                     .put("peer", node.peer())
                     .put("http", node.http());
-            line.put("health", Json.word(office.view().health(id)))
+            line.put("health", Json.word(seen.health(id)))
                     .put("draining", state.draining().contains(id));
             line.put("member", state.catalog().members().contains(id)).put("replicas", replicas.getOrDefault(id, 0L));
             Json.putTexts(line, "trios", trios.getOrDefault(id, List.of()));
-            NodeReport report = office.view().report(id);
+            NodeReport report = office.placer().isInCharge() ? office.view().report(id) : null;
             if (report != null)
                 line.put("ready", report.ready())
                         .put("load_percent", report.loadPercent())
@@ -141,7 +143,8 @@ final class StatusPages {
     }
 
     static ObjectNode header(Office office) {
-        return Json.object()
+        String blindBecause = new Observations(office).blindBecause();
+        return Json.object().put("view", blindBecause == null ? "cluster" : "local").put("blind_because", blindBecause)
                 .put("time_ms", office.view().millis())
                 .put("version", office.shelf().version())
                 .put("placer", office.state().placer().name())
@@ -157,7 +160,7 @@ final class StatusPages {
             for (Site site :
                     query.name().equals(newest.name()) ? state.topology().sites() : List.<Site>of()) {
                 OptionalLong behind =
-                        site.consoles() ? Progress.resultsBehind(office.view(), site, query) : OptionalLong.empty();
+                        site.consoles() && office.placer().isInCharge() ? Progress.resultsBehind(office.view(), site, query) : OptionalLong.empty();
                 behind.ifPresent(lags);
                 if (behind.orElse(0) >= Diagnosis.STALE_WINDOWS) staleAt.add(site.name());
             }

@@ -1,4 +1,5 @@
 package dev.braid.control.placer;
+import java.util.function.ToLongFunction;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
@@ -28,11 +29,10 @@ public final class Progress {
     /** How many ended windows the trio's foremost member has not sealed. */
     public static OptionalLong sealsBehind(ClusterView view, Trio trio) {
         LongStream.Builder behind = LongStream.builder();
-        for (NodeId member : freshest(view, trio.members())) {
-            Long sealedBefore =
-                    Objects.requireNonNull(view.report(member)).sealedBefore().get(trio.name());
-            if (sealedBefore != null && sealedBefore > 0) behind.add(view.windowsBehind(member, sealedBefore));
-        }
+        ToLongFunction<NodeId> sealedBefore = member ->
+                view.report(member) instanceof NodeReport report ? report.sealedBefore().getOrDefault(trio.name(), 0L) : 0;
+        List<NodeId> knowing = trio.members().stream().filter(member -> sealedBefore.applyAsLong(member) > 0).toList();
+        for (NodeId member : freshest(view, knowing)) behind.add(view.windowsBehind(member, sealedBefore.applyAsLong(member)));
         return behind.build().min();
     }
 

@@ -41,6 +41,7 @@ public final class ClusterView {
     private static final class Seen {
         long mentionedNanos;
         long aliveNanos;
+ long upSinceNanos;
         long reportNanos;
 
         /** What its clock would have said when this node's monotonic clock read zero, by its last few reports. */
@@ -130,6 +131,14 @@ public final class ClusterView {
     public long silentNanos(NodeId node) {
         Seen seen = nodes.get(node);
         return seen == null ? 0 : loop.nanos() - seen.aliveNanos;
+    }
+
+    /** For how long a node has been up with no restart and no absence, as far as this term has seen. */
+    public long upNanos(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null || seen.report == null || !isUp(node)
+                ? 0
+                : Math.min(loop.nanos() - seen.upSinceNanos, seen.report.upMillis() * 1_000_000 + reportAgeNanos(node));
     }
 
     public long watchedNanos() {
@@ -252,8 +261,8 @@ public final class ClusterView {
             seen.said = Health.DOWN;
             return;
         }
-        seen.said = Health.UP;
-        seen.aliveNanos = now;
+        if (seen.said != Health.UP) seen.upSinceNanos = now;
+ seen.said = Health.UP; seen.aliveNanos = now;
         if (sighting.report().length > 0 && (seen.report == null || thenNanos - seen.reportNanos >= 0))
             absorb(sighting.node(), seen, ReportCodec.read(sighting.report()), thenNanos);
     }
@@ -277,7 +286,7 @@ public final class ClusterView {
         Topology topology = shelf.state().topology();
         for (Routes.Link link : details.links()) {
             Site to = topology.findSite(link.toSite());
-            if (to != null) links.record(topology.siteOf(node), to, link, thenNanos);
+            if (to != null) links.record(node, topology.siteOf(node), to, link, thenNanos);
         }
     }
 }

@@ -1,4 +1,7 @@
 package dev.braid.control.report;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import dev.braid.cluster.NodeId;
 
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -38,9 +41,24 @@ public final class LinkHistory {
         private int roundTripMicros;
         private float loss;
         private boolean up = true;
+ private int failuresInARow;
+ private @Nullable NodeId measuredBy;
 
         public boolean isUp() {
             return up;
+        }
+
+        /** Each failure is of another node at the far site, since the overlay tries them in turn. */
+        public int failuresInARow() {
+            return failuresInARow;
+        }
+
+        public NodeId measuredBy() {
+            return Objects.requireNonNull(measuredBy);
+        }
+
+        public long sampleNanos() {
+            return sampleNanos;
         }
 
         public double roundTripMillis() {
@@ -64,13 +82,15 @@ public final class LinkHistory {
     private double noiseMillis;
 
     /** A node measures each link only now and then, and reports the same finding until the next. */
-    void record(Site from, Site to, Routes.Link sample, long reportNanos) {
+    void record(NodeId by, Site from, Site to, Routes.Link sample, long reportNanos) {
         long nanos = reportNanos - sample.ageMillis() * 1_000_000;
         if (sample.up() && sample.roundTripMicros() == 0) return;
         Link link =
                 links.computeIfAbsent(from.name(), _ -> new TreeMap<>()).computeIfAbsent(to.name(), _ -> new Link());
-        if (link.samples > 0 && nanos - link.sampleNanos < SAME_SAMPLE_NANOS) return;
+        if (link.measuredBy != null && nanos - link.sampleNanos < SAME_SAMPLE_NANOS) return;
         link.sampleNanos = nanos;
+ link.measuredBy = by;
+ link.failuresInARow = sample.up() ? 0 : link.failuresInARow + 1;
         if (link.up != sample.up()) {
             link.up = sample.up();
             upheavalNanos = reportNanos;

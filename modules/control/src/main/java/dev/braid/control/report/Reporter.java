@@ -154,6 +154,12 @@ public final class Reporter {
         return false;
     }
 
+    /** Whether this node itself hears another. It listens only to its group. */
+    public boolean hears(NodeId node) {
+        Mate mate = group.get(node);
+        return mate != null && isAlive(node, mate);
+    }
+
     private NodeId head() {
         for (var mate : group.entrySet()) if (isAlive(mate.getKey(), mate.getValue())) return mate.getKey();
         return post.self();

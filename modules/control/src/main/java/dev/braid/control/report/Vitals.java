@@ -100,7 +100,8 @@ public final class Vitals {
         var fenced = new ArrayList<NodeId>();
         long logFitsFrom = 0;
         for (TrioState trio : ingest.trios()) {
-            sealedBefore.put(trio.trio(), trio.sealedBefore());
+            // A member that is still merging knows less than its trio has sealed.
+ sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
             settled &= trio.ready() && trio.whole();
             fenced.addAll(trio.fenced());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
