@@ -54,8 +54,8 @@ class EditionTest {
         byte[] whole = first.changesSince(0);
         assertThatThrownBy(() -> Edition.apply(null, Arrays.copyOf(whole, whole.length - 1)))
                 .isInstanceOf(MalformedException.class);
-        whole[0]++;
-        assertThatThrownBy(() -> Edition.apply(null, whole)).hasMessageContaining("format 2");
+        whole[0] = 3;
+        assertThatThrownBy(() -> Edition.apply(null, whole)).hasMessageContaining("format 3");
     }
 
     @Test
@@ -93,5 +93,18 @@ class EditionTest {
         }
         assertThat(edited.state().catalog().replicas())
                 .containsExactlyInAnyOrderElementsOf(old.state().catalog().replicas());
+    }
+
+@Test
+    void aStepLeadsOnFromItsOwnBaseOnly() {
+        Edition second = edit(first, draft -> {
+            draft.removeReplicas(draft.queries.getLast().id());
+            draft.queries.removeLast();
+        });
+        Edition third = edit(second, draft -> draft.revokedTokens.add("old"));
+        assertThat(Edition.apply(first, second.stepFrom(first)).changesSince(0)).isEqualTo(second.changesSince(0));
+        assertThat(Edition.apply(first, third.stepFrom(first)).changesSince(0)).isEqualTo(third.changesSince(0));
+        assertThat(Edition.apply(first, third.stepFrom(second))).isNull();
+        assertThat(third.stepFrom(second)).hasSizeLessThan(40);
     }
 }

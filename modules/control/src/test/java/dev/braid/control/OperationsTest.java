@@ -1,4 +1,7 @@
 package dev.braid.control;
+import java.util.Arrays;
+import java.util.HashSet;
+import dev.braid.world.Machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -473,5 +476,25 @@ class OperationsTest {
         assertThat(rig.catalog().revokedTokens()).isEmpty();
         rig.ok("POST", "catalog/restore", "{\"format\": 1, \"retention_s\": 60, \"revoked\": [\"" + token + "\"]}");
         assertThat(rig.catalog().revokedTokens()).containsExactly("0123456789abcdef");
+    }
+
+@Test
+    void aChangeIsAppendedToTheStoredCatalogAndOutlivesAPowerLoss() {
+        var node = new NodeId("oceania1-2");
+        Machine machine = rig.machine(node);
+        var snapshots = new HashSet<Integer>();
+        for (int i = 0; i < 60; i++) {
+            rig.ok("POST", "revocations", "{\"token\": \"intern" + i + "\"}");
+            rig.run(1);
+            snapshots.add(Arrays.hashCode(machine.disk().copy().get("catalog/edition")));
+            if (i % 7 != 0) continue;
+            machine.losePower();
+            rig.deafToCatalogs.add(node);
+            machine.start();
+            rig.run(0.5);
+            assertThat(rig.peers.get(node.name()).control.catalog().revokedTokens()).hasSize(i + 1);
+            rig.deafToCatalogs.clear();
+        }
+        assertThat(snapshots).hasSizeBetween(2, 6);
     }
 }

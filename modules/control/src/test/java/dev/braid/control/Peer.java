@@ -49,11 +49,8 @@ final class Peer implements Messenger {
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
         Kind kind = Kind.values()[message[1]];
         if (kind == Kind.UPDATE && rig.deafToCatalogs.contains(to)) return true;
-        if (!rig.predatingPledges.contains(id)) rig.carry(this, to, message);
-        else if (kind == Kind.HELLO) rig.carry(this, to, Arrays.copyOf(message, message.length - 1));
-        else if (kind != Kind.PLEDGE && kind != Kind.PLEDGE_NOTED) rig.carry(this, to, message);
-        return true;
-    }
+        rig.carry(this, to, message);
+ return true; }
 
     @Override
     public long roundTripNanos(NodeId peer) {

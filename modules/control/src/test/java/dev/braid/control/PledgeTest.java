@@ -70,18 +70,7 @@ class PledgeTest {
                 .isTrue();
     }
 
-    @Test
-    void aNodeDoesNotWaitForMatesOfAnOlderReleaseAndPledgesOnceTheyAreUpgraded() {
-        rig.predatingPledges.addAll(MATES);
-        rig.machine(NODE).kill();
-        rig.machine(NODE).start();
-        assertThat(passesWithin(2.1)).isTrue();
-        rig.run(10);
-        assertThat(passesAtOnce(window())).isTrue();
-        rig.predatingPledges.clear();
-        rig.run(10);
-        assertThat(passesAtOnce(window())).isFalse();
-    }
+    
 
     @Test
     void aNodeThatHasMissedAHoldGetsNoLeaveToPassIt() {

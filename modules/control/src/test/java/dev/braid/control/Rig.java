@@ -70,8 +70,7 @@ final class Rig {
     /** What every node has to complain of. */
     List<Warning> warnings = List.of();
 
-    /** Nodes that send what the release before pledges did. */
-    final Set<NodeId> predatingPledges = new HashSet<>();
+    
 
     /** Nodes that hear everything but new versions. */
     final Set<NodeId> deafToCatalogs = new HashSet<>();

@@ -60,12 +60,13 @@ public final class Proposer {
     /** Calls back after a next version is on this node's shelf, or after giving up. */
     public void propose(Edition next, Consumer<Outcome> done) {
         if (attempt != null) throw new IllegalStateException("a proposal is under way");
-        attempt = new Attempt(next.changesSince(shelf.version()), done);
+        attempt = new Attempt(next.stepFrom(shelf.edition()), done);
         attempt.begin();
     }
 
     private final class Attempt {
-        final long slot = shelf.version() + 1;
+        final @Nullable Edition base = shelf.edition();
+ final long slot = shelf.version() + 1;
         final List<NodeId> members = voter.members();
         final byte[] wish;
         final Consumer<Outcome> done;
@@ -150,7 +151,7 @@ public final class Proposer {
             attempt = null;
             Edition now = shelf.edition();
             if (now == null || now.version() != slot) done.accept(Outcome.UNKNOWN);
-            else done.accept(Arrays.equals(now.changesSince(slot - 1), wish) ? Outcome.CHOSEN : Outcome.OVERTAKEN);
+            else done.accept(Arrays.equals(now.stepFrom(base), wish) ? Outcome.CHOSEN : Outcome.OVERTAKEN);
         }
     }
 }

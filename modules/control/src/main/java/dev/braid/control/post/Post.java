@@ -18,12 +18,7 @@ public final class Post {
     private static final Kind[] KINDS = Kind.values();
 
     /** A received message. The version is the sender's, and 0 if it knows no catalog. */
-    public record Letter(NodeId from, Kind kind, long version, WireReader body) {
-        /** Whether it shows that the sender neither makes pledges nor notes them. */
-        public boolean predatesPledges() {
-            return kind == Kind.HELLO && body.remaining() == 0;
-        }
-    }
+    public record Letter(NodeId from, Kind kind, long version, WireReader body) {}
 
     private final NodeId self;
     private final Messenger messenger;
@@ -77,9 +72,9 @@ public final class Post {
         send(to, start(kind));
     }
 
-    /** Says hello. The flag tells this node from one of a release that knows no pledges, which sends the header alone. */
+    
     public void greet(NodeId to) {
-        send(to, start(Kind.HELLO).bool(true));
+        send(to, Kind.HELLO);
     }
 
     public long roundTripNanos(NodeId peer) {

@@ -18,17 +18,17 @@ public final class Shelf {
     private static final long RETRY_NANOS = Seconds.nanos(5);
 
     private final Loop loop;
-    private final AtomicFile file;
+    private final CatalogFiles files;
     private final List<Runnable> listeners = new ArrayList<>();
     private @Nullable Edition current;
     private @Nullable Edition incoming;
     private boolean durable = true;
+ private boolean writing;
 
     public Shelf(Platform platform) {
         loop = platform.loop();
-        file = AtomicFile.withRoomOfItsOwn(platform.disk(), "catalog/edition");
-        byte[] stored = file.read();
-        current = stored == null ? null : Edition.apply(null, stored);
+        files = new CatalogFiles(platform.disk());
+ current = files.stored();
         incoming = current;
     }
 
@@ -68,21 +68,23 @@ public final class Shelf {
     public void offer(Edition edition) {
         if (edition.version() <= incomingVersion()) return;
         incoming = edition;
-        store(edition);
+        store();
     }
 
-    private void store(Edition edition) {
-        file.write(edition.changesSince(0), written -> {
+    /** Versions that come during a write are written as one. */
+    private void store() {
+        Edition edition = incoming;
+        if (writing || edition == null || (durable && edition.version() == version())) return;
+        writing = true;
+        files.write(edition, written -> {
             if (!written && durable) LOG.warn("The disk has no room for catalog version {}", edition.version());
-            if (!written)
-                loop.schedule(RETRY_NANOS, () -> {
-                    if (edition.version() == incomingVersion()) store(edition);
-                });
-            if (edition.version() < version()) return;
             durable = written;
-            if (edition.version() == version()) return;
+            boolean isNew = edition.version() > version();
             current = edition;
-            for (Runnable listener : List.copyOf(listeners)) listener.run();
+            if (isNew) for (Runnable listener : List.copyOf(listeners)) listener.run();
+            writing = false;
+            if (edition.version() < incomingVersion()) loop.defer(this::store);
+            else if (!written) loop.schedule(RETRY_NANOS, this::store);
         });
     }
 }

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * sections changed since then lead to this one. Immutable.
  */
 public final class Edition {
+    /** Names every section, and holds those that changed after some version. */
     private static final int FORMAT = 1;
+    /** Holds only what differs from one exact version. */
+    private static final int STEP_FORMAT = 2;
 
     private static final class Section {
         final long changedAt;
@@ -64,10 +67,12 @@ public final class Edition {
     public static @Nullable Edition apply(@Nullable Edition base, byte[] changes) {
         var in = new WireReader(changes);
         int format = in.u8();
-        if (format != FORMAT)
-            throw new MalformedException("the catalog has format " + format + ", and this release reads " + FORMAT);
+        if (format != FORMAT && format != STEP_FORMAT)
+            throw new MalformedException("the catalog has format " + format + ", and was written by a later release");
         long clusterId = in.i64();
         long version = in.varint();
+        if (format == STEP_FORMAT)
+            return base != null && base.clusterId == clusterId && base.version() == in.varint() ? base.step(version, in) : null;
         var sections = new TreeMap<String, Section>();
         for (int left = in.bounded(in.remaining()); left > 0; left--) {
             String name = in.text();
@@ -79,6 +84,24 @@ public final class Edition {
             else return null;
         }
         return new Edition(clusterId, version, sections);
+    }
+
+    private Edition step(long version, WireReader in) {
+        var next = new TreeMap<>(sections);
+        Fields.readTexts(in).forEach(next::remove);
+        for (int left = in.bounded(in.remaining()); left > 0; left--) next.put(in.text(), new Section(in.varint(), in.bytes()));
+        return new Edition(clusterId, version, next);
+    }
+
+    /** What leads here from exactly this edition, or from nothing. Its size doesn't depend on the rest of the catalog. */
+    public byte[] stepFrom(@Nullable Edition base) {
+        if (base == null) return changesSince(0);
+        var out = new WireWriter().u8(STEP_FORMAT).i64(clusterId).varint(version()).varint(base.version());
+        Fields.writeTexts(out, base.sections.keySet().stream().filter(name -> !sections.containsKey(name)).toList());
+        return out.list(
+                        sections.entrySet().stream().filter(section -> section.getValue().changedAt > base.version()).toList(),
+                        (_, section) -> out.text(section.getKey()).varint(section.getValue().changedAt).bytes(section.getValue().bytes))
+                .toBytes();
     }
 
     /** What a node at an older version needs. Since version 0, that is everything. */

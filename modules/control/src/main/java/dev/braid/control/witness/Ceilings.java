@@ -49,7 +49,7 @@ public final class Ceilings implements Gate {
     private final Set<Long> bound = new HashSet<>();
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Runnable shortage = () -> {};
-    private boolean witnessed = true;
+    
     private long pledges;
 
     public Ceilings(Loop loop, NodeId self) {
@@ -79,7 +79,7 @@ public final class Ceilings implements Gate {
         if (query == null || query.plan().stages().get(partition.stage()).scope() == Stage.Scope.SITE) return true;
         Ceiling ceiling = ceilings.computeIfAbsent(partition, _ -> new Ceiling());
         if (window >= ceiling.given) ceiling.usedNanos = loop.nanos();
-        if (window < ceiling.noted || !witnessed || !bound.contains(query.id())) {
+        if (window < ceiling.noted || !bound.contains(query.id())) {
             ceiling.given = Math.max(ceiling.given, window + 1);
             return true;
         }
@@ -106,13 +106,10 @@ public final class Ceilings implements Gate {
         ceilings.keySet().removeIf(partition -> !queries.containsKey(partition.query()));
     }
 
-    /** Without witnesses nothing waits, and nobody can vouch for this node. */
-    void witnessed(boolean witnessed) {
-        this.witnessed = witnessed;
-    }
+    
 
     boolean isBound() {
-        return witnessed && !bound.isEmpty();
+        return !bound.isEmpty();
     }
 
     /** A lower ceiling holds at once, and a higher one when it has been noted. None passes a hold. */

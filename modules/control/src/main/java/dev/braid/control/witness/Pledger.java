@@ -15,7 +15,7 @@ public final class Pledger {
     private final Loop loop;
     private final Post post;
     private final Ceilings ceilings;
-    private final Set<NodeId> matesOfAnOlderRelease = new HashSet<>();
+    
     private List<NodeId> mates = List.of();
     private boolean pledgingSoon;
 
@@ -28,14 +28,13 @@ public final class Pledger {
             if (mates.contains(letter.from()))
                 ceilings.noted(letter.body().i64(), letter.body().varint());
         });
-        post.onAny(this::noticeRelease);
+        
     }
 
     /** Call before the components are given this version. Mates ignore a pledge that was made under other limits. */
     public void follow(ClusterState state) {
         mates = Groups.matesOf(post.self(), state.topology());
-        matesOfAnOlderRelease.retainAll(mates);
-        ceilings.witnessed(matesOfAnOlderRelease.isEmpty());
+        
         ceilings.follow(state);
         pledgeSoon();
     }
@@ -57,13 +56,5 @@ public final class Pledger {
         });
     }
 
-    private void noticeRelease(Post.Letter letter) {
-        if (letter.kind() != Kind.HELLO || !mates.contains(letter.from())) return;
-        boolean changed = letter.predatesPledges()
-                ? matesOfAnOlderRelease.add(letter.from())
-                : matesOfAnOlderRelease.remove(letter.from());
-        if (!changed) return;
-        ceilings.witnessed(matesOfAnOlderRelease.isEmpty());
-        pledgeSoon();
-    }
+    
 }

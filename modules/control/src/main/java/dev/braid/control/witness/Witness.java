@@ -61,9 +61,7 @@ public final class Witness {
         this.loop = loop;
         this.post = post;
         post.on(Kind.PLEDGE, this::note);
-        post.onAny(letter -> {
-            if (letter.predatesPledges()) heard.remove(letter.from());
-        });
+        
     }
 
     public void follow(ClusterState state) {
