@@ -1,4 +1,7 @@
 package dev.braid.control;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trios;
+import dev.braid.cluster.Topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -179,5 +182,22 @@ class PacingTest {
                     .hasSizeLessThan(2);
             return !rig.hosts(drained);
         });
+    }
+
+@Test
+    void stagesLeaveNodesThatAreHotFromIngestBeforeThoseAreOverloaded() {
+        Site hot = rig.catalog().topology().siteOf(rig.serving(EUROPE).getFirst());
+        hot.nodes().forEach(node -> rig.machine(node.id()).load = 0.62);
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 100_000_000 : 1_000_000;
+        rig.await("a move", 150, () -> rig.serving(EUROPE).stream().noneMatch(node -> node.name().startsWith(hot.name())));
+    }
+
+    @Test
+    void theFirstPlacementKeepsOffASiteWithSeveralTrios() {
+        Topology even = Maps.topology(15, 6, 6);
+        Site site = even.siteOf(Rig.formed(1, even).serving(EUROPE).getFirst());
+        List<NodeId> second = site.nodes().stream().skip(3).map(Node::id).toList();
+        var skewed = Rig.formed(1, even.with(Trios.form(site, List.of(List.of(), second), even)));
+        assertThat(skewed.serving(EUROPE)).hasSize(2).noneMatch(node -> node.name().startsWith(site.name()));
     }
 }

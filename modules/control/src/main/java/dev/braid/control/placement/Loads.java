@@ -1,4 +1,6 @@
 package dev.braid.control.placement;
+import dev.braid.cluster.Site;
+import dev.braid.catalog.Replica;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -11,6 +13,11 @@ import java.util.Map;
 /** How full each node is, from 0 to 1, and what more work would cost there. */
 final class Loads {
     private static final double PER_TRIO = 0.05;
+    /** A site is given several trios because it is hot, which is all that is known before loads have been measured. */
+    private static final double PER_TRIO_OF_SEVERAL = 0.4;
+    /** Measured ingest counts in whole steps, so that its noise moves nothing. */
+    private static final double INGEST_STEP = 0.2;
+
     /** The placer's work grows with the cluster. In a small one, a takeover is no reason to move anything. */
     private static final double PLACER_PER_NODE = 0.0005;
 
@@ -51,8 +58,15 @@ final class Loads {
         this.survey = survey;
         measured = new HashMap<>(survey.weights());
         busy = new HashMap<>(survey.loads());
-        for (Trio trio : survey.state().topology().trios())
-            for (NodeId member : trio.members()) crowding.merge(member, PER_TRIO, Double::sum);
+        for (Replica replica : survey.state().catalog().replicas())
+            if (replica.serving()) discount(replica.node(), replica.partition());
+        for (Site site : survey.state().topology().sites())
+            for (Trio trio : site.trios())
+                for (NodeId member : trio.members())
+                    crowding.merge(member, site.trios().size() > 1 ? PER_TRIO_OF_SEVERAL : PER_TRIO, Double::sum);
+        // What is left of a trio member's load without its replicas is ingest, which a stage there would slow.
+        crowding.replaceAll((member, guess) ->
+                Math.max(guess, INGEST_STEP * Math.floor(busy.getOrDefault(member, 0.0) / INGEST_STEP)));
         crowding.merge(
                 survey.state().placer(),
                 PLACER_AT_LEAST
@@ -61,7 +75,7 @@ final class Loads {
     }
 
     /** Takes a running replica out of its node's reported load, so that adding it doesn't count it twice. */
-    void discount(NodeId node, Partition partition) {
+    private void discount(NodeId node, Partition partition) {
         busy.merge(node, -busyOf(partition), Double::sum);
     }
 

@@ -1,0 +1,86 @@
+package dev.braid.catalog;
+import java.util.ArrayList;
+import java.util.function.Function;
+import dev.braid.cluster.NodeId;
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.RandomAccess;
+import java.util.AbstractList;
+
+/**
+ * All replicas, grouped by query. A group that a version leaves alone is shared with the version before, and so is its
+ * index, so a node's work for a move depends on the query that moved and not on the size of the cluster. Immutable.
+ */
+public final class Placement extends AbstractList<Replica> implements RandomAccess {
+    private record Zone(int stage, String name) {}
+
+    /** One query's replicas. */
+    public static final class Group {
+        private final List<Replica> replicas;
+        private final Map<Zone, List<Replica>> byZone;
+        private final Map<NodeId, List<Replica>> byNode;
+
+        public Group(List<Replica> replicas) {
+            this.replicas = List.copyOf(replicas);
+            byZone = index(replica -> new Zone(replica.partition().stage(), replica.partition().zone()));
+            byNode = index(Replica::node);
+        }
+
+        private <K> Map<K, List<Replica>> index(Function<Replica, K> key) {
+            return replicas.stream().collect(Collectors.groupingBy(key, Collectors.toUnmodifiableList()));
+        }
+    }
+
+    private final Map<Long, Group> groups = new LinkedHashMap<>();
+    private final List<Replica> all = new ArrayList<>();
+
+    public Placement(List<Group> groups) {
+        for (Group group : groups) {
+            if (group.replicas.isEmpty()) continue;
+            this.groups.put(group.replicas.getFirst().partition().query(), group);
+            all.addAll(group.replicas);
+        }
+    }
+
+    public static Placement of(List<Replica> replicas) {
+        if (replicas instanceof Placement placement) return placement;
+        Map<Long, List<Replica>> byQuery = replicas.stream()
+                .collect(Collectors.groupingBy(replica -> replica.partition().query(), LinkedHashMap::new, Collectors.toList()));
+        return new Placement(byQuery.values().stream().map(Group::new).toList());
+    }
+
+    public List<Replica> ofQuery(long query) {
+        Group group = groups.get(query);
+        return group == null ? List.of() : group.replicas;
+    }
+
+    /** Serving or not, however the zone is sliced. */
+    public List<Replica> ofZone(long query, int stage, String zone) {
+        Group group = groups.get(query);
+        return group == null ? List.of() : group.byZone.getOrDefault(new Zone(stage, zone), List.of());
+    }
+
+    public List<Replica> ofPartition(Partition partition) {
+        return ofZone(partition.query(), partition.stage(), partition.zone()).stream()
+                .filter(replica -> replica.partition().equals(partition))
+                .toList();
+    }
+
+    public List<Replica> on(NodeId node) {
+        var found = new ArrayList<Replica>();
+        for (Group group : groups.values()) found.addAll(group.byNode.getOrDefault(node, List.of()));
+        return found;
+    }
+
+    @Override
+    public Replica get(int index) {
+        return all.get(index);
+    }
+
+    @Override
+    public int size() {
+        return all.size();
+    }
+}
