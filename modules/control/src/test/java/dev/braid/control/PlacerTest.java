@@ -198,4 +198,31 @@ class PlacerTest {
         rig.run(300);
         assertThat(rig.catalog().safeBeforeWindow()).isLessThanOrEqualTo(cut - 30);
     }
+
+@Test
+    void keepsTheSlicesThatAnOperatorAskedForUntilTheOrderIsLifted() {
+        assertThat(rig.request("PUT", "slices/anomalies", "{\"stage\": 2, \"slices\": 3}").json().toString()).contains("sliced are [1]");
+        rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"zone\": \"europe\", \"slices\": 3}");
+        var third = new Partition(1, 1, "europe", 2, 3);
+        rig.await("three slices", 45, () -> hasTwoLiveTwins(third));
+        rig.run(400);
+        assertThat(hasTwoLiveTwins(third)).isTrue();
+        assertThat(rig.serving(new Partition(1, 1, "asia", 0, 1))).hasSize(2);
+
+        rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"slices\": 1}");
+        rig.await("a merge", 30, () -> hasTwoLiveTwins(EUROPE));
+    }
+
+    @Test
+    void splitsAGrowingStageBeforeItIsHotButNotOneThatHasOnlyStepped() {
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 95_000_000 : 5_000_000;
+        rig.run(60);
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 110_000_000 : 5_000_000;
+        rig.run(120);
+        assertThat(rig.serving(EUROPE)).hasSize(2);
+
+        long start = rig.world.millis();
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 110_000_000 + 500 * (rig.world.millis() - start) : 5_000_000;
+        rig.await("a split before 150 ms", 80, () -> rig.serving(EUROPE).isEmpty());
+    }
 }

@@ -132,7 +132,8 @@ public final class Api {
         add("POST sql", Where.PLACER, call -> queries.apply(call, true));
         add("DELETE queries/*", Where.PLACER, queries::drop);
         add("PUT priorities/*", Where.PLACER, queries::setPriority);
-        add("POST explain", Where.PLACER, explanations::ofScript);
+        add("PUT slices/*", Where.PLACER, queries::orderSlices);
+ add("POST explain", Where.PLACER, explanations::ofScript);
         add("GET queries/*/explain", Where.PLACER_IF_ANY, explanations::ofRunning);
 
         var nodes = new NodeChanges(office);

@@ -1,4 +1,8 @@
 package dev.braid.control.api;
+import java.util.stream.IntStream;
+import dev.braid.control.state.SliceOrder;
+import dev.braid.control.placer.Sizing;
+import com.fasterxml.jackson.databind.JsonNode;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -72,7 +76,8 @@ final class QueryChanges {
                     if (query.isRegionalFeed())
                         throw new Refusal(
                                 409, name + " is a regional feed, and goes with its query's `regional_feeds`");
-                    if (query.isOpen()) office.placer().handovers().drop(office.state(), draft, query);
+                    draft.sliceOrders.removeIf(order -> order.query().equals(name));
+ if (query.isOpen()) office.placer().handovers().drop(office.state(), draft, query);
                     else draft.queries.set(draft.queries.indexOf(query), query.endingAt(query.endWindow(), null));
                 },
                 () -> office.await(call, () -> isSettled(List.of(name)), HANDOVER_SECONDS, () -> {
@@ -215,6 +220,32 @@ final class QueryChanges {
                     draft.queries.replaceAll(query -> query.name().equals(name) ? query.with(priority) : query);
                 },
                 () -> call.confirm("The priority of " + call.name() + " is " + text));
+    }
+
+    /** The number is a floor: the placer still splits further under load. An order for all zones replaces those for single ones. */
+    void orderSlices(Call call) {
+        JsonNode body = call.json();
+        int stage = body.path("stage").asInt(-1);
+        int slices = body.path("slices").asInt();
+        String zone = body.hasNonNull("zone") ? Json.text(body, "zone") : null;
+        office.change(
+                call,
+                draft -> {
+                    Query query = Call.query(office.state(), call.name());
+                    List<Stage> stages = query.plan().stages();
+                    if (stage < 0 || stage >= stages.size() || !stages.get(stage).canBeResliced())
+                        throw new Refusal(422, "the stages of " + query.name() + " that can be sliced are "
+                                + IntStream.range(0, stages.size()).filter(index -> stages.get(index).canBeResliced()).boxed().toList());
+                    List<String> zones = Zones.of(draft.topology, query, stage);
+                    if (zone != null && !zones.contains(zone)) throw new Refusal(422, "that stage's zones are " + zones);
+                    int most = Math.max(1, Sizing.mostSlices(office.state()));
+                    if (slices < 1 || slices > most) throw new Refusal(422, "`slices` must be from 1 to " + most + " in this cluster");
+                    draft.sliceOrders.removeIf(order -> order.query().equals(query.name()) && order.stage() == stage && (zone == null || zone.equals(order.zone())));
+                    if (slices > 1) draft.sliceOrders.add(new SliceOrder(query.name(), stage, zone, slices));
+                },
+                () -> call.confirm("Stage " + stage + " of " + call.name()
+                        + (slices == 1 ? " is sliced by its load" : " gets at least " + slices + " slices")
+                        + (zone == null ? "" : " in " + zone) + "; see `braid query explain " + call.name() + "`"));
     }
 
     private OptionalLong start(Call call) {

@@ -1,4 +1,6 @@
 package dev.braid.control.placer;
+import java.util.Collections;
+import java.util.Set;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -31,18 +33,20 @@ final class Migrations {
     private static final long UNMATCHED_NANOS = Seconds.nanos(10);
 
     private static final long FRESH_NANOS = Seconds.nanos(2);
-    private static final long GIVE_UP_MILLIS = 300_000;
+    private static final long NEW_TROUBLE_NANOS = Seconds.nanos(5);
+ private static final long GIVE_UP_MILLIS = 300_000;
 
     private final Loop loop;
     private final ClusterView view;
     private final Fitness fitness;
     private final Gains gains;
-    private final Pacing pacing;
+    private final Trouble trouble;
+ private final Sizing sizing;
+ private final Reconciler reconciler;
     private final Handovers handovers;
     private final Map<Copy, Long> caughtUpSince = new HashMap<>();
 
-    Migrations(Loop loop, ClusterView view, Fitness fitness, Gains gains, Pacing pacing, Handovers handovers) {
-        this.pacing = pacing;
+    Migrations(Loop loop, ClusterView view, Fitness fitness, Gains gains, Trouble trouble, Sizing sizing, Reconciler reconciler, Handovers handovers) { this.trouble = trouble; this.sizing = sizing; this.reconciler = reconciler;
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
@@ -55,12 +59,12 @@ final class Migrations {
                 .keySet()
                 .removeIf(copy ->
                         state.moves().stream().noneMatch(move -> move.joiners().contains(copy)));
-        for (Move move : state.moves()) {
-            if (!draft.moves.contains(move)) continue;
+        finishUrgentSplits(state, draft);
+ for (Move move : state.moves()) { if (!draft.moves.contains(move)) continue;
             if (isPointless(move, state)) {
                 LOG.info("Giving up the move of {} to {}", state.describe(move.partition()), nodes(move.joiners()));
                 draft.cancel(move);
-                pacing.ended(move, false);
+                reconciler.ended(move, false);
                 continue;
             }
             boolean ready = true;
@@ -75,9 +79,20 @@ final class Migrations {
                     nodes(move.joiners()),
                     nodes(move.leavers()));
             draft.finish(move);
-            pacing.ended(move, true);
+            reconciler.ended(move, true);
         }
     }
+
+    /** The twin of a replica that has given up for its size holds as much, so consumers may as well wait on the new slices. */
+    private void finishUrgentSplits(ClusterState state, Draft draft) {
+        Set<Copy> outgrown = sizing.outgrown();
+        for (Move move : List.copyOf(draft.moves)) { if (outgrown.stream().noneMatch(copy -> move.splits(copy.partition()) && draft.replicas.stream().anyMatch(replica -> Copy.of(replica).equals(copy)))) continue;
+            LOG.warn(
+                    "{} and its other slices now run on {}, since the stage has outgrown a limit",
+                    state.describe(move.partition()),
+                    nodes(move.joiners()));
+ draft.finish(move);
+ sizing.noteUrgentSplit(draft.version); } }
 
     static List<NodeId> nodes(List<Copy> copies) {
         return copies.stream().map(Copy::node).toList();
@@ -133,9 +148,15 @@ final class Migrations {
             if (fitness.isLost(joiner.node()) || state.draining().contains(joiner.node())) return true;
         if (move.cause() == Move.Cause.REPAIR)
             return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isLevelAgain);
-        return pacing.mustYield(state, move)
+        return !Collections.disjoint(move.joiners(), sizing.outgrown()) || mustYield(state, move)
                 || (view.millis() - move.sinceMillis() > GIVE_UP_MILLIS
                         && move.joiners().stream().noneMatch(gains::isGaining));
+    }
+
+    /** Whether trouble has come since an optional move began. It is noted once a second. */
+    private boolean mustYield(ClusterState state, Move move) {
+        return trouble.isStorm()
+                || (MoveBudget.hasHistory(state, move.partition()) && trouble.quietNanos(move.partition().zone()) < NEW_TROUBLE_NANOS);
     }
 
     private boolean mayServe(Copy joiner, Move move, ClusterState state, Draft draft) {

@@ -26,15 +26,13 @@ public final class Placer {
         final Trouble trouble = new Trouble(loop, shelf, view);
         final Gains gains = new Gains(loop, view);
         final Fitness fitness = new Fitness(loop, shelf, view, trouble, gains);
-        final Pacing pacing = new Pacing(loop, fitness, trouble);
         final Sharing sharing = new Sharing(loop, view);
         final Handovers handovers = new Handovers(loop, view, sharing);
         final Roster roster = new Roster(view, handovers);
         final RegionalFeeds regionalFeeds = new RegionalFeeds(loop, view, trouble, handovers);
-        final Heat heat = new Heat(loop, view, handovers, shelf.state());
-        final Migrations migrations = new Migrations(loop, view, fitness, gains, pacing, handovers);
-        final Steering steering = new Steering(loop, view, fitness, trouble, pacing, heat, Placer.this::workSoon);
-        final Rescues rescues = new Rescues(loop, view, fitness, heat, pacing, handovers, Placer.this::workSoon);
+        final Sizing sizing = new Sizing(loop, view, handovers, shelf.state());
+        final Reconciler reconciler = new Reconciler(loop, view, fitness, trouble, sizing, Placer.this::workSoon);
+        final Migrations migrations = new Migrations(loop, view, fitness, gains, trouble, sizing, reconciler, handovers);
         final Pauses pauses = new Pauses(loop, view, handovers);
         final Upkeep upkeep = new Upkeep(loop, view, fitness, succession);
     }
@@ -131,17 +129,15 @@ public final class Placer {
                 draft -> {
                     ClusterState state = shelf.state();
                     now.handovers.advance(state, draft);
-                    now.migrations.advance(state, draft);
-                    now.steering.apply(state, draft);
-                    now.rescues.apply(state, draft);
+                    now.reconciler.apply(state, draft);
+ now.migrations.advance(state, draft);
                     if (everything) {
                         now.handovers.stopFailures(state, draft);
                         now.roster.renewVersions(state, draft);
                         now.roster.openGainedStreams(state, draft);
                         now.regionalFeeds.reconcile(state, draft);
                         now.roster.admitNewSites(state, draft);
-                        now.heat.measure(state, draft);
-                        now.rescues.review(state, draft);
+                        now.sizing.review(state, draft);
                         now.upkeep.advance(state, draft);
                         now.pauses.review(state, draft);
                         if (!now.trouble.isStorm()) now.sharing.advance(state, draft);
@@ -151,7 +147,7 @@ public final class Placer {
                     draft.mishaps.addAll(now.fitness.mishaps());
                 },
                 () -> {
-                    if (everything && now.equals(term) && editor.isIdle()) now.steering.review(shelf.state());
+                    if (everything && now.equals(term) && editor.isIdle()) now.reconciler.review(shelf.state());
                 },
                 _ -> {});
     }

@@ -18,8 +18,7 @@ import java.util.function.Function;
 final class ReportCodec {
     private static final double PARTS = 1000;
 
-    /** A report of release 0.1 ends after its details. */
-    private static final long ASSUMED_HEAP_BYTES = 384L << 20;
+    
 
     private ReportCodec() {}
 
@@ -68,9 +67,9 @@ final class ReportCodec {
                 in.list(_ -> new Results.Standing(
                         in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text))),
                 Fields.readOptional(in, ReportCodec::readDetails),
-                in.remaining() > 0 ? in.varint() : 0,
-                in.remaining() > 0 ? in.varint() : ASSUMED_HEAP_BYTES,
-                in.remaining() > 0 ? in.varint() : 0,
+                in.varint(),
+                in.varint(),
+                in.varint(),
                 in.list(Testimony::read),
                 Fields.readInt(in));
     }

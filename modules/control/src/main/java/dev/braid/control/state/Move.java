@@ -18,4 +18,9 @@ public record Move(List<Copy> joiners, List<Copy> leavers, Cause cause, String r
     public Partition partition() {
         return joiners.getFirst().partition();
     }
+
+/** Whether it gives this slice's zone more slices. */
+    public boolean splits(Partition slice) {
+        return cause == Cause.RESLICE && Draft.sameZone(partition(), slice) && partition().slices() > slice.slices();
+    }
 }

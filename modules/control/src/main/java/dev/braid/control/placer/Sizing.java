@@ -1,0 +1,259 @@
+package dev.braid.control.placer;
+import dev.braid.replica.Failure;
+import dev.braid.control.state.Move;
+import dev.braid.catalog.Priority;
+import dev.braid.catalog.Replica;
+import dev.braid.control.state.Draft;
+import dev.braid.catalog.Query;
+import dev.braid.control.post.Seconds;
+import dev.braid.control.report.NodeReport;
+import dev.braid.catalog.Partition;
+import java.util.Objects;
+import java.util.Comparator;
+import java.util.List;
+import dev.braid.control.state.ClusterState;
+import dev.braid.control.report.ClusterView;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Collections;
+import dev.braid.cluster.Node;
+import dev.braid.control.state.Copy;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import dev.braid.platform.Loop;
+import dev.braid.replica.Replicas;
+import java.util.LinkedHashMap;
+import java.util.Set;
+
+/**
+ * Says how many slices each zone of a stage should have. Its <i>heat</i> is its work or its state as a share of what one
+ * slice should carry. A zone that is hot, or is about to be, is split; one that has long been cool is merged, but never
+ * below what an operator has asked for; and one whose replica has given up for its size is split at once.
+ */
+public final class Sizing {
+    static final int MOST_SLICES = 64;
+    /** A window waits for each stage in turn, so this much is already as long as the longest path. */
+    private static final double HOT_NANOS = 1.5e8;
+
+    private static final double HOT_SHARE_OF_HEAP = 0.25;
+    /** From this heat on, growth counts. */
+    private static final double WARM = 0.6;
+    /** Merged slices must stay well below warm. */
+    private static final double MERGED_HEAT = 0.4;
+    /** A replica that needs over a second for each second's window never catches up. */
+    private static final long HOPELESS_WORK_NANOS = Seconds.nanos(1);
+    /** An urgent split stalls the query, so one should be enough. */
+    private static final int URGENT_SPLIT_FACTOR = 4;
+
+    private static final int OBSERVED_SECONDS = 30;
+    /** Time enough for a split to get its turn and catch up. */
+    private static final int FORESEEN_SECONDS = 90;
+
+    private static final long COOL_FOR_NANOS = Seconds.nanos(300);
+    private static final long PROBATION_NANOS = Seconds.nanos(600);
+
+    /** In the order of need. */
+    enum Motive {
+        OUTGROWN,
+        ORDERED,
+        LOAD
+    }
+
+    /** A zone, named by its first slice, that should run as so many slices. */
+    record Resize(Query query, Partition zone, int slices, Motive motive, double heat, String reason) {}
+
+    private record Effort(long workNanos, long stateBytes, long heapBytes) {
+        double heat() {
+            return Math.max((double) workNanos / HOT_NANOS, (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP);
+        }
+
+        String describe() {
+            return "it takes " + Seconds.toMillis(workNanos) + " ms a window and " + (stateBytes >> 20) + " MiB";
+        }
+    }
+
+    /** A zone's heat, sampled once a second. */
+    private static final class Trend {
+        final ArrayDeque<Double> heats = new ArrayDeque<>();
+        long lastNotCoolNanos;
+
+        Trend(long nanos) {
+            lastNotCoolNanos = nanos;
+        }
+
+        void add(double heat, long nanos) {
+            heats.addLast(heat);
+            if (heats.size() > OBSERVED_SECONDS) heats.removeFirst();
+            if (2 * heat > MERGED_HEAT) lastNotCoolNanos = nanos;
+        }
+
+        /** The heat to size for. Each third of the samples counts by its least, so that a spike or a step is no growth. */
+        double expected() {
+            if (heats.size() < OBSERVED_SECONDS) return 0;
+            List<Double> all = List.copyOf(heats);
+            int third = OBSERVED_SECONDS / 3;
+            double first = Collections.min(all.subList(0, third));
+            double second = Collections.min(all.subList(third, 2 * third));
+            double last = Collections.min(all.subList(2 * third, OBSERVED_SECONDS));
+            double least = Collections.min(all);
+            double growth = Math.min(second - first, last - second) / third;
+            return least < WARM || growth <= 0 ? least : last + growth * FORESEEN_SECONDS;
+        }
+    }
+
+    private final Loop loop;
+    private final ClusterView view;
+    private final Handovers handovers;
+    private final Map<Long, Long> createdNanos = new HashMap<>();
+    private final Map<Partition, Trend> trends = new HashMap<>();
+    private Map<Copy, Replicas.Report> outgrown = Map.of();
+    private List<Resize> wanted = List.of();
+    private long knownBeforeId;
+    private long splitInVersion;
+
+    Sizing(Loop loop, ClusterView view, Handovers handovers, ClusterState state) {
+        this.loop = loop;
+        this.view = view;
+        this.handovers = handovers;
+        knownBeforeId = state.nextQueryId();
+    }
+
+    /** The most needed first, and one for a zone at most. */
+    List<Resize> wanted() {
+        return wanted;
+    }
+
+    /** The replicas that have given up for their size. */
+    Set<Copy> outgrown() {
+        return outgrown.keySet();
+    }
+
+    /** A node that has not heard of this version may still hold what it frees. */
+    void noteUrgentSplit(long version) {
+        splitInVersion = version;
+        outgrown = Map.of();
+        wanted = List.of();
+    }
+
+    /** Call once a second. Also stops a query that no slicing can help, if it is new or is over a limit. */
+    void review(ClusterState state, Draft draft) {
+        noteNewQueries(state);
+        outgrown = findOutgrown(state);
+        var resizes = new LinkedHashMap<Partition, Resize>();
+        Map<Partition, Effort> efforts = hottestSlices(state);
+        trends.keySet().retainAll(efforts.keySet());
+        efforts.forEach((zone, effort) -> {
+            if (forLoad(state, draft, zone, effort) instanceof Resize resize) resizes.put(zone, resize);
+        });
+        for (Replica replica : state.catalog().replicas())
+            if (replica.serving() && forOrder(state, firstSlice(replica.partition())) instanceof Resize resize)
+                resizes.merge(resize.zone(), resize, (load, ordered) -> load.slices() > ordered.slices() ? load : ordered);
+        outgrown.forEach((copy, report) -> {
+            if (forOutgrown(state, draft, copy, report) instanceof Resize resize) resizes.put(resize.zone(), resize);
+        });
+        wanted = resizes.values().stream()
+                .sorted(Comparator.comparing(Resize::motive).thenComparingDouble(resize -> -resize.heat()))
+                .toList();
+    }
+
+    private @Nullable Resize forLoad(ClusterState state, Draft draft, Partition zone, Effort effort) {
+        Query query = state.findQuery(zone.query());
+        if (query == null || !query.isOpen()) return null;
+        Trend trend = trends.computeIfAbsent(zone, _ -> new Trend(loop.nanos()));
+        trend.add(effort.heat(), loop.nanos());
+        double heat = trend.expected();
+        int slices = zone.slices();
+        if (heat > 1) slices = Math.max(slices, Math.min(mostSlices(state), slices * (heat > 4 ? 8 : heat > 2 ? 4 : 2)));
+        else if (loop.nanos() - trend.lastNotCoolNanos >= COOL_FOR_NANOS) {
+            int needed = (int) Math.ceil(slices * Collections.max(trend.heats) / MERGED_HEAT);
+            slices = Math.min(slices, Math.max(needed, state.leastSlices(zone)));
+        }
+        if (slices != zone.slices() && query.plan().stages().get(zone.stage()).splittable())
+            return new Resize(query, zone, slices, Motive.LOAD, heat, effort.describe() + (heat > 1 && effort.heat() <= 1 ? ", and is growing" : ""));
+        if (heat > 1 && effort.workNanos() > HOPELESS_WORK_NANOS && isOnProbation(query))
+            handovers.stop(state, draft, query.id(), state.describe(zone) + " can't keep up or be split further: " + effort.describe());
+        return null;
+    }
+
+    private static @Nullable Resize forOrder(ClusterState state, Partition zone) {
+        int least = state.leastSlices(zone);
+        return least > zone.slices()
+                        && state.findQuery(zone.query()) instanceof Query query
+                        && query.isOpen()
+                        && query.plan().stages().get(zone.stage()).canBeResliced()
+                ? new Resize(query, zone, least, Motive.ORDERED, 0, "an operator asked for " + least + " slices")
+                : null;
+    }
+
+    /** A new query is not split, since it never fitted and would only fill more heaps. */
+    private @Nullable Resize forOutgrown(ClusterState state, Draft draft, Copy copy, Replicas.Report report) {
+        Partition slice = copy.partition();
+        Query query = state.findQuery(slice.query());
+        if (query == null || !draft.replicas.contains(copy.serving(true)) && !isRepairing(draft, copy)) return null;
+        Failure failure = Objects.requireNonNull(report.failure());
+        boolean isProtected = query.priority() == Priority.PROTECTED;
+        // More slices than the nodes can hold at once take turns, which is slow, but gets a protected query through.
+        boolean fillsItsNode = view.report(copy.node()) instanceof NodeReport node && report.stateBytes() > node.heapBytes() / 3;
+        int slices = Math.min(isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state), URGENT_SPLIT_FACTOR * slice.slices());
+        if (slices > slice.slices() && query.plan().stages().get(slice.stage()).canBeResliced() && !isOnProbation(query))
+            return new Resize(query, firstSlice(slice), slices, Motive.OUTGROWN, 0, failure.reason());
+        boolean splitting = draft.moves.stream().anyMatch(move -> move.splits(slice));
+        if (!failure.isPause() && !isProtected && !splitting) handovers.stop(state, draft, query.id(), failure.reason());
+        return null;
+    }
+
+    /** Any other joiner that doesn't fit says nothing about the replicas that serve, and its move is called off. */
+    private static boolean isRepairing(Draft draft, Copy copy) {
+        return draft.moves.stream().anyMatch(move -> move.cause() == Move.Cause.REPAIR && move.joiners().contains(copy));
+    }
+
+    public static int mostSlices(ClusterState state) {
+        return Math.min(MOST_SLICES, state.topology().nodes().size() / 2);
+    }
+
+    /** Whether a query is so new that its cost is its own fault, and not a change in the load. */
+    private boolean isOnProbation(Query query) {
+        return createdNanos.containsKey(query.id());
+    }
+
+    private void noteNewQueries(ClusterState state) {
+        for (Query query : state.catalog().queries())
+            if (query.id() >= knownBeforeId
+                    && query.priority() != Priority.PROTECTED
+                    && query.inputFromWindow() == query.firstWindow()) createdNanos.put(query.id(), loop.nanos());
+        knownBeforeId = state.nextQueryId();
+        createdNanos.values().removeIf(nanos -> loop.nanos() - nanos > PROBATION_NANOS);
+    }
+
+    private Map<Copy, Replicas.Report> findOutgrown(ClusterState state) {
+        long leastVersion = Math.min(splitInVersion, state.catalog().version());
+        var reports = new LinkedHashMap<Copy, Replicas.Report>();
+        for (Node node : state.topology().nodes())
+            if (view.report(node.id()) instanceof NodeReport report && report.version() >= leastVersion)
+                for (Replicas.Report replica : report.replicas())
+                    if (replica.failure() instanceof Failure failure && failure.isOfSize())
+                        reports.putIfAbsent(new Copy(replica.partition(), node.id()), replica);
+        return reports;
+    }
+
+    /** By each zone's first slice. A slice is as hot as its cooler twin, since one slow machine is another matter. */
+    private Map<Partition, Effort> hottestSlices(ClusterState state) {
+        var slices = new LinkedHashMap<Partition, Effort>();
+        for (Replica replica : state.catalog().replicas()) {
+            NodeReport node = replica.serving() ? view.report(replica.node()) : null;
+            Replicas.Report report = node == null ? null : node.replica(replica.partition());
+            if (node != null && report != null && (report.workNanosPerWindow() > 0 || report.caughtUp()))
+                slices.merge(
+                        replica.partition(),
+                        new Effort(report.workNanosPerWindow(), report.stateBytes(), node.heapBytes()),
+                        (a, b) -> a.heat() <= b.heat() ? a : b);
+        }
+        var zones = new LinkedHashMap<Partition, Effort>();
+        slices.forEach((slice, effort) -> zones.merge(firstSlice(slice), effort, (a, b) -> a.heat() >= b.heat() ? a : b));
+        return zones;
+    }
+
+    private static Partition firstSlice(Partition slice) {
+        return new Partition(slice.query(), slice.stage(), slice.zone(), 0, slice.slices());
+    }
+}
