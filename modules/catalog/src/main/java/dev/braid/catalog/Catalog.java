@@ -31,6 +31,10 @@ public record Catalog(
         List<SharedJob> sharedJobs) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
 
+    public Catalog {
+        replicas = Placement.of(replicas);
+    }
+
     /** A version in which no token is revoked, and no queries share. */
     public Catalog(
             long version,
@@ -68,6 +72,11 @@ public record Catalog(
                 .toList();
         return new Catalog(
                 1, topology, List.of(), streams, queries, feeds, replicas, DEFAULT_KEEP_WINDOWS, firstWindow);
+    }
+
+    /** The replicas, indexed. */
+    public Placement placement() {
+        return (Placement) replicas;
     }
 
     public @Nullable StreamDefinition findStream(String name) {

@@ -1,4 +1,7 @@
 package dev.braid.catalog;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.ArrayList;
 import java.util.function.Function;
 import dev.braid.cluster.NodeId;
@@ -19,17 +22,25 @@ public final class Placement extends AbstractList<Replica> implements RandomAcce
     /** One query's replicas. */
     public static final class Group {
         private final List<Replica> replicas;
-        private final Map<Zone, List<Replica>> byZone;
-        private final Map<NodeId, List<Replica>> byNode;
+        private final Supplier<Map<Zone, List<Replica>>> byZone =
+                index(replica -> new Zone(replica.partition().stage(), replica.partition().zone()));
+        private final Supplier<Map<NodeId, List<Replica>>> byNode = index(Replica::node);
 
         public Group(List<Replica> replicas) {
             this.replicas = List.copyOf(replicas);
-            byZone = index(replica -> new Zone(replica.partition().stage(), replica.partition().zone()));
-            byNode = index(Replica::node);
         }
 
-        private <K> Map<K, List<Replica>> index(Function<Replica, K> key) {
-            return replicas.stream().collect(Collectors.groupingBy(key, Collectors.toUnmodifiableList()));
+        /** Built at its first use, since the placer makes many drafts that nobody looks into. */
+        private <K> Supplier<Map<K, List<Replica>>> index(Function<Replica, K> key) {
+            var built = new AtomicReference<@Nullable Map<K, List<Replica>>>();
+            return () -> {
+                Map<K, List<Replica>> known = built.get();
+                if (known == null) {
+                    known = replicas.stream().collect(Collectors.groupingBy(key, Collectors.toUnmodifiableList()));
+                    built.set(known);
+                }
+                return known;
+            };
         }
     }
 
@@ -59,7 +70,7 @@ public final class Placement extends AbstractList<Replica> implements RandomAcce
     /** Serving or not, however the zone is sliced. */
     public List<Replica> ofZone(long query, int stage, String zone) {
         Group group = groups.get(query);
-        return group == null ? List.of() : group.byZone.getOrDefault(new Zone(stage, zone), List.of());
+        return group == null ? List.of() : group.byZone.get().getOrDefault(new Zone(stage, zone), List.of());
     }
 
     public List<Replica> ofPartition(Partition partition) {
@@ -70,7 +81,7 @@ public final class Placement extends AbstractList<Replica> implements RandomAcce
 
     public List<Replica> on(NodeId node) {
         var found = new ArrayList<Replica>();
-        for (Group group : groups.values()) found.addAll(group.byNode.getOrDefault(node, List.of()));
+        for (Group group : groups.values()) found.addAll(group.byNode.get().getOrDefault(node, List.of()));
         return found;
     }
 

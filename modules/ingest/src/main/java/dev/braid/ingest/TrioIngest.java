@@ -72,10 +72,11 @@ public final class TrioIngest implements Ingest {
         catalog = next;
         var current = new HashSet<String>();
         for (Trio trio : next.topology().trios()) {
-            long firstWindow = Long.MAX_VALUE;
+ if (!trio.members().contains(self)) continue;
+ long firstWindow = Long.MAX_VALUE;
             for (Feed feed : next.feeds())
                 if (feed.trio().equals(trio.name())) firstWindow = Math.min(firstWindow, feed.firstWindow());
-            if (!trio.members().contains(self) || firstWindow == Long.MAX_VALUE) continue;
+            if (firstWindow == Long.MAX_VALUE) continue;
             current.add(trio.name());
             TrioMember member = members.get(trio.name());
             if (member != null) member.configure(trio, next);

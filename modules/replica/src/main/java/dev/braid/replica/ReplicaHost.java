@@ -224,10 +224,8 @@ public final class ReplicaHost implements Replicas {
         var assigned = new LinkedHashMap<Partition, Query>();
         var kept = new HashSet<String>();
         if (flow.catalog().topology().contains(self))
-            for (Replica replica : flow.catalog().replicas()) {
-                Query query = replica.node().equals(self)
-                        ? flow.query(replica.partition().query())
-                        : null;
+            for (Replica replica : flow.catalog().placement().on(self)) {
+ Query query = flow.query(replica.partition().query());
                 if (query == null) continue;
                 // A paused replica goes on from its files.
                 kept.add(StageReplica.directory(query, replica.partition()));

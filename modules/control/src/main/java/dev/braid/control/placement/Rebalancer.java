@@ -122,22 +122,12 @@ public final class Rebalancer {
         return surplus;
     }
 
-    /** Runs a partition's zone as so many slices instead. Null if too few nodes have room. */
-    public @Nullable Move reslice(Query query, Partition old, int slices, String reason) {
-        return reslice(query, old, slices, reason, (chooser, _) -> chooser.chooseWithRoom(List.of()));
-    }
-
-    /** The same for a zone that is too big to run. Busy nodes will do, but slices that share a heap would gain nothing. */
-    public @Nullable Move rescue(Query query, Partition old, int slices, String reason) {
-        return reslice(query, old, slices, reason, Chooser::chooseAvoiding);
-    }
-
-    private @Nullable Move reslice(
-            Query query,
-            Partition old,
-            int slices,
-            String reason,
-            BiFunction<Chooser, List<NodeId>, Chooser.Choice> choose) {
+    /**
+     * Runs a partition's zone as so many slices instead, or returns null if too few nodes have room.
+     *
+     * @param required whether busy nodes will do. The slices then keep apart, since sharing a heap would gain nothing.
+     */
+    public @Nullable Move reslice(Query query, Partition old, int slices, String reason, boolean required) {
         var joiners = new ArrayList<Copy>();
         var placed = new ArrayList<Slot>();
         for (int slice = 0; slice < slices; slice++) {
@@ -145,8 +135,8 @@ public final class Rebalancer {
             layout.loads().expect(partition, old);
             Slot slot = layout.slotsOf(query, partition).getFirst();
             List<NodeId> taken = joiners.stream().map(Copy::node).toList();
-            List<NodeId> chosen =
-                    choose.apply(new Chooser(layout, slot, List.of()), taken).nodes();
+            var chooser = new Chooser(layout, slot, List.of());
+            List<NodeId> chosen = (required ? chooser.chooseAvoiding(taken) : chooser.chooseWithRoom(List.of())).nodes();
             if (chosen.size() < slot.copies()) {
                 placed.forEach(layout::takeOut);
                 return null;

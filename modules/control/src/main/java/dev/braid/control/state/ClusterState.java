@@ -38,7 +38,8 @@ public record ClusterState(
         List<Move> moves,
         List<Handover> handovers,
         List<Mishap> mishaps,
-        long expiredBeforeWindow) {
+        long expiredBeforeWindow,
+ List<SliceOrder> sliceOrders) {
 
     /** A statement that later SQL may use. */
     public record Definition(String name, String sql) {}
@@ -61,11 +62,9 @@ public record ClusterState(
 
     /** The versions that still have replicas, or should have. */
     public List<Query> running() {
-        var placed = new HashSet<Long>();
-        for (Replica replica : catalog.replicas())
-            placed.add(replica.partition().query());
+        
         return catalog.queries().stream()
-                .filter(query -> query.isOpen() || placed.contains(query.id()))
+                .filter(query -> query.isOpen() || !catalog.placement().ofQuery(query.id()).isEmpty())
                 .toList();
     }
 
@@ -109,16 +108,10 @@ public record ClusterState(
     }
 
     public List<Replica> replicasOf(Partition partition) {
-        return catalog.replicas().stream()
-                .filter(replica -> replica.partition().equals(partition))
-                .toList();
-    }
+ return catalog.placement().ofPartition(partition); }
 
     public List<Replica> replicasOn(NodeId node) {
-        return catalog.replicas().stream()
-                .filter(replica -> replica.node().equals(node))
-                .toList();
-    }
+ return catalog.placement().on(node); }
 
     /** For each placed partition that feeds a final replica, the serving replicas that it may read. */
     public Collection<List<Replica>> inputsOfFinal(Query query, NodeId node) {
@@ -159,5 +152,16 @@ public record ClusterState(
 
     public List<Trio> triosOf(Query query) {
         return query.trios().stream().map(topology()::trio).toList();
+    }
+
+/** The fewest slices that operators allow a partition's zone. A shared job obeys the orders for all its members. */
+    public int leastSlices(Partition partition) {
+        List<Long> ids = catalog.findJob(partition.query()) instanceof SharedJob job ? job.members() : List.of(partition.query());
+        int least = 1;
+        for (SliceOrder order : sliceOrders)
+            if (order.covers(partition.stage(), partition.zone())
+                    && newest(order.query()) instanceof Query query
+                    && ids.contains(query.id())) least = Math.max(least, order.slices());
+        return least;
     }
 }

@@ -1,4 +1,5 @@
 package dev.braid.control.state;
+import dev.braid.catalog.Placement;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
@@ -38,7 +39,8 @@ final class StateCodec {
     private static final String HANDOVERS = "handovers";
     private static final String EXPIRED = "expired";
     private static final String SHARED = "shared";
-    private static final String PLAN = "plan/";
+    private static final String SLICE_ORDERS = "slice-orders";
+ private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
 
@@ -96,9 +98,12 @@ final class StateCodec {
                         (out, definition) -> out.text(definition.name()).text(definition.sql()));
         Fields.writeTexts(section.apply(REVOKED), catalog.revokedTokens());
         section.apply(EXPIRED).varint(state.expiredBeforeWindow());
+        section.apply(SLICE_ORDERS).list(state.sliceOrders(), (out, order) -> {
+            Fields.writeOptional(out.text(order.query()).varint(order.stage()), order.zone(), WireWriter::text);
+            out.varint(order.slices());
+        });
         section.apply(HANDOVERS).list(state.handovers(), StateCodec::writeHandover);
-        Map<Long, List<Replica>> replicas = catalog.replicas().stream()
-                .collect(Collectors.groupingBy(replica -> replica.partition().query()));
+        
         section.apply(SHARED)
                 .list(
                         catalog.sharedJobs(),
@@ -108,7 +113,7 @@ final class StateCodec {
         for (Query query : catalog.queriesAndJobs()) {
             QueryCodec.writePlan(section.apply(PLAN + query.id()), query.plan());
             QueryCodec.writeQuery(section.apply(QUERY + query.id()), query);
-            section.apply(REPLICAS + query.id()).list(replicas.getOrDefault(query.id(), List.of()), (out, replica) -> {
+            section.apply(REPLICAS + query.id()).list(catalog.placement().ofQuery(query.id()), (out, replica) -> {
                 writeCopy(out, Copy.of(replica));
                 out.bool(replica.serving());
             });
@@ -119,7 +124,7 @@ final class StateCodec {
     static ClusterState read(long version, Sections sections) {
         Head head = sections.read(HEAD, StateCodec::readHead);
         var queries = new ArrayList<Query>();
-        var replicas = new ArrayList<Replica>();
+        var replicas = new ArrayList<Placement.Group>();
         for (long id : head.queries()) queries.add(readQuery(id, sections, replicas));
         var jobs = new ArrayList<SharedJob>();
         for (Members job :
@@ -137,7 +142,7 @@ final class StateCodec {
                 streams.streams(),
                 List.copyOf(queries),
                 sections.read(FEEDS, in -> Fields.readList(in, _ -> new Feed(in.text(), in.varint(), in.varint()))),
-                List.copyOf(replicas),
+                new Placement(replicas),
                 head.keepWindows(),
                 head.safeBeforeWindow(),
                 sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))),
@@ -152,14 +157,14 @@ final class StateCodec {
                 head.moves(),
                 sections.read(HANDOVERS, in -> Fields.readList(in, StateCodec::readHandover)),
                 head.mishaps(),
-                sections.readOr(EXPIRED, WireReader::varint, 0L));
+                sections.readOr(EXPIRED, WireReader::varint, 0L),
+ sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()));
     }
 
     /** Also adds its replicas to the list. */
-    private static Query readQuery(long id, Sections sections, List<Replica> replicas) {
+    private static Query readQuery(long id, Sections sections, List<Placement.Group> replicas) {
         QueryPlan plan = sections.read(PLAN + id, QueryCodec::readPlan);
-        replicas.addAll(sections.read(
-                REPLICAS + id, in -> in.list(_ -> readCopy(in).serving(in.bool()))));
+        replicas.add(sections.read(REPLICAS + id, in -> new Placement.Group(in.list(_ -> readCopy(in).serving(in.bool())))));
         return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
     }
 
@@ -255,5 +260,9 @@ final class StateCodec {
             }
             default -> throw new MalformedException("a handover was written by a later release");
         };
+    }
+
+private static SliceOrder readSliceOrder(WireReader in) {
+        return new SliceOrder(in.text(), Fields.readInt(in), Fields.readOptional(in, WireReader::text), Fields.readInt(in));
     }
 }

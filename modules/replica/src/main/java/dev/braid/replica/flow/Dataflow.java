@@ -25,13 +25,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of the catalog as a node's streams see it: who produces what. */
 public final class Dataflow {
-    private record Zone(long query, int stage, String name) {}
+    
 
     private final Catalog catalog;
     private final NodeId self;
     private final Map<Long, Query> queries = new HashMap<>();
-    private final Map<Zone, List<Replica>> replicas = new HashMap<>();
-    private final Set<Long> placed = new HashSet<>();
+    
     private final Map<String, Long> firstSeals = new HashMap<>();
 
     public Dataflow(Catalog catalog, NodeId self) {
@@ -39,13 +38,7 @@ public final class Dataflow {
         this.self = self;
         for (Query query : catalog.queriesAndJobs()) queries.put(query.id(), query);
         for (Feed feed : catalog.feeds()) firstSeals.merge(feed.trio(), feed.firstWindow(), Math::min);
-        for (Replica replica : catalog.replicas()) {
-            Partition partition = replica.partition();
-            placed.add(partition.query());
-            replicas.computeIfAbsent(
-                            new Zone(partition.query(), partition.stage(), partition.zone()), _ -> new ArrayList<>())
-                    .add(replica);
-        }
+        
     }
 
     public Catalog catalog() {
@@ -58,7 +51,7 @@ public final class Dataflow {
 
     /** Whether a query has replicas. One that has ended keeps them until the consoles have all its windows. */
     public boolean isPlaced(long query) {
-        return placed.contains(query) && queries.containsKey(query);
+        return !catalog.placement().ofQuery(query).isEmpty() && queries.containsKey(query);
     }
 
     /** Whether a shared job does a partition's work in its place. */
@@ -127,7 +120,7 @@ public final class Dataflow {
 
     /** Every replica of a zone, serving or not, however it is sliced. */
     public List<Replica> replicas(long query, int stage, String zone) {
-        return replicas.getOrDefault(new Zone(query, stage, zone), List.of());
+        return catalog.placement().ofZone(query, stage, zone);
     }
 
     /** The slices that together give a zone's frames to a stage. Empty while the zone has no serving replica. */
