@@ -154,7 +154,7 @@ final class Diagnosis {
                     since(node),
                     trios.isEmpty()
                             ? "Its replicas are replaced"
-                            : "The ingest of " + some(trios) + " can't lose or restart another node",
+                            : "The ingest of " + some(trios) + " can't lose another node",
                     "Start it again; an empty disk will do. If it is gone for good, run `braid nodes "
                             + (trios.isEmpty() ? "remove " + node : "replace " + node + " --with NEW") + "`");
         }
