@@ -395,12 +395,14 @@ class OperationsTest {
     @Test
     void aBackupRestoresToANewCluster() {
         rig.ok("POST", "sql", "stream:more view:v light:extra");
+        rig.ok("PUT", "priorities/extra", "{\"priority\": \"low\"}");
+        rig.ok("PUT", "slices/extra", "{\"stage\": 1, \"slices\": 2}");
         rig.ok("POST", "revocations", "{\"token\": \"intern\"}");
         rig.run(2);
         var fresh = Rig.formed(2, Maps.topology(3, 3, 1));
         fresh.ok("POST", "catalog/restore", rig.get("catalog").toString());
         fresh.run(2);
-        for (String part : List.of("definitions", "queries", "revoked"))
+        for (String part : List.of("definitions", "queries", "slices", "revoked"))
             assertThat(fresh.get("catalog").path(part))
                     .isEqualTo(rig.get("catalog").path(part));
     }
@@ -496,5 +498,13 @@ class OperationsTest {
             rig.deafToCatalogs.clear();
         }
         assertThat(snapshots).hasSizeBetween(2, 6);
+    }
+
+@Test
+    void aDryRunRefusesWhatTheRealThingWouldAndChangesNothing() {
+        assertThat(rig.request("POST", "queries?dry_run=true", "light:health").status()).isEqualTo(200);
+        assertThat(rig.request("POST", "queries?dry_run=true", "global:health").status()).isEqualTo(409);
+        assertThat(rig.ok("POST", "queries?dry_run=true", "global:health! light:extra").findValuesAsText("network_delay_ms")).hasSize(2);
+        assertThat(rig.catalog().version()).isEqualTo(1);
     }
 }

@@ -1,4 +1,7 @@
 package dev.braid.control.api;
+import dev.braid.control.placer.Sizing;
+import dev.braid.catalog.Priority;
+import dev.braid.control.state.SliceOrder;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.catalog.Query;
@@ -97,7 +100,8 @@ final class CatalogChanges {
                         call,
                         draft -> {
                             queries.declare(draft, state.definitions(), declarations, OptionalLong.empty());
-                            revoke(draft, revoked);
+                            restoreSettings(draft, backup, existing);
+ revoke(draft, revoked);
                             keep(draft, Math.max(draft.keepWindows, keepWindows));
                         },
                         () -> call.confirm("Restored "
@@ -107,6 +111,24 @@ final class CatalogChanges {
                                                 .map(Planner.Declaration::name)
                                                 .collect(Collectors.joining(", ")))
                                 + "; " + revoked.size() + " tokens stay revoked")));
+    }
+
+    /** The priorities and slices of the queries that the backup brings back. A backup of 0.2 has neither. */
+    private void restoreSettings(Draft draft, JsonNode backup, List<String> existing) {
+        for (JsonNode saved : Json.items(backup, "queries")) {
+            String name = Json.text(saved, "name");
+            if (existing.contains(name) || !saved.has("priority")) continue;
+            Priority priority = QueryChanges.priority(saved);
+            draft.queries.replaceAll(query -> query.name().equals(name) && query.isOpen() ? query.with(priority) : query);
+        }
+        for (JsonNode saved : Json.items(backup, "slices")) {
+            var order = new SliceOrder(
+                    Json.text(saved, "query"),
+                    Math.max(0, saved.path("stage").asInt()),
+                    saved.path("zone").textValue(),
+                    Math.clamp(saved.path("slices").asInt(), 1, Math.max(1, Sizing.mostSlices(office.state()))));
+            if (!existing.contains(order.query())) draft.sliceOrders.add(order);
+        }
     }
 
     /** Names new members without the old ones' consent. */

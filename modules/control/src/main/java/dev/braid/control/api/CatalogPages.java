@@ -1,4 +1,5 @@
 package dev.braid.control.api;
+import dev.braid.control.state.SliceOrder;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -69,7 +70,10 @@ final class CatalogPages {
         ArrayNode queries = page.putArray("queries");
         for (Query query : existing(state))
             if (query.isOpen() && !query.isRegionalFeed())
-                queries.addObject().put("name", query.name()).put("sql", query.sql());
+                queries.addObject().put("name", query.name()).put("sql", query.sql()).put("priority", query.priority().label());
+        ArrayNode orders = page.putArray("slices");
+        for (SliceOrder order : state.sliceOrders())
+            orders.addObject().put("query", order.query()).put("stage", order.stage()).put("zone", order.zone()).put("slices", order.slices());
         Json.putTexts(page, "revoked", state.catalog().revokedTokens());
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) sites.add(describe(site));

@@ -207,19 +207,23 @@ final class QueryChanges {
         }
     }
 
-    void setPriority(Call call) {
-        String text = Json.text(call.json(), "priority");
-        Priority priority = Arrays.stream(Priority.values())
+    static Priority priority(JsonNode body) {
+        String text = Json.text(body, "priority");
+        return Arrays.stream(Priority.values())
                 .filter(known -> known.label().equals(text))
                 .findFirst()
                 .orElseThrow(() -> new Refusal(400, "`priority` must be low, normal or protected"));
+    }
+
+    void setPriority(Call call) {
+        Priority priority = priority(call.json());
         office.change(
                 call,
                 draft -> {
                     String name = Call.query(office.state(), call.name()).name();
                     draft.queries.replaceAll(query -> query.name().equals(name) ? query.with(priority) : query);
                 },
-                () -> call.confirm("The priority of " + call.name() + " is " + text));
+                () -> call.confirm("The priority of " + call.name() + " is " + priority.label()));
     }
 
     /** The number is a floor: the placer still splits further under load. An order for all zones replaces those for single ones. */

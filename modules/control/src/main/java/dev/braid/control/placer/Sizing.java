@@ -189,7 +189,7 @@ public final class Sizing {
     private @Nullable Resize forOutgrown(ClusterState state, Draft draft, Copy copy, Replicas.Report report) {
         Partition slice = copy.partition();
         Query query = state.findQuery(slice.query());
-        if (query == null || !draft.replicas.contains(copy.serving(true)) && !isRepairing(draft, copy)) return null;
+        if (query == null || !(draft.replicas.contains(copy.serving(true)) || isRepairing(draft, copy))) return null;
         Failure failure = Objects.requireNonNull(report.failure());
         boolean isProtected = query.priority() == Priority.PROTECTED;
         // More slices than the nodes can hold at once take turns, which is slow, but gets a protected query through.
@@ -198,7 +198,9 @@ public final class Sizing {
         if (slices > slice.slices() && query.plan().stages().get(slice.stage()).canBeResliced() && !isOnProbation(query))
             return new Resize(query, firstSlice(slice), slices, Motive.OUTGROWN, 0, failure.reason());
         boolean splitting = draft.moves.stream().anyMatch(move -> move.splits(slice));
-        if (!failure.isPause() && !isProtected && !splitting) handovers.stop(state, draft, query.id(), failure.reason());
+        // A shared job is dissolved instead, so that only the member that doesn't fit is paused.
+        boolean isJob = state.catalog().findJob(query.id()) != null;
+        if (!splitting && (isJob || (!failure.isPause() && !isProtected))) handovers.stop(state, draft, query.id(), failure.reason());
         return null;
     }
 
