@@ -22,7 +22,9 @@ public final class NodesCommand extends Group {
     int list(@Mixin Connection cluster) throws IOException {
         JsonNode nodes = cluster.get("nodes");
         if (!cluster.json) Screen.blindness(nodes);
-        cluster.show(nodes, page -> Screen.table(
+        cluster.show(
+                nodes,
+                page -> Screen.table(
                         page.path("nodes"),
                         "NODE,SITE,HEALTH,LOAD,DISK FREE,REPLICAS,TRIOS,ROLE",
                         node -> List.of(

@@ -60,16 +60,21 @@ public final class QueryCommand extends Group {
                 JsonNodeFactory.instance.objectNode().put("priority", level).toString());
     }
 
-    @Command(description = "Gives a stage at least so many slices, ahead of a load. With 1, its load alone decides again.")
+    @Command(
+            description =
+                    "Gives a stage at least so many slices, ahead of a load. With 1, its load alone decides again.")
     int slice(
             @Mixin Connection cluster,
             @Parameters(paramLabel = "QUERY") String name,
             @Parameters(paramLabel = "SLICES") int slices,
             @Option(names = "--stage", required = true, description = "Its number in `braid query explain`.") int stage,
-            @Option(names = "--zone", paramLabel = "REGION", description = "By default, every region.") @Nullable String zone)
+            @Option(names = "--zone", paramLabel = "REGION", description = "By default, every region.") @Nullable
+                    String zone)
             throws IOException {
         return cluster.change(
-                "PUT", "slices/" + Connection.escape(name), Connection.object().put("stage", stage).put("slices", slices).put("zone", zone));
+                "PUT",
+                "slices/" + Connection.escape(name),
+                Connection.object().put("stage", stage).put("slices", slices).put("zone", zone));
     }
 
     @Command(description = "Lists the queries.")

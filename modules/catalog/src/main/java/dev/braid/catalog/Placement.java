@@ -1,16 +1,17 @@
 package dev.braid.catalog;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.ArrayList;
-import java.util.function.Function;
+
 import dev.braid.cluster.NodeId;
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.RandomAccess;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.RandomAccess;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All replicas, grouped by query. A group that a version leaves alone is shared with the version before, and so is its
@@ -22,8 +23,8 @@ public final class Placement extends AbstractList<Replica> implements RandomAcce
     /** One query's replicas. */
     public static final class Group {
         private final List<Replica> replicas;
-        private final Supplier<Map<Zone, List<Replica>>> byZone =
-                index(replica -> new Zone(replica.partition().stage(), replica.partition().zone()));
+        private final Supplier<Map<Zone, List<Replica>>> byZone = index(replica ->
+                new Zone(replica.partition().stage(), replica.partition().zone()));
         private final Supplier<Map<NodeId, List<Replica>>> byNode = index(Replica::node);
 
         public Group(List<Replica> replicas) {
@@ -58,7 +59,8 @@ public final class Placement extends AbstractList<Replica> implements RandomAcce
     public static Placement of(List<Replica> replicas) {
         if (replicas instanceof Placement placement) return placement;
         Map<Long, List<Replica>> byQuery = replicas.stream()
-                .collect(Collectors.groupingBy(replica -> replica.partition().query(), LinkedHashMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        replica -> replica.partition().query(), LinkedHashMap::new, Collectors.toList()));
         return new Placement(byQuery.values().stream().map(Group::new).toList());
     }
 

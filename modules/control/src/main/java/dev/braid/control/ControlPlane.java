@@ -95,7 +95,8 @@ public final class ControlPlane implements Control {
         vitals = new Vitals(platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
         reporter = new Reporter(loop, post, vitals);
         placer = new Placer(loop, self, shelf, view, voter, proposer, succession);
-        api = new Api(new Office(loop, post, shelf, spreader, view, reporter, placer, planner, routes, ingest, this::warnings));
+        api = new Api(new Office(
+                loop, post, shelf, spreader, view, reporter, placer, planner, routes, ingest, this::warnings));
         post.onStranger(this::meetStranger);
         shelf.watch(this::announce);
         if (shelf.edition() != null) announce();

@@ -95,7 +95,7 @@ class EditionTest {
                 .containsExactlyInAnyOrderElementsOf(old.state().catalog().replicas());
     }
 
-@Test
+    @Test
     void aStepLeadsOnFromItsOwnBaseOnly() {
         Edition second = edit(first, draft -> {
             draft.removeReplicas(draft.queries.getLast().id());

@@ -1,7 +1,4 @@
 package dev.braid.control;
-import java.util.Arrays;
-import java.util.HashSet;
-import dev.braid.world.Machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +17,10 @@ import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Producer;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireWriter;
+import dev.braid.world.Machine;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -480,7 +480,7 @@ class OperationsTest {
         assertThat(rig.catalog().revokedTokens()).containsExactly("0123456789abcdef");
     }
 
-@Test
+    @Test
     void aChangeIsAppendedToTheStoredCatalogAndOutlivesAPowerLoss() {
         var node = new NodeId("oceania1-2");
         Machine machine = rig.machine(node);
@@ -494,17 +494,22 @@ class OperationsTest {
             rig.deafToCatalogs.add(node);
             machine.start();
             rig.run(0.5);
-            assertThat(rig.peers.get(node.name()).control.catalog().revokedTokens()).hasSize(i + 1);
+            assertThat(rig.peers.get(node.name()).control.catalog().revokedTokens())
+                    .hasSize(i + 1);
             rig.deafToCatalogs.clear();
         }
         assertThat(snapshots).hasSizeBetween(2, 6);
     }
 
-@Test
+    @Test
     void aDryRunRefusesWhatTheRealThingWouldAndChangesNothing() {
-        assertThat(rig.request("POST", "queries?dry_run=true", "light:health").status()).isEqualTo(200);
-        assertThat(rig.request("POST", "queries?dry_run=true", "global:health").status()).isEqualTo(409);
-        assertThat(rig.ok("POST", "queries?dry_run=true", "global:health! light:extra").findValuesAsText("network_delay_ms")).hasSize(2);
+        assertThat(rig.request("POST", "queries?dry_run=true", "light:health").status())
+                .isEqualTo(200);
+        assertThat(rig.request("POST", "queries?dry_run=true", "global:health").status())
+                .isEqualTo(409);
+        assertThat(rig.ok("POST", "queries?dry_run=true", "global:health! light:extra")
+                        .findValuesAsText("network_delay_ms"))
+                .hasSize(2);
         assertThat(rig.catalog().version()).isEqualTo(1);
     }
 }

@@ -1,7 +1,4 @@
 package dev.braid.control;
-import dev.braid.cluster.Site;
-import dev.braid.cluster.Trios;
-import dev.braid.cluster.Topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +6,9 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trios;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -184,12 +184,15 @@ class PacingTest {
         });
     }
 
-@Test
+    @Test
     void stagesLeaveNodesThatAreHotFromIngestBeforeThoseAreOverloaded() {
         Site hot = rig.catalog().topology().siteOf(rig.serving(EUROPE).getFirst());
         hot.nodes().forEach(node -> rig.machine(node.id()).load = 0.62);
         rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 100_000_000 : 1_000_000;
-        rig.await("a move", 150, () -> rig.serving(EUROPE).stream().noneMatch(node -> node.name().startsWith(hot.name())));
+        rig.await(
+                "a move",
+                150,
+                () -> rig.serving(EUROPE).stream().noneMatch(node -> node.name().startsWith(hot.name())));
     }
 
     @Test
@@ -198,6 +201,8 @@ class PacingTest {
         Site site = even.siteOf(Rig.formed(1, even).serving(EUROPE).getFirst());
         List<NodeId> second = site.nodes().stream().skip(3).map(Node::id).toList();
         var skewed = Rig.formed(1, even.with(Trios.form(site, List.of(List.of(), second), even)));
-        assertThat(skewed.serving(EUROPE)).hasSize(2).noneMatch(node -> node.name().startsWith(site.name()));
+        assertThat(skewed.serving(EUROPE))
+                .hasSize(2)
+                .noneMatch(node -> node.name().startsWith(site.name()));
     }
 }

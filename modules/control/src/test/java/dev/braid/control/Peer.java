@@ -7,7 +7,6 @@ import dev.braid.control.witness.Ceilings;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
-import java.util.Arrays;
 
 /** One start of a node in a {@link Rig}. */
 final class Peer implements Messenger {
@@ -50,7 +49,8 @@ final class Peer implements Messenger {
         Kind kind = Kind.values()[message[1]];
         if (kind == Kind.UPDATE && rig.deafToCatalogs.contains(to)) return true;
         rig.carry(this, to, message);
- return true; }
+        return true;
+    }
 
     @Override
     public long roundTripNanos(NodeId peer) {

@@ -199,9 +199,12 @@ class PlacerTest {
         assertThat(rig.catalog().safeBeforeWindow()).isLessThanOrEqualTo(cut - 30);
     }
 
-@Test
+    @Test
     void keepsTheSlicesThatAnOperatorAskedForUntilTheOrderIsLifted() {
-        assertThat(rig.request("PUT", "slices/anomalies", "{\"stage\": 2, \"slices\": 3}").json().toString()).contains("sliced are [1]");
+        assertThat(rig.request("PUT", "slices/anomalies", "{\"stage\": 2, \"slices\": 3}")
+                        .json()
+                        .toString())
+                .contains("sliced are [1]");
         rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"zone\": \"europe\", \"slices\": 3}");
         var third = new Partition(1, 1, "europe", 2, 3);
         rig.await("three slices", 45, () -> hasTwoLiveTwins(third));
@@ -222,7 +225,8 @@ class PlacerTest {
         assertThat(rig.serving(EUROPE)).hasSize(2);
 
         long start = rig.world.millis();
-        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 110_000_000 + 500 * (rig.world.millis() - start) : 5_000_000;
+        rig.workNanos = (partition, _) ->
+                partition.equals(EUROPE) ? 110_000_000 + 500 * (rig.world.millis() - start) : 5_000_000;
         rig.await("a split before 150 ms", 80, () -> rig.serving(EUROPE).isEmpty());
     }
 }

@@ -70,8 +70,6 @@ class PledgeTest {
                 .isTrue();
     }
 
-    
-
     @Test
     void aNodeThatHasMissedAHoldGetsNoLeaveToPassIt() {
         rig.isolate("oceania1");

@@ -70,8 +70,6 @@ final class Rig {
     /** What every node has to complain of. */
     List<Warning> warnings = List.of();
 
-    
-
     /** Nodes that hear everything but new versions. */
     final Set<NodeId> deafToCatalogs = new HashSet<>();
 

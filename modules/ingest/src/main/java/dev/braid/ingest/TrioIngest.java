@@ -72,8 +72,8 @@ public final class TrioIngest implements Ingest {
         catalog = next;
         var current = new HashSet<String>();
         for (Trio trio : next.topology().trios()) {
- if (!trio.members().contains(self)) continue;
- long firstWindow = Long.MAX_VALUE;
+            if (!trio.members().contains(self)) continue;
+            long firstWindow = Long.MAX_VALUE;
             for (Feed feed : next.feeds())
                 if (feed.trio().equals(trio.name())) firstWindow = Math.min(firstWindow, feed.firstWindow());
             if (firstWindow == Long.MAX_VALUE) continue;

@@ -225,7 +225,7 @@ public final class ReplicaHost implements Replicas {
         var kept = new HashSet<String>();
         if (flow.catalog().topology().contains(self))
             for (Replica replica : flow.catalog().placement().on(self)) {
- Query query = flow.query(replica.partition().query());
+                Query query = flow.query(replica.partition().query());
                 if (query == null) continue;
                 // A paused replica goes on from its files.
                 kept.add(StageReplica.directory(query, replica.partition()));

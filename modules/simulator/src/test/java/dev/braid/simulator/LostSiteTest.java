@@ -3,13 +3,11 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.Control;
 import dev.braid.operators.plan.Planner;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.ResultCheck;
@@ -22,14 +20,11 @@ import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -215,6 +210,6 @@ class LostSiteTest {
     }
 
     private JsonNode request(String line, String body) {
-return Requests.ok(cluster, new NodeId("s1-1"), line, body);
-}
+        return Requests.ok(cluster, new NodeId("s1-1"), line, body);
+    }
 }

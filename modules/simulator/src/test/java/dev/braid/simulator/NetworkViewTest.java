@@ -1,23 +1,25 @@
 package dev.braid.simulator;
-import java.time.Duration;
-import dev.braid.operators.plan.Planner;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.braid.world.World;
-import dev.braid.cluster.Topology;
-import java.util.function.Predicate;
-import dev.braid.simulator.cluster.RememberingPlanner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import org.junit.jupiter.api.BeforeEach;
-import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.cluster.Geography;
-import dev.braid.world.Machine;
-import org.junit.jupiter.api.Test;
+import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code network} and {@code status} say, above the real overlay. */
 class NetworkViewTest {
@@ -29,7 +31,8 @@ class NetworkViewTest {
 
     private final World world = new World(5);
     private final Topology topology = Geography.draw(5, world.forkRandom());
-    private final SimulatedCluster cluster = new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), PLANNER, 150);
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), PLANNER, 150);
     private NodeId placer;
 
     @BeforeEach
@@ -55,7 +58,8 @@ class NetworkViewTest {
         assertThat(network.path("blind_because").asText()).contains("cut off");
         assertThat(network.path("links").findValuesAsText("state")).containsOnly("down", "unknown");
         for (JsonNode site : network.path("sites"))
-            assertThat(site.findValuesAsText("health")).containsOnly(site.path("name").asText().equals(home.name()) ? "up" : "unknown");
+            assertThat(site.findValuesAsText("health"))
+                    .containsOnly(site.path("name").asText().equals(home.name()) ? "up" : "unknown");
         JsonNode status = get(asked, "status");
         assertThat(status.path("problems").findValuesAsText("code")).containsExactly("no-placer");
         assertThat(status.path("queries").findValuesAsText("state")).containsOnly("unknown");
@@ -72,9 +76,15 @@ class NetworkViewTest {
                     victim.start();
                 }
                 world.runFor(Duration.ofSeconds(1));
-                assertThat(get(placer, "network").path("links").findValuesAsText("state")).as("%s, %s s", node, second).doesNotContain("down");
-                assertThat(get(placer, "status").path("problems").findValuesAsText("code")).as("%s, %s s", node, second).doesNotContain("link-cut", "site-late");
-                if (second == 20) assertThat(get(placer, "network").path("links_unknown").asInt()).isZero();
+                assertThat(get(placer, "network").path("links").findValuesAsText("state"))
+                        .as("%s, %s s", node, second)
+                        .doesNotContain("down");
+                assertThat(get(placer, "status").path("problems").findValuesAsText("code"))
+                        .as("%s, %s s", node, second)
+                        .doesNotContain("link-cut", "site-late");
+                if (second == 20)
+                    assertThat(get(placer, "network").path("links_unknown").asInt())
+                            .isZero();
             }
         }
     }
@@ -84,9 +94,13 @@ class NetworkViewTest {
         cluster.machine(new NodeId("s1-2")).losePower();
         world.network().cut(at("s1"), at("s2"));
         world.runFor(Duration.ofSeconds(25));
-        assertThat(get(placer, "network").path("links").valueStream()
+        assertThat(get(placer, "network")
+                        .path("links")
+                        .valueStream()
                         .filter(link -> !link.path("state").asText().equals("up"))
-                        .map(link -> link.path("from").asText() + link.path("to").asText() + link.path("state").asText()))
+                        .map(link -> link.path("from").asText()
+                                + link.path("to").asText()
+                                + link.path("state").asText()))
                 .containsExactly("s1s2down", "s2s1down");
     }
 

@@ -1,24 +1,26 @@
 package dev.braid.simulator;
-import java.time.Duration;
-import java.util.Map;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
-import dev.braid.cluster.NodeId;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
 import dev.braid.simulator.cluster.SimulatedCluster;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 
 /** An operator's requests in a scripted test. */
 final class Requests {
-private Requests() {}
+    private Requests() {}
 
-/** The line is a method and a path. The answer must be a 200. */
-static JsonNode ok(SimulatedCluster cluster, NodeId at, String line, String body) {
+    /** The line is a method and a path. The answer must be a 200. */
+    static JsonNode ok(SimulatedCluster cluster, NodeId at, String line, String body) {
         String[] parts = line.split(" ");
         var request = new Control.Request(
                 parts[0], List.of(parts[1].split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));

@@ -20,7 +20,9 @@ final class VirtualFile {
     /** What the disk holds of the sectors whose sync failed, and that have not been written since. */
     private final SortedMap<Integer, byte[]> neverWritten = new TreeMap<>();
 
+    /** May end before the file does. The rest is zeros, so room that 1,000 nodes hold back takes no memory. */
     private byte[] bytes;
+
     private int size;
 
     VirtualFile(byte[] content) {
@@ -39,13 +41,17 @@ final class VirtualFile {
 
     int read(long position, byte[] buffer, int offset, int length) {
         int count = Math.clamp(size - position, 0, length);
-        if (count > 0) System.arraycopy(bytes, (int) position, buffer, offset, count);
+        int held = Math.clamp(bytes.length - position, 0, count);
+        if (held > 0) System.arraycopy(bytes, (int) position, buffer, offset, held);
+        Arrays.fill(buffer, offset + held, offset + count, (byte) 0);
         return count;
     }
 
     void write(int position, byte[] buffer, int offset, int length) {
-        remember(position, position + length);
-        System.arraycopy(buffer, offset, bytes, position, length);
+        if (position < bytes.length || !isZero(buffer, offset, length)) {
+            remember(position, position + length);
+            System.arraycopy(buffer, offset, bytes, position, length);
+        }
         size = Math.max(size, position + length);
     }
 
@@ -81,12 +87,13 @@ final class VirtualFile {
                 }
             if (random.nextDouble() < lossChance) size = writes.size();
         }
-        Arrays.fill(bytes, size, bytes.length, (byte) 0);
+        Arrays.fill(bytes, Math.min(size, bytes.length), bytes.length, (byte) 0);
         beginSync().run();
         return lost;
     }
 
     void flipBit(RandomGenerator random) {
+        if (bytes.length < size) bytes = content();
         bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(8));
     }
 
@@ -104,5 +111,10 @@ final class VirtualFile {
     private byte[] copyOfSector(int sector) {
         int start = sector * SECTOR_BYTES;
         return start >= size ? EMPTY_SECTOR : Arrays.copyOfRange(bytes, start, start + SECTOR_BYTES);
+    }
+
+    private static boolean isZero(byte[] buffer, int offset, int length) {
+        for (int i = offset; i < offset + length; i++) if (buffer[i] != 0) return false;
+        return true;
     }
 }

@@ -66,7 +66,7 @@ public final class Proposer {
 
     private final class Attempt {
         final @Nullable Edition base = shelf.edition();
- final long slot = shelf.version() + 1;
+        final long slot = shelf.version() + 1;
         final List<NodeId> members = voter.members();
         final byte[] wish;
         final Consumer<Outcome> done;

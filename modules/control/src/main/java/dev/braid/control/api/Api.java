@@ -133,7 +133,7 @@ public final class Api {
         add("DELETE queries/*", Where.PLACER, queries::drop);
         add("PUT priorities/*", Where.PLACER, queries::setPriority);
         add("PUT slices/*", Where.PLACER, queries::orderSlices);
- add("POST explain", Where.PLACER, explanations::ofScript);
+        add("POST explain", Where.PLACER, explanations::ofScript);
         add("GET queries/*/explain", Where.PLACER_IF_ANY, explanations::ofRunning);
 
         var nodes = new NodeChanges(office);

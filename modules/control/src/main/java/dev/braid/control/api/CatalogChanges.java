@@ -1,18 +1,18 @@
 package dev.braid.control.api;
-import dev.braid.control.placer.Sizing;
-import dev.braid.catalog.Priority;
-import dev.braid.control.state.SliceOrder;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.TokenNames;
 import dev.braid.control.Control;
 import dev.braid.control.placer.Refusal;
+import dev.braid.control.placer.Sizing;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Edition;
+import dev.braid.control.state.SliceOrder;
 import dev.braid.operators.plan.Planner;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,7 +101,7 @@ final class CatalogChanges {
                         draft -> {
                             queries.declare(draft, state.definitions(), declarations, OptionalLong.empty());
                             restoreSettings(draft, backup, existing);
- revoke(draft, revoked);
+                            revoke(draft, revoked);
                             keep(draft, Math.max(draft.keepWindows, keepWindows));
                         },
                         () -> call.confirm("Restored "
@@ -119,7 +119,8 @@ final class CatalogChanges {
             String name = Json.text(saved, "name");
             if (existing.contains(name) || !saved.has("priority")) continue;
             Priority priority = QueryChanges.priority(saved);
-            draft.queries.replaceAll(query -> query.name().equals(name) && query.isOpen() ? query.with(priority) : query);
+            draft.queries.replaceAll(
+                    query -> query.name().equals(name) && query.isOpen() ? query.with(priority) : query);
         }
         for (JsonNode saved : Json.items(backup, "slices")) {
             var order = new SliceOrder(

@@ -1,5 +1,4 @@
 package dev.braid.control.api;
-import dev.braid.control.state.SliceOrder;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,6 +9,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.state.ClusterState;
+import dev.braid.control.state.SliceOrder;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -70,10 +70,17 @@ final class CatalogPages {
         ArrayNode queries = page.putArray("queries");
         for (Query query : existing(state))
             if (query.isOpen() && !query.isRegionalFeed())
-                queries.addObject().put("name", query.name()).put("sql", query.sql()).put("priority", query.priority().label());
+                queries.addObject()
+                        .put("name", query.name())
+                        .put("sql", query.sql())
+                        .put("priority", query.priority().label());
         ArrayNode orders = page.putArray("slices");
         for (SliceOrder order : state.sliceOrders())
-            orders.addObject().put("query", order.query()).put("stage", order.stage()).put("zone", order.zone()).put("slices", order.slices());
+            orders.addObject()
+                    .put("query", order.query())
+                    .put("stage", order.stage())
+                    .put("zone", order.zone())
+                    .put("slices", order.slices());
         Json.putTexts(page, "revoked", state.catalog().revokedTokens());
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) sites.add(describe(site));

@@ -1,5 +1,4 @@
 package dev.braid.control.api;
-import java.util.Objects;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -57,7 +57,7 @@ final class Diagnosis {
     private final ClusterState state;
     private final ClusterView view;
     private final Observations seen;
- private final List<Query> running;
+    private final List<Query> running;
     private final List<Problem> problems = new ArrayList<>();
 
     Diagnosis(Office office) {
@@ -65,7 +65,7 @@ final class Diagnosis {
         state = office.state();
         view = office.view();
         seen = new Observations(office);
- running = state.running();
+        running = state.running();
     }
 
     List<Problem> problems() {
@@ -251,14 +251,19 @@ final class Diagnosis {
     private void nodeWarnings() {
         var told = new HashSet<String>();
         var warnings = new ArrayList<>(office.warnings().get());
-        for (Node node : office.placer().isInCharge() ? state.topology().nodes() : List.<Node>of()) warnings.addAll(view.details(node.id()).warnings());
+        for (Node node : office.placer().isInCharge() ? state.topology().nodes() : List.<Node>of())
+            warnings.addAll(view.details(node.id()).warnings());
         // A node that dies or returns looks like a cut link to its peers for a while.
-        boolean linkCutsAreReal = warnings.stream().anyMatch(warning -> warning.code().equals(LINK_CUT)) && (!aNodeCameOrWent() || aLinkIsDown());
+        boolean linkCutsAreReal =
+                warnings.stream().anyMatch(warning -> warning.code().equals(LINK_CUT))
+                        && (!aNodeCameOrWent() || aLinkIsDown());
         boolean someoneAway = state.topology().nodes().stream().anyMatch(node -> isAway(node.id()));
         var counts = new HashMap<String, Integer>();
         for (Warning warning : warnings) {
             if ((someoneAway && ECHOES_OF_AN_ABSENCE.contains(warning.code()))
-                    || (warning.code().equals(LINK_CUT) && !(linkCutsAreReal && view.millis() - warning.sinceMillis() >= SETTLING_MILLIS)) || !told.add(FIGURES.matcher(warning.problem()).replaceAll(""))) continue;
+                    || (warning.code().equals(LINK_CUT)
+                            && !(linkCutsAreReal && view.millis() - warning.sinceMillis() >= SETTLING_MILLIS))
+                    || !told.add(FIGURES.matcher(warning.problem()).replaceAll(""))) continue;
             if (counts.merge(warning.code(), 1, Integer::sum) <= MOST_OF_A_KIND)
                 problems.add(new Problem(warning, List.of()));
         }

@@ -1,6 +1,4 @@
 package dev.braid.control.api;
-import java.util.OptionalLong;
-import dev.braid.control.report.Health;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -13,10 +11,12 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.placer.Progress;
+import dev.braid.control.report.Health;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Copy;
 import dev.braid.overlay.Routes;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The sites, links, detours and replicas, for the console's map and for {@code braid routes}. */
 final class NetworkPages {
@@ -35,17 +35,15 @@ final class NetworkPages {
     void network(Call call) {
         ClusterState state = office.state();
         var seen = new Observations(office);
- ObjectNode page = routesPage(call, seen);
- ArrayNode sites = page.putArray("sites");
+        ObjectNode page = routesPage(call, seen);
+        ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) {
             ObjectNode line = CatalogPages.describe(site)
-                    .put("suspended", state.suspendedSites().contains(site.name())).put("health", Json.word(seen.health(site)));
+                    .put("suspended", state.suspendedSites().contains(site.name()))
+                    .put("health", Json.word(seen.health(site)));
             for (int i = 0; i < site.nodes().size(); i++)
                 ((ObjectNode) line.path("nodes").path(i))
-                        .put(
-                                "health",
-                                Json.word(
-                                        seen.health(site.nodes().get(i).id())));
+                        .put("health", Json.word(seen.health(site.nodes().get(i).id())));
             sites.add(line);
         }
         ArrayNode replicas = page.putArray("replicas");
@@ -61,7 +59,11 @@ final class NetworkPages {
                 if (state.catalog().findJob(replica.partition().query()) instanceof SharedJob job)
                     line.put("shared_job", job.query().name());
                 Json.putOptional(
-                        line, "windows_behind", office.placer().isInCharge() ? Progress.replicaBehind(office.view(), query, Copy.of(replica)) : OptionalLong.empty());
+                        line,
+                        "windows_behind",
+                        office.placer().isInCharge()
+                                ? Progress.replicaBehind(office.view(), query, Copy.of(replica))
+                                : OptionalLong.empty());
             }
         call.answer(page);
     }
@@ -75,8 +77,7 @@ final class NetworkPages {
         ObjectNode page = Json.object().put("time_ms", office.loop().wallMillis());
         String site = office.state().topology().node(office.post().self()).site();
         ArrayNode links = page.putArray("links");
-        for (Routes.Link link : office.routes().links())
-            addLink(links, Observations.Link.of(site, link));
+        for (Routes.Link link : office.routes().links()) addLink(links, Observations.Link.of(site, link));
         ArrayNode flows = page.putArray("flows");
         for (Routes.Flow flow : office.routes().flows())
             addFlow(flows, office.post().self(), flow);
@@ -111,7 +112,8 @@ final class NetworkPages {
             for (Node node : office.placer().isInCharge() ? site.nodes() : List.<Node>of())
                 for (Routes.Flow flow : office.view().details(node.id()).detours())
                     // A flow to a dead node tries relays too, and that says nothing about a link.
-                    if (detours.size() < MOST_LINES && seen.health(flow.to()) == Health.UP) addFlow(detours, node.id(), flow);
+                    if (detours.size() < MOST_LINES && seen.health(flow.to()) == Health.UP)
+                        addFlow(detours, node.id(), flow);
         }
         return page.put("links_unknown", unknown);
     }

@@ -1,15 +1,16 @@
 package dev.braid.control.api;
-import dev.braid.control.report.Health;
-import java.util.Map;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.report.ClusterView;
-import org.jspecify.annotations.Nullable;
-import dev.braid.cluster.NodeId;
+import dev.braid.control.report.Health;
+import dev.braid.control.report.LinkHistory;
+import dev.braid.overlay.Routes;
 import java.util.HashMap;
 import java.util.List;
-import dev.braid.cluster.Site;
-import dev.braid.overlay.Routes;
-import dev.braid.control.report.LinkHistory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the answering node can truthfully say of nodes, sites and links. Silence is never taken for health, and a failure
@@ -31,7 +32,12 @@ final class Observations {
 
     record Link(String from, String to, LinkState state, double roundTripMillis, double loss) {
         static Link of(String from, Routes.Link sample) {
-            return new Link(from, sample.toSite(), sample.up() ? LinkState.UP : LinkState.DOWN, sample.roundTripMicros() / 1000.0, sample.loss());
+            return new Link(
+                    from,
+                    sample.toSite(),
+                    sample.up() ? LinkState.UP : LinkState.DOWN,
+                    sample.roundTripMicros() / 1000.0,
+                    sample.loss());
         }
     }
 
@@ -69,7 +75,8 @@ final class Observations {
 
     SiteHealth health(Site site) {
         return sites.computeIfAbsent(site.name(), _ -> {
-            List<Health> nodes = site.nodes().stream().map(node -> health(node.id())).toList();
+            List<Health> nodes =
+                    site.nodes().stream().map(node -> health(node.id())).toList();
             if (nodes.stream().allMatch(Health.UP::equals)) return SiteHealth.UP;
             if (nodes.contains(Health.UP)) return SiteHealth.DEGRADED;
             return nodes.contains(Health.UNKNOWN) ? SiteHealth.UNKNOWN : SiteHealth.UNREACHABLE;
@@ -85,10 +92,10 @@ final class Observations {
     }
 
     private Link measuredHere(Site from, Site to) {
-        if (from.nodes().stream().anyMatch(node -> node.id().equals(office.post().self())))
+        if (from.nodes().stream()
+                .anyMatch(node -> node.id().equals(office.post().self())))
             for (Routes.Link link : office.routes().links())
-                if (link.toSite().equals(to.name()))
-                    return Link.of(from.name(), link);
+                if (link.toSite().equals(to.name())) return Link.of(from.name(), link);
         return new Link(from.name(), to.name(), LinkState.UNKNOWN, 0, 0);
     }
 
@@ -100,20 +107,28 @@ final class Observations {
         LinkState state = state(from, to, there, back);
         return shown == null
                 ? new Link(from.name(), to.name(), state, 0, 0)
-                : new Link(from.name(), to.name(), state, shown.roundTripMillis(), state == LinkState.UP ? shown.loss() : 0);
+                : new Link(
+                        from.name(),
+                        to.name(),
+                        state,
+                        shown.roundTripMillis(),
+                        state == LinkState.UP ? shown.loss() : 0);
     }
 
     private LinkState state(Site from, Site to, LinkHistory.@Nullable Link there, LinkHistory.@Nullable Link back) {
         if (health(from) == SiteHealth.UNREACHABLE || health(to) == SiteHealth.UNREACHABLE) return LinkState.DOWN;
         if (health(from) == SiteHealth.UNKNOWN || health(to) == SiteHealth.UNKNOWN) return LinkState.UNKNOWN;
-        if (there == null || back == null) return there != null ? alone(there, to) : back != null ? alone(back, from) : LinkState.UNKNOWN;
+        if (there == null || back == null)
+            return there != null ? alone(there, to) : back != null ? alone(back, from) : LinkState.UNKNOWN;
         if (there.isUp() && back.isUp()) return LinkState.UP;
         if (!there.isUp() && !back.isUp())
             return isExplained(there, to) && isExplained(back, from) ? LinkState.UNKNOWN : LinkState.DOWN;
         LinkHistory.Link failed = there.isUp() ? back : there;
         LinkHistory.Link passed = there.isUp() ? there : back;
         Site target = there.isUp() ? from : to;
-        return isExplained(failed, target) || passed.sampleNanos() - failed.sampleNanos() > 0 ? LinkState.UP : alone(failed, target);
+        return isExplained(failed, target) || passed.sampleNanos() - failed.sampleNanos() > 0
+                ? LinkState.UP
+                : alone(failed, target);
     }
 
     /** One failure may be of a node that has only just died, and is not known to be dead yet. */
@@ -123,7 +138,10 @@ final class Observations {
     }
 
     private boolean isExplained(LinkHistory.Link failed, Site target) {
-        return failed.failuresInARow() <= target.nodes().stream().filter(node -> health(node.id()) != Health.UP).count();
+        return failed.failuresInARow()
+                <= target.nodes().stream()
+                        .filter(node -> health(node.id()) != Health.UP)
+                        .count();
     }
 
     /** Null unless a node that still reports has measured it. */

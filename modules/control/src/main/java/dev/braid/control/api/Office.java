@@ -1,5 +1,4 @@
 package dev.braid.control.api;
-import dev.braid.control.report.Reporter;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.control.placer.Placer;
@@ -9,6 +8,7 @@ import dev.braid.control.post.Seconds;
 import dev.braid.control.post.Shelf;
 import dev.braid.control.post.Spreader;
 import dev.braid.control.report.ClusterView;
+import dev.braid.control.report.Reporter;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
 import dev.braid.ingest.Ingest;
@@ -35,7 +35,7 @@ public record Office(
         Shelf shelf,
         Spreader spreader,
         ClusterView view,
- Reporter reporter,
+        Reporter reporter,
         Placer placer,
         Planner planner,
         Routes routes,

@@ -1,9 +1,6 @@
 package dev.braid.control.api;
-import java.util.stream.IntStream;
-import dev.braid.control.state.SliceOrder;
-import dev.braid.control.placer.Sizing;
-import com.fasterxml.jackson.databind.JsonNode;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Priority;
@@ -12,11 +9,13 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.placer.Refusal;
+import dev.braid.control.placer.Sizing;
 import dev.braid.control.report.NodeReport;
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Draft;
 import dev.braid.control.state.Handover;
 import dev.braid.control.state.QueryCodec;
+import dev.braid.control.state.SliceOrder;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
@@ -26,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Creates, replaces and drops queries, and declares what they build on. A script takes effect whole or not at all. */
 final class QueryChanges {
@@ -77,7 +77,7 @@ final class QueryChanges {
                         throw new Refusal(
                                 409, name + " is a regional feed, and goes with its query's `regional_feeds`");
                     draft.sliceOrders.removeIf(order -> order.query().equals(name));
- if (query.isOpen()) office.placer().handovers().drop(office.state(), draft, query);
+                    if (query.isOpen()) office.placer().handovers().drop(office.state(), draft, query);
                     else draft.queries.set(draft.queries.indexOf(query), query.endingAt(query.endWindow(), null));
                 },
                 () -> office.await(call, () -> isSettled(List.of(name)), HANDOVER_SECONDS, () -> {
@@ -237,14 +237,26 @@ final class QueryChanges {
                 draft -> {
                     Query query = Call.query(office.state(), call.name());
                     List<Stage> stages = query.plan().stages();
-                    if (stage < 0 || stage >= stages.size() || !stages.get(stage).canBeResliced())
-                        throw new Refusal(422, "the stages of " + query.name() + " that can be sliced are "
-                                + IntStream.range(0, stages.size()).filter(index -> stages.get(index).canBeResliced()).boxed().toList());
+                    if (stage < 0
+                            || stage >= stages.size()
+                            || !stages.get(stage).canBeResliced())
+                        throw new Refusal(
+                                422,
+                                "the stages of " + query.name() + " that can be sliced are "
+                                        + IntStream.range(0, stages.size())
+                                                .filter(index ->
+                                                        stages.get(index).canBeResliced())
+                                                .boxed()
+                                                .toList());
                     List<String> zones = Zones.of(draft.topology, query, stage);
-                    if (zone != null && !zones.contains(zone)) throw new Refusal(422, "that stage's zones are " + zones);
+                    if (zone != null && !zones.contains(zone))
+                        throw new Refusal(422, "that stage's zones are " + zones);
                     int most = Math.max(1, Sizing.mostSlices(office.state()));
-                    if (slices < 1 || slices > most) throw new Refusal(422, "`slices` must be from 1 to " + most + " in this cluster");
-                    draft.sliceOrders.removeIf(order -> order.query().equals(query.name()) && order.stage() == stage && (zone == null || zone.equals(order.zone())));
+                    if (slices < 1 || slices > most)
+                        throw new Refusal(422, "`slices` must be from 1 to " + most + " in this cluster");
+                    draft.sliceOrders.removeIf(order -> order.query().equals(query.name())
+                            && order.stage() == stage
+                            && (zone == null || zone.equals(order.zone())));
                     if (slices > 1) draft.sliceOrders.add(new SliceOrder(query.name(), stage, zone, slices));
                 },
                 () -> call.confirm("Stage " + stage + " of " + call.name()

@@ -156,7 +156,9 @@ final class SiteChanges {
     private List<Query> stillCounting(List<String> sites) {
         ClusterState state = office.state();
         return state.catalog().queries().stream()
-                .filter(query -> query.isOpen() && !query.isRegionalFeed() && state.triosOf(query).stream().anyMatch(trio -> sites.contains(trio.site())))
+                .filter(query -> query.isOpen()
+                        && !query.isRegionalFeed()
+                        && state.triosOf(query).stream().anyMatch(trio -> sites.contains(trio.site())))
                 .toList();
     }
 

@@ -45,7 +45,7 @@ final class StatusPages {
         Json.putTexts(page, "members", state.catalog().members());
         page.put("sites", state.topology().sites().size());
         ObjectNode nodes = page.putObject("nodes");
- var seen = new Observations(office);
+        var seen = new Observations(office);
         for (Health health : Health.values())
             nodes.put(
                     Json.word(health),
@@ -120,7 +120,7 @@ final class StatusPages {
                 trios.computeIfAbsent(member, _ -> new ArrayList<>()).add(trio.name());
         ObjectNode page = header(office);
         ArrayNode nodes = page.putArray("nodes");
- var seen = new Observations(office);
+        var seen = new Observations(office);
         for (Node node : state.topology().nodes()) {
             NodeId id = node.id();
             ObjectNode line = nodes.addObject()
@@ -144,7 +144,9 @@ final class StatusPages {
 
     static ObjectNode header(Office office) {
         String blindBecause = new Observations(office).blindBecause();
-        return Json.object().put("view", blindBecause == null ? "cluster" : "local").put("blind_because", blindBecause)
+        return Json.object()
+                .put("view", blindBecause == null ? "cluster" : "local")
+                .put("blind_because", blindBecause)
                 .put("time_ms", office.view().millis())
                 .put("version", office.shelf().version())
                 .put("placer", office.state().placer().name())
@@ -159,8 +161,9 @@ final class StatusPages {
         for (Query query : state.running())
             for (Site site :
                     query.name().equals(newest.name()) ? state.topology().sites() : List.<Site>of()) {
-                OptionalLong behind =
-                        site.consoles() && office.placer().isInCharge() ? Progress.resultsBehind(office.view(), site, query) : OptionalLong.empty();
+                OptionalLong behind = site.consoles() && office.placer().isInCharge()
+                        ? Progress.resultsBehind(office.view(), site, query)
+                        : OptionalLong.empty();
                 behind.ifPresent(lags);
                 if (behind.orElse(0) >= Diagnosis.STALE_WINDOWS) staleAt.add(site.name());
             }

@@ -54,7 +54,7 @@ public final class Layout {
                         ZoneKey.of(replica.partition()), replica.partition().slices());
             Query query = state.findQuery(replica.partition().query());
             if (query == null) continue;
-            
+
             if (!leavers.contains(Copy.of(replica))) add(query, replica.partition(), List.of(replica.node()));
         }
     }

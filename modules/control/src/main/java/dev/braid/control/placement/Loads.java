@@ -1,10 +1,10 @@
 package dev.braid.control.placement;
-import dev.braid.cluster.Site;
-import dev.braid.catalog.Replica;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.operators.plan.Stage;
 import java.util.HashMap;

@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +135,8 @@ public final class Rebalancer {
             Slot slot = layout.slotsOf(query, partition).getFirst();
             List<NodeId> taken = joiners.stream().map(Copy::node).toList();
             var chooser = new Chooser(layout, slot, List.of());
-            List<NodeId> chosen = (required ? chooser.chooseAvoiding(taken) : chooser.chooseWithRoom(List.of())).nodes();
+            List<NodeId> chosen =
+                    (required ? chooser.chooseAvoiding(taken) : chooser.chooseWithRoom(List.of())).nodes();
             if (chosen.size() < slot.copies()) {
                 placed.forEach(layout::takeOut);
                 return null;

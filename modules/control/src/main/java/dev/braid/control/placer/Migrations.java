@@ -1,6 +1,4 @@
 package dev.braid.control.placer;
-import java.util.Collections;
-import java.util.Set;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -17,10 +15,12 @@ import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,19 +34,30 @@ final class Migrations {
 
     private static final long FRESH_NANOS = Seconds.nanos(2);
     private static final long NEW_TROUBLE_NANOS = Seconds.nanos(5);
- private static final long GIVE_UP_MILLIS = 300_000;
+    private static final long GIVE_UP_MILLIS = 300_000;
 
     private final Loop loop;
     private final ClusterView view;
     private final Fitness fitness;
     private final Gains gains;
     private final Trouble trouble;
- private final Sizing sizing;
- private final Reconciler reconciler;
+    private final Sizing sizing;
+    private final Reconciler reconciler;
     private final Handovers handovers;
     private final Map<Copy, Long> caughtUpSince = new HashMap<>();
 
-    Migrations(Loop loop, ClusterView view, Fitness fitness, Gains gains, Trouble trouble, Sizing sizing, Reconciler reconciler, Handovers handovers) { this.trouble = trouble; this.sizing = sizing; this.reconciler = reconciler;
+    Migrations(
+            Loop loop,
+            ClusterView view,
+            Fitness fitness,
+            Gains gains,
+            Trouble trouble,
+            Sizing sizing,
+            Reconciler reconciler,
+            Handovers handovers) {
+        this.trouble = trouble;
+        this.sizing = sizing;
+        this.reconciler = reconciler;
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
@@ -60,7 +71,8 @@ final class Migrations {
                 .removeIf(copy ->
                         state.moves().stream().noneMatch(move -> move.joiners().contains(copy)));
         finishUrgentSplits(state, draft);
- for (Move move : state.moves()) { if (!draft.moves.contains(move)) continue;
+        for (Move move : state.moves()) {
+            if (!draft.moves.contains(move)) continue;
             if (isPointless(move, state)) {
                 LOG.info("Giving up the move of {} to {}", state.describe(move.partition()), nodes(move.joiners()));
                 draft.cancel(move);
@@ -86,13 +98,19 @@ final class Migrations {
     /** The twin of a replica that has given up for its size holds as much, so consumers may as well wait on the new slices. */
     private void finishUrgentSplits(ClusterState state, Draft draft) {
         Set<Copy> outgrown = sizing.outgrown();
-        for (Move move : List.copyOf(draft.moves)) { if (outgrown.stream().noneMatch(copy -> move.splits(copy.partition()) && draft.replicas.stream().anyMatch(replica -> Copy.of(replica).equals(copy)))) continue;
+        for (Move move : List.copyOf(draft.moves)) {
+            if (outgrown.stream()
+                    .noneMatch(copy -> move.splits(copy.partition())
+                            && draft.replicas.stream()
+                                    .anyMatch(replica -> Copy.of(replica).equals(copy)))) continue;
             LOG.warn(
                     "{} and its other slices now run on {}, since the stage has outgrown a limit",
                     state.describe(move.partition()),
                     nodes(move.joiners()));
- draft.finish(move);
- sizing.noteUrgentSplit(draft.version); } }
+            draft.finish(move);
+            sizing.noteUrgentSplit(draft.version);
+        }
+    }
 
     static List<NodeId> nodes(List<Copy> copies) {
         return copies.stream().map(Copy::node).toList();
@@ -148,7 +166,8 @@ final class Migrations {
             if (fitness.isLost(joiner.node()) || state.draining().contains(joiner.node())) return true;
         if (move.cause() == Move.Cause.REPAIR)
             return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isLevelAgain);
-        return !Collections.disjoint(move.joiners(), sizing.outgrown()) || mustYield(state, move)
+        return !Collections.disjoint(move.joiners(), sizing.outgrown())
+                || mustYield(state, move)
                 || (view.millis() - move.sinceMillis() > GIVE_UP_MILLIS
                         && move.joiners().stream().noneMatch(gains::isGaining));
     }
@@ -156,7 +175,8 @@ final class Migrations {
     /** Whether trouble has come since an optional move began. It is noted once a second. */
     private boolean mustYield(ClusterState state, Move move) {
         return trouble.isStorm()
-                || (MoveBudget.hasHistory(state, move.partition()) && trouble.quietNanos(move.partition().zone()) < NEW_TROUBLE_NANOS);
+                || (MoveBudget.hasHistory(state, move.partition())
+                        && trouble.quietNanos(move.partition().zone()) < NEW_TROUBLE_NANOS);
     }
 
     private boolean mayServe(Copy joiner, Move move, ClusterState state, Draft draft) {

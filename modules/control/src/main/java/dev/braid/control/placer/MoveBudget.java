@@ -1,13 +1,14 @@
 package dev.braid.control.placer;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Move;
 import java.util.HashMap;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import dev.braid.catalog.Query;
-import dev.braid.control.state.ClusterState;
-import dev.braid.cluster.NodeId;
-import dev.braid.catalog.Partition;
 
 /**
  * Limits the moves under way. A joiner with history must fetch it, which costs CPU on its node and on those that feed it.
@@ -57,7 +58,8 @@ final class MoveBudget {
             if (cause == Move.Cause.RESLICE) resources.add(new Resource(Kind.RESLICING, ""));
             for (NodeId joiner : joiners) resources.add(new Resource(Kind.NODE, joiner.name()));
         }
-        if (resources.stream().anyMatch(resource -> used.getOrDefault(resource, 0) >= limit(need, resource.kind()))) return false;
+        if (resources.stream().anyMatch(resource -> used.getOrDefault(resource, 0) >= limit(need, resource.kind())))
+            return false;
         for (Resource resource : resources) used.merge(resource, 1, Integer::sum);
         return true;
     }

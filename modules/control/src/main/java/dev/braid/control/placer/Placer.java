@@ -32,7 +32,8 @@ public final class Placer {
         final RegionalFeeds regionalFeeds = new RegionalFeeds(loop, view, trouble, handovers);
         final Sizing sizing = new Sizing(loop, view, handovers, shelf.state());
         final Reconciler reconciler = new Reconciler(loop, view, fitness, trouble, sizing, Placer.this::workSoon);
-        final Migrations migrations = new Migrations(loop, view, fitness, gains, trouble, sizing, reconciler, handovers);
+        final Migrations migrations =
+                new Migrations(loop, view, fitness, gains, trouble, sizing, reconciler, handovers);
         final Pauses pauses = new Pauses(loop, view, handovers);
         final Upkeep upkeep = new Upkeep(loop, view, fitness, succession);
     }
@@ -130,7 +131,7 @@ public final class Placer {
                     ClusterState state = shelf.state();
                     now.handovers.advance(state, draft);
                     now.reconciler.apply(state, draft);
- now.migrations.advance(state, draft);
+                    now.migrations.advance(state, draft);
                     if (everything) {
                         now.handovers.stopFailures(state, draft);
                         now.roster.renewVersions(state, draft);

@@ -1,5 +1,4 @@
 package dev.braid.control.placer;
-import java.util.function.ToLongFunction;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
@@ -16,6 +15,7 @@ import dev.braid.wire.Windows;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /** Reads from the reports how far behind things are. Empty means that nobody who would know has reported. */
@@ -29,10 +29,14 @@ public final class Progress {
     /** How many ended windows the trio's foremost member has not sealed. */
     public static OptionalLong sealsBehind(ClusterView view, Trio trio) {
         LongStream.Builder behind = LongStream.builder();
-        ToLongFunction<NodeId> sealedBefore = member ->
-                view.report(member) instanceof NodeReport report ? report.sealedBefore().getOrDefault(trio.name(), 0L) : 0;
-        List<NodeId> knowing = trio.members().stream().filter(member -> sealedBefore.applyAsLong(member) > 0).toList();
-        for (NodeId member : freshest(view, knowing)) behind.add(view.windowsBehind(member, sealedBefore.applyAsLong(member)));
+        ToLongFunction<NodeId> sealedBefore = member -> view.report(member) instanceof NodeReport report
+                ? report.sealedBefore().getOrDefault(trio.name(), 0L)
+                : 0;
+        List<NodeId> knowing = trio.members().stream()
+                .filter(member -> sealedBefore.applyAsLong(member) > 0)
+                .toList();
+        for (NodeId member : freshest(view, knowing))
+            behind.add(view.windowsBehind(member, sealedBefore.applyAsLong(member)));
         return behind.build().min();
     }
 

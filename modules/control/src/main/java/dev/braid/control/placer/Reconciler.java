@@ -1,28 +1,29 @@
 package dev.braid.control.placer;
-import dev.braid.control.state.Move;
-import dev.braid.catalog.Replica;
-import dev.braid.control.placement.Rebalancer;
-import dev.braid.control.state.Draft;
-import dev.braid.catalog.Query;
-import dev.braid.control.post.Seconds;
+
 import dev.braid.catalog.Partition;
-import org.slf4j.LoggerFactory;
-import java.util.List;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.report.ClusterView;
-import java.util.HashMap;
-import dev.braid.control.placement.Survey;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import dev.braid.control.state.Copy;
-import org.jspecify.annotations.Nullable;
-import dev.braid.platform.Loop;
-import org.slf4j.Logger;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
-import java.util.Set;
+import dev.braid.control.placement.Rebalancer;
 import dev.braid.control.placement.Rebalancer.Improvement;
+import dev.braid.control.placement.Survey;
 import dev.braid.control.placer.MoveBudget.Need;
+import dev.braid.control.post.Seconds;
+import dev.braid.control.report.ClusterView;
+import dev.braid.control.state.ClusterState;
+import dev.braid.control.state.Copy;
+import dev.braid.control.state.Draft;
+import dev.braid.control.state.Move;
+import dev.braid.platform.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings the placement towards what it should be. It plans every kind of move in one pass, off the loop, and begins them
@@ -39,7 +40,12 @@ final class Reconciler {
     private static final long RESIZE_GAP_NANOS = Seconds.nanos(10);
     private static final int MOST_DOUBLINGS = 4;
 
-    private record Plan(List<Move> urgentSplits, List<Move> repairs, List<Move> resizes, List<Improvement> improvements, List<Copy> surplus) {}
+    private record Plan(
+            List<Move> urgentSplits,
+            List<Move> repairs,
+            List<Move> resizes,
+            List<Improvement> improvements,
+            List<Copy> surplus) {}
 
     private final Loop loop;
     private final ClusterView view;
@@ -85,12 +91,15 @@ final class Reconciler {
         Survey survey = fitness.survey();
         long now = view.millis();
         planning = true;
-        loop.offload(urgent ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.BACKGROUND, () -> plan(survey, now, resizes, improve), done -> {
-            planning = false;
-            if (improve) noteImprovable(done.improvements());
-            plan = done;
-            planned.run();
-        });
+        loop.offload(
+                urgent ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.BACKGROUND,
+                () -> plan(survey, now, resizes, improve),
+                done -> {
+                    planning = false;
+                    if (improve) noteImprovable(done.improvements());
+                    plan = done;
+                    planned.run();
+                });
     }
 
     /** Begins as much of the latest plan as still makes sense. */
@@ -131,7 +140,9 @@ final class Reconciler {
                     : (due || resize.motive() == Sizing.Motive.ORDERED)
                             && loop.nanos() - nextResizeNanos >= 0
                             && trouble.quietNanos(zone.zone()) >= QUIET_NANOS
-                            && state.moves().stream().noneMatch(move -> move.cause() == Move.Cause.RESLICE && Draft.sameZone(move.partition(), zone))
+                            && state.moves().stream()
+                                    .noneMatch(move -> move.cause() == Move.Cause.RESLICE
+                                            && Draft.sameZone(move.partition(), zone))
                             && budget.take(Need.OPTIONAL, zone, Move.Cause.RESLICE, List.of());
             if (mayBegin) affordable.add(resize);
         }
@@ -145,7 +156,12 @@ final class Reconciler {
         var urgent = new ArrayList<Move>();
         var resizes = new ArrayList<Move>();
         for (Sizing.Resize resize : wanted)
-            if (rebalancer.reslice(resize.query(), resize.zone(), resize.slices(), resize.reason(), resize.motive() != Sizing.Motive.LOAD)
+            if (rebalancer.reslice(
+                            resize.query(),
+                            resize.zone(),
+                            resize.slices(),
+                            resize.reason(),
+                            resize.motive() != Sizing.Motive.LOAD)
                     instanceof Move move) (resize.motive() == Sizing.Motive.OUTGROWN ? urgent : resizes).add(move);
         return new Plan(urgent, repairs, resizes, improve ? rebalancer.improvements() : List.of(), surplus);
     }
@@ -153,14 +169,15 @@ final class Reconciler {
     /** When many nodes fail or stall together, even repairs take turns, since they could feed the cause. */
     private Need needOfRepair(ClusterState state, Move move) {
         if (!move.leavers().stream().allMatch(leaver -> fitness.isLost(leaver.node()))) return Need.OPTIONAL;
-        if (state.replicasOf(move.partition()).stream().noneMatch(twin -> twin.serving() && !fitness.isLost(twin.node())))
-            return Need.OUTAGE;
+        if (state.replicasOf(move.partition()).stream()
+                .noneMatch(twin -> twin.serving() && !fitness.isLost(twin.node()))) return Need.OUTAGE;
         return trouble.isStrained() && MoveBudget.hasHistory(state, move.partition()) ? Need.OPTIONAL : Need.REDUNDANCY;
     }
 
     private void noteImprovable(List<Improvement> improvements) {
         Set<Partition> partitions = improvements.stream()
-                .filter(found -> found.gainMillis() >= GAIN_OVER_NOISE * view.links().noiseMillis())
+                .filter(found ->
+                        found.gainMillis() >= GAIN_OVER_NOISE * view.links().noiseMillis())
                 .map(found -> found.move().partition())
                 .collect(Collectors.toSet());
         improvableSince.keySet().retainAll(partitions);
@@ -170,12 +187,18 @@ final class Reconciler {
     /** Noise can feign a small gain for as long as a link's samples are kept, so the smaller it is, the longer it must last. */
     private boolean hasLasted(Improvement improvement) {
         Long since = improvableSince.get(improvement.move().partition());
-        return since != null && loop.nanos() - since >= (long) (LASTING_NANOS * Math.max(1, CLEAR_GAIN_MILLIS / improvement.gainMillis()));
+        return since != null
+                && loop.nanos() - since
+                        >= (long) (LASTING_NANOS * Math.max(1, CLEAR_GAIN_MILLIS / improvement.gainMillis()));
     }
 
     private boolean begin(ClusterState state, Draft draft, MoveBudget budget, Need need, Move move) {
         if (!stillApplies(state, draft, move) || !budget.take(need, move)) return false;
-        LOG.info("Starting {} on {}, because {}", state.describe(move.partition()), Migrations.nodes(move.joiners()), move.reason());
+        LOG.info(
+                "Starting {} on {}, because {}",
+                state.describe(move.partition()),
+                Migrations.nodes(move.joiners()),
+                move.reason());
         draft.begin(move);
         return true;
     }
@@ -184,14 +207,17 @@ final class Reconciler {
     private boolean stillApplies(ClusterState state, Draft draft, Move move) {
         Partition partition = move.partition();
         Query query = state.findQuery(partition.query());
-        if (query == null || !draft.runs(query, partition.stage()) || (!query.isOpen() && !draft.hasReplicas(query.id()))) return false;
+        if (query == null
+                || !draft.runs(query, partition.stage())
+                || (!query.isOpen() && !draft.hasReplicas(query.id()))) return false;
         for (Replica replica : draft.replicas) {
             if (move.joiners().contains(Copy.of(replica))) return false;
             if (!replica.serving() || !Draft.sameZone(replica.partition(), partition)) continue;
             boolean sameSlicing = replica.partition().slices() == partition.slices();
             if (sameSlicing == (move.cause() == Move.Cause.RESLICE)) return false;
         }
-        return move.joiners().stream().allMatch(joiner -> draft.topology.contains(joiner.node()) && fitness.isUsable(joiner.node()))
+        return move.joiners().stream()
+                        .allMatch(joiner -> draft.topology.contains(joiner.node()) && fitness.isUsable(joiner.node()))
                 && move.leavers().stream().allMatch(leaver -> draft.replicas.contains(leaver.serving(true)));
     }
 }

@@ -1,29 +1,30 @@
 package dev.braid.control.placer;
-import dev.braid.replica.Failure;
-import dev.braid.control.state.Move;
-import dev.braid.catalog.Priority;
-import dev.braid.catalog.Replica;
-import dev.braid.control.state.Draft;
-import dev.braid.catalog.Query;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.NodeReport;
+
 import dev.braid.catalog.Partition;
-import java.util.Objects;
-import java.util.Comparator;
-import java.util.List;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.report.ClusterView;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Collections;
+import dev.braid.catalog.Priority;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
+import dev.braid.control.post.Seconds;
+import dev.braid.control.report.ClusterView;
+import dev.braid.control.report.NodeReport;
+import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Copy;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
+import dev.braid.control.state.Draft;
+import dev.braid.control.state.Move;
 import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says how many slices each zone of a stage should have. Its <i>heat</i> is its work or its state as a share of what one
@@ -64,7 +65,8 @@ public final class Sizing {
 
     private record Effort(long workNanos, long stateBytes, long heapBytes) {
         double heat() {
-            return Math.max((double) workNanos / HOT_NANOS, (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP);
+            return Math.max(
+                    (double) workNanos / HOT_NANOS, (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP);
         }
 
         String describe() {
@@ -147,7 +149,8 @@ public final class Sizing {
         });
         for (Replica replica : state.catalog().replicas())
             if (replica.serving() && forOrder(state, firstSlice(replica.partition())) instanceof Resize resize)
-                resizes.merge(resize.zone(), resize, (load, ordered) -> load.slices() > ordered.slices() ? load : ordered);
+                resizes.merge(
+                        resize.zone(), resize, (load, ordered) -> load.slices() > ordered.slices() ? load : ordered);
         outgrown.forEach((copy, report) -> {
             if (forOutgrown(state, draft, copy, report) instanceof Resize resize) resizes.put(resize.zone(), resize);
         });
@@ -163,15 +166,26 @@ public final class Sizing {
         trend.add(effort.heat(), loop.nanos());
         double heat = trend.expected();
         int slices = zone.slices();
-        if (heat > 1) slices = Math.max(slices, Math.min(mostSlices(state), slices * (heat > 4 ? 8 : heat > 2 ? 4 : 2)));
+        if (heat > 1)
+            slices = Math.max(slices, Math.min(mostSlices(state), slices * (heat > 4 ? 8 : heat > 2 ? 4 : 2)));
         else if (loop.nanos() - trend.lastNotCoolNanos >= COOL_FOR_NANOS) {
             int needed = (int) Math.ceil(slices * Collections.max(trend.heats) / MERGED_HEAT);
             slices = Math.min(slices, Math.max(needed, state.leastSlices(zone)));
         }
         if (slices != zone.slices() && query.plan().stages().get(zone.stage()).splittable())
-            return new Resize(query, zone, slices, Motive.LOAD, heat, effort.describe() + (heat > 1 && effort.heat() <= 1 ? ", and is growing" : ""));
+            return new Resize(
+                    query,
+                    zone,
+                    slices,
+                    Motive.LOAD,
+                    heat,
+                    effort.describe() + (heat > 1 && effort.heat() <= 1 ? ", and is growing" : ""));
         if (heat > 1 && effort.workNanos() > HOPELESS_WORK_NANOS && isOnProbation(query))
-            handovers.stop(state, draft, query.id(), state.describe(zone) + " can't keep up or be split further: " + effort.describe());
+            handovers.stop(
+                    state,
+                    draft,
+                    query.id(),
+                    state.describe(zone) + " can't keep up or be split further: " + effort.describe());
         return null;
     }
 
@@ -193,20 +207,27 @@ public final class Sizing {
         Failure failure = Objects.requireNonNull(report.failure());
         boolean isProtected = query.priority() == Priority.PROTECTED;
         // More slices than the nodes can hold at once take turns, which is slow, but gets a protected query through.
-        boolean fillsItsNode = view.report(copy.node()) instanceof NodeReport node && report.stateBytes() > node.heapBytes() / 3;
-        int slices = Math.min(isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state), URGENT_SPLIT_FACTOR * slice.slices());
-        if (slices > slice.slices() && query.plan().stages().get(slice.stage()).canBeResliced() && !isOnProbation(query))
+        boolean fillsItsNode =
+                view.report(copy.node()) instanceof NodeReport node && report.stateBytes() > node.heapBytes() / 3;
+        int slices = Math.min(
+                isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state), URGENT_SPLIT_FACTOR * slice.slices());
+        if (slices > slice.slices()
+                && query.plan().stages().get(slice.stage()).canBeResliced()
+                && !isOnProbation(query))
             return new Resize(query, firstSlice(slice), slices, Motive.OUTGROWN, 0, failure.reason());
         boolean splitting = draft.moves.stream().anyMatch(move -> move.splits(slice));
         // A shared job is dissolved instead, so that only the member that doesn't fit is paused.
         boolean isJob = state.catalog().findJob(query.id()) != null;
-        if (!splitting && (isJob || (!failure.isPause() && !isProtected))) handovers.stop(state, draft, query.id(), failure.reason());
+        if (!splitting && (isJob || (!failure.isPause() && !isProtected)))
+            handovers.stop(state, draft, query.id(), failure.reason());
         return null;
     }
 
     /** Any other joiner that doesn't fit says nothing about the replicas that serve, and its move is called off. */
     private static boolean isRepairing(Draft draft, Copy copy) {
-        return draft.moves.stream().anyMatch(move -> move.cause() == Move.Cause.REPAIR && move.joiners().contains(copy));
+        return draft.moves.stream()
+                .anyMatch(move ->
+                        move.cause() == Move.Cause.REPAIR && move.joiners().contains(copy));
     }
 
     public static int mostSlices(ClusterState state) {
@@ -251,7 +272,8 @@ public final class Sizing {
                         (a, b) -> a.heat() <= b.heat() ? a : b);
         }
         var zones = new LinkedHashMap<Partition, Effort>();
-        slices.forEach((slice, effort) -> zones.merge(firstSlice(slice), effort, (a, b) -> a.heat() >= b.heat() ? a : b));
+        slices.forEach(
+                (slice, effort) -> zones.merge(firstSlice(slice), effort, (a, b) -> a.heat() >= b.heat() ? a : b));
         return zones;
     }
 

@@ -1,14 +1,15 @@
 package dev.braid.control.post;
-import dev.braid.platform.DiskFullException;
-import java.util.function.Consumer;
-import dev.braid.wire.WireWriter;
-import dev.braid.platform.DiskFile;
-import org.jspecify.annotations.Nullable;
+
+import dev.braid.control.state.Edition;
 import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Disk;
-import dev.braid.control.state.Edition;
+import dev.braid.platform.DiskFile;
+import dev.braid.platform.DiskFullException;
 import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The catalog on a node's disk: a snapshot, and a log of the steps since. A new version appends its step, and the snapshot
@@ -44,7 +45,8 @@ final class CatalogFiles {
     /** One at a time. Calls back with true once the edition is durable, or with false if the disk is full. */
     void write(Edition edition, Consumer<Boolean> done) {
         byte[] step = edition.stepFrom(stored);
-        if (stored != null && logBytes + step.length < snapshotBytes && append(step, () -> finish(edition, done))) return;
+        if (stored != null && logBytes + step.length < snapshotBytes && append(step, () -> finish(edition, done)))
+            return;
         byte[] whole = edition.changesSince(0);
         snapshot.write(whole, written -> {
             if (!written) {
@@ -64,7 +66,8 @@ final class CatalogFiles {
     }
 
     private boolean append(byte[] step, Runnable synced) {
-        byte[] record = new WireWriter().i32(step.length).i32(checksum(step)).raw(step).toBytes();
+        byte[] record =
+                new WireWriter().i32(step.length).i32(checksum(step)).raw(step).toBytes();
         DiskFile file = null;
         try {
             file = disk.open(LOG);

@@ -72,7 +72,6 @@ public final class Post {
         send(to, start(kind));
     }
 
-    
     public void greet(NodeId to) {
         send(to, Kind.HELLO);
     }

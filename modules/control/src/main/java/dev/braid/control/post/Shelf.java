@@ -2,7 +2,6 @@ package dev.braid.control.post;
 
 import dev.braid.control.state.ClusterState;
 import dev.braid.control.state.Edition;
-import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import java.util.ArrayList;
@@ -23,12 +22,12 @@ public final class Shelf {
     private @Nullable Edition current;
     private @Nullable Edition incoming;
     private boolean durable = true;
- private boolean writing;
+    private boolean writing;
 
     public Shelf(Platform platform) {
         loop = platform.loop();
         files = new CatalogFiles(platform.disk());
- current = files.stored();
+        current = files.stored();
         incoming = current;
     }
 

@@ -41,7 +41,7 @@ public final class ClusterView {
     private static final class Seen {
         long mentionedNanos;
         long aliveNanos;
- long upSinceNanos;
+        long upSinceNanos;
         long reportNanos;
 
         /** What its clock would have said when this node's monotonic clock read zero, by its last few reports. */
@@ -262,7 +262,8 @@ public final class ClusterView {
             return;
         }
         if (seen.said != Health.UP) seen.upSinceNanos = now;
- seen.said = Health.UP; seen.aliveNanos = now;
+        seen.said = Health.UP;
+        seen.aliveNanos = now;
         if (sighting.report().length > 0 && (seen.report == null || thenNanos - seen.reportNanos >= 0))
             absorb(sighting.node(), seen, ReportCodec.read(sighting.report()), thenNanos);
     }

@@ -1,8 +1,6 @@
 package dev.braid.control.report;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import dev.braid.cluster.NodeId;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.placement.Delays;
@@ -11,8 +9,10 @@ import dev.braid.overlay.Routes;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lasting delay of each link. That is the least of the recent samples, since queues and pauses only ever add to a
@@ -41,8 +41,8 @@ public final class LinkHistory {
         private int roundTripMicros;
         private float loss;
         private boolean up = true;
- private int failuresInARow;
- private @Nullable NodeId measuredBy;
+        private int failuresInARow;
+        private @Nullable NodeId measuredBy;
 
         public boolean isUp() {
             return up;
@@ -89,8 +89,8 @@ public final class LinkHistory {
                 links.computeIfAbsent(from.name(), _ -> new TreeMap<>()).computeIfAbsent(to.name(), _ -> new Link());
         if (link.measuredBy != null && nanos - link.sampleNanos < SAME_SAMPLE_NANOS) return;
         link.sampleNanos = nanos;
- link.measuredBy = by;
- link.failuresInARow = sample.up() ? 0 : link.failuresInARow + 1;
+        link.measuredBy = by;
+        link.failuresInARow = sample.up() ? 0 : link.failuresInARow + 1;
         if (link.up != sample.up()) {
             link.up = sample.up();
             upheavalNanos = reportNanos;

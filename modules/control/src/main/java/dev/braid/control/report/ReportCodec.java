@@ -18,8 +18,6 @@ import java.util.function.Function;
 final class ReportCodec {
     private static final double PARTS = 1000;
 
-    
-
     private ReportCodec() {}
 
     static byte[] write(NodeReport report) {

@@ -101,7 +101,7 @@ public final class Vitals {
         long logFitsFrom = 0;
         for (TrioState trio : ingest.trios()) {
             // A member that is still merging knows less than its trio has sealed.
- sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
+            sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
             settled &= trio.ready() && trio.whole();
             fenced.addAll(trio.fenced());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());

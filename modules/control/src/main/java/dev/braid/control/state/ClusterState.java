@@ -14,7 +14,6 @@ import dev.braid.operators.plan.QueryOptions;
 import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -39,7 +38,7 @@ public record ClusterState(
         List<Handover> handovers,
         List<Mishap> mishaps,
         long expiredBeforeWindow,
- List<SliceOrder> sliceOrders) {
+        List<SliceOrder> sliceOrders) {
 
     /** A statement that later SQL may use. */
     public record Definition(String name, String sql) {}
@@ -62,9 +61,10 @@ public record ClusterState(
 
     /** The versions that still have replicas, or should have. */
     public List<Query> running() {
-        
+
         return catalog.queries().stream()
-                .filter(query -> query.isOpen() || !catalog.placement().ofQuery(query.id()).isEmpty())
+                .filter(query -> query.isOpen()
+                        || !catalog.placement().ofQuery(query.id()).isEmpty())
                 .toList();
     }
 
@@ -108,10 +108,12 @@ public record ClusterState(
     }
 
     public List<Replica> replicasOf(Partition partition) {
- return catalog.placement().ofPartition(partition); }
+        return catalog.placement().ofPartition(partition);
+    }
 
     public List<Replica> replicasOn(NodeId node) {
- return catalog.placement().on(node); }
+        return catalog.placement().on(node);
+    }
 
     /** For each placed partition that feeds a final replica, the serving replicas that it may read. */
     public Collection<List<Replica>> inputsOfFinal(Query query, NodeId node) {
@@ -154,9 +156,11 @@ public record ClusterState(
         return query.trios().stream().map(topology()::trio).toList();
     }
 
-/** The fewest slices that operators allow a partition's zone. A shared job obeys the orders for all its members. */
+    /** The fewest slices that operators allow a partition's zone. A shared job obeys the orders for all its members. */
     public int leastSlices(Partition partition) {
-        List<Long> ids = catalog.findJob(partition.query()) instanceof SharedJob job ? job.members() : List.of(partition.query());
+        List<Long> ids = catalog.findJob(partition.query()) instanceof SharedJob job
+                ? job.members()
+                : List.of(partition.query());
         int least = 1;
         for (SliceOrder order : sliceOrders)
             if (order.covers(partition.stage(), partition.zone())

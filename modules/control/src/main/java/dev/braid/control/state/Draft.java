@@ -38,7 +38,7 @@ public final class Draft {
     public final List<Move> moves;
     public final List<Handover> handovers;
     public final List<Mishap> mishaps;
- public final List<SliceOrder> sliceOrders;
+    public final List<SliceOrder> sliceOrders;
     public Topology topology;
     public NodeId placer;
     public long keepWindows;
@@ -72,14 +72,16 @@ public final class Draft {
         moves = new ArrayList<>(base.moves());
         handovers = new ArrayList<>(base.handovers());
         mishaps = new ArrayList<>(base.mishaps());
- sliceOrders = new ArrayList<>(base.sliceOrders());
+        sliceOrders = new ArrayList<>(base.sliceOrders());
     }
 
     /** A first version, with no streams or queries yet. */
     public static Draft first(Topology topology, List<NodeId> members, NodeId placer, long firstWindow) {
         Catalog empty = Catalog.first(topology, List.of(), List.of(), List.of(), firstWindow);
         var draft = new Draft(
-                new ClusterState(empty, placer, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0, List.of()),
+                new ClusterState(
+                        empty, placer, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
+                        List.of()),
                 1);
         draft.members.addAll(members);
         return draft;
@@ -266,7 +268,9 @@ public final class Draft {
                 List.copyOf(suspendedSites),
                 List.copyOf(moves),
                 List.copyOf(handovers),
-                List.copyOf(mishaps), expiredBeforeWindow, List.copyOf(sliceOrders));
+                List.copyOf(mishaps),
+                expiredBeforeWindow,
+                List.copyOf(sliceOrders));
     }
 
     /** The open queries that can need some of these trios. */

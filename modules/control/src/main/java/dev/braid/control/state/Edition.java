@@ -72,7 +72,9 @@ public final class Edition {
         long clusterId = in.i64();
         long version = in.varint();
         if (format == STEP_FORMAT)
-            return base != null && base.clusterId == clusterId && base.version() == in.varint() ? base.step(version, in) : null;
+            return base != null && base.clusterId == clusterId && base.version() == in.varint()
+                    ? base.step(version, in)
+                    : null;
         var sections = new TreeMap<String, Section>();
         for (int left = in.bounded(in.remaining()); left > 0; left--) {
             String name = in.text();
@@ -89,18 +91,31 @@ public final class Edition {
     private Edition step(long version, WireReader in) {
         var next = new TreeMap<>(sections);
         Fields.readTexts(in).forEach(next::remove);
-        for (int left = in.bounded(in.remaining()); left > 0; left--) next.put(in.text(), new Section(in.varint(), in.bytes()));
+        for (int left = in.bounded(in.remaining()); left > 0; left--)
+            next.put(in.text(), new Section(in.varint(), in.bytes()));
         return new Edition(clusterId, version, next);
     }
 
     /** What leads here from exactly this edition, or from nothing. Its size doesn't depend on the rest of the catalog. */
     public byte[] stepFrom(@Nullable Edition base) {
         if (base == null) return changesSince(0);
-        var out = new WireWriter().u8(STEP_FORMAT).i64(clusterId).varint(version()).varint(base.version());
-        Fields.writeTexts(out, base.sections.keySet().stream().filter(name -> !sections.containsKey(name)).toList());
+        var out = new WireWriter()
+                .u8(STEP_FORMAT)
+                .i64(clusterId)
+                .varint(version())
+                .varint(base.version());
+        Fields.writeTexts(
+                out,
+                base.sections.keySet().stream()
+                        .filter(name -> !sections.containsKey(name))
+                        .toList());
         return out.list(
-                        sections.entrySet().stream().filter(section -> section.getValue().changedAt > base.version()).toList(),
-                        (_, section) -> out.text(section.getKey()).varint(section.getValue().changedAt).bytes(section.getValue().bytes))
+                        sections.entrySet().stream()
+                                .filter(section -> section.getValue().changedAt > base.version())
+                                .toList(),
+                        (_, section) -> out.text(section.getKey())
+                                .varint(section.getValue().changedAt)
+                                .bytes(section.getValue().bytes))
                 .toBytes();
     }
 

@@ -19,8 +19,10 @@ public record Move(List<Copy> joiners, List<Copy> leavers, Cause cause, String r
         return joiners.getFirst().partition();
     }
 
-/** Whether it gives this slice's zone more slices. */
+    /** Whether it gives this slice's zone more slices. */
     public boolean splits(Partition slice) {
-        return cause == Cause.RESLICE && Draft.sameZone(partition(), slice) && partition().slices() > slice.slices();
+        return cause == Cause.RESLICE
+                && Draft.sameZone(partition(), slice)
+                && partition().slices() > slice.slices();
     }
 }

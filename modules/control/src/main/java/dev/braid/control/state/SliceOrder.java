@@ -1,4 +1,5 @@
 package dev.braid.control.state;
+
 import org.jspecify.annotations.Nullable;
 
 /**

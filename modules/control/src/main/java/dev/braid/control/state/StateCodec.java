@@ -1,10 +1,9 @@
 package dev.braid.control.state;
-import dev.braid.catalog.Placement;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
+import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.TokenNames;
@@ -15,11 +14,9 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +37,7 @@ final class StateCodec {
     private static final String EXPIRED = "expired";
     private static final String SHARED = "shared";
     private static final String SLICE_ORDERS = "slice-orders";
- private static final String PLAN = "plan/";
+    private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
 
@@ -103,7 +100,7 @@ final class StateCodec {
             out.varint(order.slices());
         });
         section.apply(HANDOVERS).list(state.handovers(), StateCodec::writeHandover);
-        
+
         section.apply(SHARED)
                 .list(
                         catalog.sharedJobs(),
@@ -158,13 +155,15 @@ final class StateCodec {
                 sections.read(HANDOVERS, in -> Fields.readList(in, StateCodec::readHandover)),
                 head.mishaps(),
                 sections.readOr(EXPIRED, WireReader::varint, 0L),
- sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()));
+                sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()));
     }
 
     /** Also adds its replicas to the list. */
     private static Query readQuery(long id, Sections sections, List<Placement.Group> replicas) {
         QueryPlan plan = sections.read(PLAN + id, QueryCodec::readPlan);
-        replicas.add(sections.read(REPLICAS + id, in -> new Placement.Group(in.list(_ -> readCopy(in).serving(in.bool())))));
+        replicas.add(sections.read(
+                REPLICAS + id,
+                in -> new Placement.Group(in.list(_ -> readCopy(in).serving(in.bool())))));
         return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
     }
 
@@ -262,7 +261,8 @@ final class StateCodec {
         };
     }
 
-private static SliceOrder readSliceOrder(WireReader in) {
-        return new SliceOrder(in.text(), Fields.readInt(in), Fields.readOptional(in, WireReader::text), Fields.readInt(in));
+    private static SliceOrder readSliceOrder(WireReader in) {
+        return new SliceOrder(
+                in.text(), Fields.readInt(in), Fields.readOptional(in, WireReader::text), Fields.readInt(in));
     }
 }

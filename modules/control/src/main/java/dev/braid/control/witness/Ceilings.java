@@ -49,7 +49,7 @@ public final class Ceilings implements Gate {
     private final Set<Long> bound = new HashSet<>();
     private final Set<Runnable> waiting = new LinkedHashSet<>();
     private Runnable shortage = () -> {};
-    
+
     private long pledges;
 
     public Ceilings(Loop loop, NodeId self) {
@@ -105,8 +105,6 @@ public final class Ceilings implements Gate {
         }
         ceilings.keySet().removeIf(partition -> !queries.containsKey(partition.query()));
     }
-
-    
 
     boolean isBound() {
         return !bound.isEmpty();

@@ -6,16 +6,14 @@ import dev.braid.control.post.Kind;
 import dev.braid.control.post.Post;
 import dev.braid.control.state.ClusterState;
 import dev.braid.platform.Loop;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** Sends this node's pledges to its mates: every second, and whenever a window waits for one. */
 public final class Pledger {
     private final Loop loop;
     private final Post post;
     private final Ceilings ceilings;
-    
+
     private List<NodeId> mates = List.of();
     private boolean pledgingSoon;
 
@@ -28,13 +26,12 @@ public final class Pledger {
             if (mates.contains(letter.from()))
                 ceilings.noted(letter.body().i64(), letter.body().varint());
         });
-        
     }
 
     /** Call before the components are given this version. Mates ignore a pledge that was made under other limits. */
     public void follow(ClusterState state) {
         mates = Groups.matesOf(post.self(), state.topology());
-        
+
         ceilings.follow(state);
         pledgeSoon();
     }
@@ -55,6 +52,4 @@ public final class Pledger {
             pledge();
         });
     }
-
-    
 }

@@ -61,7 +61,6 @@ public final class Witness {
         this.loop = loop;
         this.post = post;
         post.on(Kind.PLEDGE, this::note);
-        
     }
 
     public void follow(ClusterState state) {

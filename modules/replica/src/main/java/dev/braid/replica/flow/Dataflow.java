@@ -20,17 +20,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One version of the catalog as a node's streams see it: who produces what. */
 public final class Dataflow {
-    
 
     private final Catalog catalog;
     private final NodeId self;
     private final Map<Long, Query> queries = new HashMap<>();
-    
+
     private final Map<String, Long> firstSeals = new HashMap<>();
 
     public Dataflow(Catalog catalog, NodeId self) {
@@ -38,7 +36,6 @@ public final class Dataflow {
         this.self = self;
         for (Query query : catalog.queriesAndJobs()) queries.put(query.id(), query);
         for (Feed feed : catalog.feeds()) firstSeals.merge(feed.trio(), feed.firstWindow(), Math::min);
-        
     }
 
     public Catalog catalog() {
