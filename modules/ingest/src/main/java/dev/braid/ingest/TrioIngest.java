@@ -239,7 +239,8 @@ public final class TrioIngest implements Ingest {
         if (member == null) return;
         switch (request) {
             case COMPARE -> reply.accept(member.compare(in));
-            case PULL -> reply.accept(member.pull(in));
+            case LIST -> reply.accept(member.pages.list(in));
+            case PULL -> reply.accept(member.pages.pull(in));
             case SAVE -> Forwarding.serveSave(member, from, in, reply);
             case READ_THROUGH ->
                 readThrough.refresh(() -> reply.accept(Forwarders.answer(readThrough, member.failedAt())));

@@ -94,7 +94,7 @@ final class TrioMember implements Peer.Handler {
     private final Intake intake;
     private final Stamper stamper;
     private final Exports exports;
-    private final PageServer pages;
+    final PageServer pages;
     final Retention retention;
     private final Scrubber scrubber;
     private final Metrics.Timing sealDelay;
@@ -254,10 +254,6 @@ final class TrioMember implements Peer.Handler {
 
     WireWriter compare(WireReader request) {
         return pages.compare(request, history.isWhole());
-    }
-
-    WireWriter pull(WireReader request) {
-        return pages.pull(request);
     }
 
     @Override

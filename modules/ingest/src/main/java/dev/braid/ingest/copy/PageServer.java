@@ -1,5 +1,8 @@
 package dev.braid.ingest.copy;
 
+import java.util.List;
+import dev.braid.wire.Digest;
+import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Store;
@@ -14,7 +17,7 @@ public final class PageServer {
     /** The most pages that one comparison names, each way. */
     static final int MAX_PAGES = 512;
 
-    private static final int REPLY_BYTES = 512 << 10;
+    private static final int REPLY_BYTES = 512 << 10, MAX_KEYS = REPLY_BYTES / 16;
 
     private final Store store;
 
@@ -39,25 +42,39 @@ public final class PageServer {
     }
 
     /**
-     * Sends a page's records in the order of the log: only those named, or all but those. The reply ends with the number
-     * to skip next time, or 0 at the page's end.
+     * Lists the keys in those slices of a page whose sums differ from the peer's, in the order of the log. The reply ends
+     * with the number of entries to skip next time, or 0 at the page's end.
      */
-    public WireWriter pull(WireReader in) {
+    public WireWriter list(WireReader in) {
         long page = in.varint();
         long skip = in.varint();
-        boolean only = in.bool();
-        var named = new HashSet<>(in.list(WireReader::digest));
-        var out = new WireWriter();
+        long[] sums = store.sliceSums(page);
+        var differs = new boolean[Page.SLICES];
+        for (int slice = 0; slice < differs.length; slice++) differs[slice] = in.i64() != sums[slice];
+        var keys = new ArrayList<Digest>();
         long passed = 0;
         for (Entry entry : store.entries(page)) {
-            if (out.size() >= REPLY_BYTES) return out.bool(false).varint(passed);
+            if (keys.size() == MAX_KEYS) return new WireWriter().list(keys, WireWriter::digest).varint(passed);
             Label label = entry.label();
-            if (passed++ < skip || label.kind() == Label.Kind.VOTE || named.contains(label.key()) != only) continue;
-            byte[] bytes = store.read(entry);
-            if (bytes == null) continue;
-            label.write(out.bool(true));
+            if (passed++ >= skip && label.kind() != Label.Kind.VOTE && differs[Page.slice(page, label)])
+                keys.add(label.key());
+        }
+        return new WireWriter().list(keys, WireWriter::digest).varint(0);
+    }
+
+    /** Sends those of the named records of a page that are here. The reply ends with how many of the names it covers. */
+    public WireWriter pull(WireReader in) {
+        long window = in.varint() * Page.WINDOWS;
+        List<Digest> keys = in.list(WireReader::digest);
+        var out = new WireWriter();
+        int covered = 0;
+        while (covered < keys.size() && out.size() < REPLY_BYTES) {
+            Entry entry = store.find(window, keys.get(covered++));
+            byte[] bytes = entry == null || entry.label().kind() == Label.Kind.VOTE ? null : store.read(entry);
+            if (entry == null || bytes == null) continue;
+            entry.label().write(out.bool(true));
             out.bytes(bytes);
         }
-        return out.bool(false).varint(0);
+        return out.bool(false).varint(covered);
     }
 }

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Fetches what a peer holds and this member lacks, by comparing sums of keys page by page. It keeps no cursor, so it
+ * Fetches what a peer holds and this member lacks, by comparing sums of keys: first of pages, then of their slices. It keeps no cursor, so it
  * mends a missed message, an old disk, an empty one and damage in the same way.
  */
 public final class Reconciler {
@@ -45,6 +45,7 @@ public final class Reconciler {
 
     private static final long TIMEOUT_NANOS = 2_000_000_000;
     private static final int MAX_DOUBLINGS = 4;
+    private static final int KEYS_PER_PULL = 2048;
 
     /** Keeps the history from taking all of the loop and the disk. */
     private static final long HISTORY_PAUSE_NANOS = 10_000_000;
@@ -78,7 +79,7 @@ public final class Reconciler {
     /** Fetches those of some records of a window that the peer has. */
     void fetch(Peer peer, long window, List<Digest> keys, Consumer<Result> done) {
         var job = new Job(peer, Purpose.LIVE, 0, done);
-        job.pull(Page.of(window), true, keys, 0, () -> job.end(Result.DONE));
+        job.pull(Page.of(window), keys, () -> job.end(Result.DONE));
     }
 
     /** A new session starts with the short timeout. */
@@ -122,17 +123,34 @@ public final class Reconciler {
         private void pullEach(Iterator<Long> pages, long through) {
             if (pages.hasNext()) {
                 long page = pages.next();
-                pull(page, false, held(page), 0, () -> pullEach(pages, through));
+                list(page, 0, () -> pull(page, wantedAgain(page), () -> pullEach(pages, through)));
             } else if (through < lastPage) compareFrom(through + 1);
             else end(peerWhole ? Result.DONE_WITH_WHOLE_PEER : Result.DONE);
         }
 
-        void pull(long page, boolean only, List<Digest> keys, long skip, Runnable then) {
+        /** Fetches what the peer lists of a page, and this member lacks. */
+        private void list(long page, long skip, Runnable then) {
+            var request = new WireWriter().varint(page).varint(skip);
+            for (long sum : store.sliceSums(page)) request.i64(sum);
+            call(Calls.Request.LIST, request, in -> {
+                List<Digest> keys = new ArrayList<>(in.list(WireReader::digest));
+                keys.removeIf(key -> store.find(page * Page.WINDOWS, key) != null);
+                long next = in.varint();
+                pull(page, keys, next == 0 ? then : () -> list(page, next, then));
+            });
+        }
+
+        void pull(long page, List<Digest> keys, Runnable then) {
+            if (keys.isEmpty()) {
+                then.run();
+                return;
+            }
             if (holdings.isFull() && purpose != Purpose.MERGE) {
                 loop.schedule(TIMEOUT_NANOS / 4, () -> end(Result.FAILED));
                 return;
             }
-            var request = new WireWriter().varint(page).varint(skip).bool(only).list(keys, WireWriter::digest);
+            List<Digest> asked = keys.subList(0, Math.min(keys.size(), KEYS_PER_PULL));
+            var request = new WireWriter().varint(page).list(asked, WireWriter::digest);
             call(Calls.Request.PULL, request, in -> {
                 boolean room = true;
                 while (room && in.bool()) {
@@ -145,8 +163,8 @@ public final class Reconciler {
                     end(Result.FAILED);
                     return;
                 }
-                long next = in.varint();
-                Runnable rest = next == 0 ? then : () -> pull(page, only, keys, next, then);
+                int covered = in.bounded(asked.size());
+                Runnable rest = () -> pull(page, keys.subList(covered, keys.size()), then);
                 if (purpose == Purpose.HISTORY) loop.schedule(HISTORY_PAUSE_NANOS, rest);
                 else rest.run();
             });
@@ -157,11 +175,12 @@ public final class Reconciler {
             pulse.wake();
         }
 
-        private List<Digest> held(long page) {
+        /** The records here that are damaged, or that a peer's mark could make on time. */
+        private List<Digest> wantedAgain(long page) {
             var keys = new ArrayList<Digest>();
             for (Entry entry : store.entries(page)) {
                 Label label = entry.label();
-                if (!store.isDamaged(label.key()) && !(purpose == Purpose.MERGE && holdings.couldInherit(label)))
+                if (store.isDamaged(label.key()) || (purpose == Purpose.MERGE && holdings.couldInherit(label)))
                     keys.add(label.key());
             }
             return keys;

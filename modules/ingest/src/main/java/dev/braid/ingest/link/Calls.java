@@ -15,6 +15,7 @@ public final class Calls {
     /** Sent by ordinal: add at the end. */
     public enum Request {
         COMPARE,
+        LIST,
         PULL,
         SAVE,
         EXPORT,

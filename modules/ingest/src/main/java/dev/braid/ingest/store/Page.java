@@ -1,5 +1,6 @@
 package dev.braid.ingest.store;
 
+import dev.braid.wire.Windows;
 import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -10,6 +11,11 @@ import java.util.Map;
 /** The entries that touch a run of windows: the unit in which the index is read, and compared between members. */
 public final class Page {
     public static final int WINDOWS = 8;
+
+    /** Members compare a page by slices of time, since what one of them lacks nearly always came within a moment. */
+    public static final int SLICES = 64;
+
+    private static final long SLICE_MILLIS = WINDOWS * Windows.LENGTH_MILLIS / SLICES;
 
     private static final class SourceRecords {
         final List<Label> labels = new ArrayList<>(4);
@@ -24,6 +30,7 @@ public final class Page {
     }
 
     final LinkedHashMap<Digest, Entry> entries = new LinkedHashMap<>();
+    final long[] sliceSums = new long[SLICES];
     long lastUse;
 
     private final long firstWindow;
@@ -48,9 +55,15 @@ public final class Page {
         return label.kind() == Label.Kind.VOTE ? 0 : label.key().low();
     }
 
+    /** The slice of a page in which a record begins. */
+    public static int slice(long page, Label label) {
+        return Math.clamp((label.from() - Windows.startMillis(page * WINDOWS)) / SLICE_MILLIS, 0, SLICES - 1);
+    }
+
     void put(Entry entry) {
         Label label = entry.label();
         Entry replaced = entries.put(label.key(), entry);
+        if (replaced == null) sliceSums[slice(of(firstWindow), label)] += weight(label);
         if (replaced == null && Label.hasSource(label.kind()) && !label.source().isOneOff()) file(label);
         if (label.kind() != Label.Kind.BATCH) return;
         long last = Math.min(label.lastWindow(), firstWindow + WINDOWS - 1);

@@ -231,6 +231,11 @@ public final class Store {
         return shelf == null ? 0 : shelf.keySum;
     }
 
+    /** The same for each slice of a page. */
+    public long[] sliceSums(long page) {
+        return shelves.containsKey(page) ? load(page).sliceSums : new long[Page.SLICES];
+    }
+
     /** An entry's content, or null if it is damaged. */
     public byte @Nullable [] read(Entry entry) {
         if (entry.cached != null) return entry.cached;
