@@ -240,7 +240,7 @@ public final class TrioIngest implements Ingest {
         switch (request) {
             case COMPARE -> reply.accept(member.compare(in));
             case LIST -> reply.accept(member.pages.list(in));
-            case PULL -> reply.accept(member.pages.pull(in));
+            case PULL -> member.pages.pull(in, reply);
             case SAVE -> Forwarding.serveSave(member, from, in, reply);
             case READ_THROUGH ->
                 readThrough.refresh(() -> reply.accept(Forwarders.answer(readThrough, member.failedAt())));

@@ -23,7 +23,7 @@ import dev.braid.ingest.copy.PageServer;
 import dev.braid.ingest.copy.ParsedBodies;
 import dev.braid.ingest.copy.Reconciler;
 import dev.braid.ingest.copy.Recovery;
-import dev.braid.ingest.copy.Scrubber;
+import dev.braid.ingest.store.Scrubber;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
@@ -150,7 +150,7 @@ final class TrioMember implements Peer.Handler {
         sealed = new SealedWindows(store, ledger, fetcher);
         pages = new PageServer(store);
         retention = new Retention(platform.disk(), store, ledger, sealed);
-        scrubber = new Scrubber(store, ledger);
+        scrubber = new Scrubber(loop, store);
         Metrics metrics = platform.metrics();
         sealDelay =
                 metrics.timing("braid_ingest_seal_delay_seconds", "Time from a window's end to its seal", "trio", name);
@@ -352,7 +352,6 @@ final class TrioMember implements Peer.Handler {
         grace.tick();
         if (holdings.regainedRoom()) for (Peer peer : peers) peer.reset();
 
-        store.log().prepare();
         if (ticks++ % TICKS_PER_UPKEEP == 0) upkeep();
         pass();
     }
@@ -362,7 +361,7 @@ final class TrioMember implements Peer.Handler {
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();
         disputes.tidy(ledger.sealedBefore(), ledger.oldestKept() - Ledger.MARGIN_WINDOWS);
-        scrubber.step();
+        scrubber.step(ledger.sealedBefore() - sealed.oldestKept());
         for (Label damaged : store.damaged()) fetcher.want(damaged.firstWindow(), List.of(damaged.key()));
         if (store.takeLostEntries()) for (Peer peer : peers) history.due(peer);
     }

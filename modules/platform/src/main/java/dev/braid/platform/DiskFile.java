@@ -15,6 +15,12 @@ public interface DiskFile {
     /** Makes every earlier write durable, and the file's name too. Callbacks come in the order of the calls. */
     void sync(Runnable done);
 
+    /**
+     * Like {@link #sync}, after running {@code writes} on the thread that syncs, so that a stalled disk doesn't stall the
+     * loop. It may call {@link #write} on this file, and must touch nothing that the loop uses meanwhile.
+     */
+    void writeAndSync(Runnable writes, Runnable done);
+
     /** Syncs that were already asked for still finish. */
     void close();
 }

@@ -207,6 +207,12 @@ public final class VirtualDisk {
         }
 
         @Override
+        public void writeAndSync(Runnable writes, Runnable done) {
+writes.run();
+sync(done);
+}
+
+        @Override
         public void close() {
             closed = true;
         }

@@ -27,8 +27,8 @@ public final class Roster {
     /** Who took a batch from its source, besides the peers in slots 0 and 1. */
     public static final int SELF = 2, UNKNOWN = 3;
 
-    /** How many sealed windows a starting member reads to learn who is awaited. */
-    public static final int LOOKBACK_WINDOWS = 16;
+    /** How many sealed windows back a batch may lie that a source is still awaited for. */
+    private static final int LOOKBACK_WINDOWS = 16;
 
     private static final int EVERY_MEMBER = 7;
     private static final int MAX_SOURCES = 100_000;
@@ -137,10 +137,13 @@ public final class Roster {
         awaited.clear();
         checked = checkedHere = 0;
         var labels = new ArrayList<Label>();
-        long firstPage = Page.of(ledger.sealedBefore() - LOOKBACK_WINDOWS);
-        for (long page = store.nextPage(firstPage); page != Long.MAX_VALUE; page = store.nextPage(page + 1))
+        long first = ledger.sealedBefore() - Ledger.LIVE_SEALED_WINDOWS;
+        for (long page = store.nextPage(Page.of(first)); page != Long.MAX_VALUE; page = store.nextPage(page + 1))
             for (Entry entry : store.entries(page))
-                if (entry.label().kind() == Label.Kind.BATCH) labels.add(entry.label());
+                if (entry.label().kind() == Label.Kind.BATCH && entry.label().lastWindow() >= first) labels.add(entry.label());
+        // A source may have been awaited lately on the strength of an older batch.
+        for (Label label : store.batchesStoredSince(first, ledger.sealedBefore() - LOOKBACK_WINDOWS))
+            if (label.lastWindow() < first && label.marks().awaitedFrom() >= first) labels.add(label);
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
     }

@@ -1,5 +1,7 @@
 package dev.braid.ingest.copy;
 
+import dev.braid.platform.Loop;
+import java.util.function.Consumer;
 import java.util.List;
 import dev.braid.wire.Digest;
 import dev.braid.ingest.store.Page;
@@ -63,9 +65,18 @@ public final class PageServer {
     }
 
     /** Sends those of the named records of a page that are here. The reply ends with how many of the names it covers. */
-    public WireWriter pull(WireReader in) {
+    public void pull(WireReader in, Consumer<WireWriter> reply) {
         long window = in.varint() * Page.WINDOWS;
         List<Digest> keys = in.list(WireReader::digest);
+        var entries = new ArrayList<Entry>();
+        for (Digest key : keys) {
+            Entry entry = store.find(window, key);
+            if (entry != null) entries.add(entry);
+        }
+        store.preload(entries, REPLY_BYTES, Loop.Priority.INGEST, () -> reply.accept(records(window, keys)));
+    }
+
+    private WireWriter records(long window, List<Digest> keys) {
         var out = new WireWriter();
         int covered = 0;
         while (covered < keys.size() && out.size() < REPLY_BYTES) {

@@ -258,7 +258,7 @@ public final class Disputes {
         long roundTrip = Math.max(peers.get(0).roundTripNanos(), peers.get(1).roundTripNanos());
         int turns = context.rank() + (dispute.state.promised().isAbove(Ballot.NONE) ? 3 : 0);
         long turnNanos = STAGGER_NANOS + 2 * (roundTrip + store.log().syncNanos());
-        if (!pulse.isDue(dispute.changedAtNanos + (turns * turnNanos << Math.min(dispute.attempts, MAX_DOUBLINGS))))
+        if (!pulse.isDue(dispute.changedAtNanos + ((turns * turnNanos) << Math.min(dispute.attempts, MAX_DOUBLINGS))))
             return;
         dispute.attempts++;
         dispute.own = dispute.state.promised().next(loop.random());

@@ -123,7 +123,14 @@ public final class Exports {
         @Override
         public void next(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed) {
             long sinceNanos = loop.nanos();
-            loop.defer(() -> fill(page, failed, sinceNanos));
+            if (queued.isEmpty()) queueNextPage();
+            var entries = new ArrayList<Entry>();
+            for (Label label : queued) {
+                Entry entry = store.find(Math.max(first, label.firstWindow()), label.key());
+                if (entry != null) entries.add(entry);
+                if (entries.size() == PAGE_BATCHES) break;
+            }
+            loop.defer(() -> store.preload(entries, PAGE_BYTES, Loop.Priority.BACKGROUND, () -> fill(page, failed, sinceNanos)));
         }
 
         private void fill(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed, long sinceNanos) {

@@ -1,5 +1,6 @@
 package dev.braid.ingest.serve;
 
+import dev.braid.platform.Loop;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.copy.Fetcher;
@@ -68,7 +69,12 @@ public final class SealedWindows implements SealedLog {
     public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
         if (window >= ledger.sealedBefore()) throw new IllegalArgumentException("window " + window + " is not sealed");
         var read = new Read(window, stream, reply, gone);
-        if (!attempt(read)) waiting.add(read);
+        var entries = new ArrayList<Entry>();
+        if (!store.isLive(window))
+            for (Entry entry : store.batchesIn(window)) if (entry.label().source().stream().equals(stream)) entries.add(entry);
+        store.preload(entries, Long.MAX_VALUE, Loop.Priority.PROTECTED_QUERY, () -> {
+            if (!attempt(read)) waiting.add(read);
+        });
     }
 
     /** This node has left the trio, and answers no more reads. */

@@ -1,5 +1,8 @@
 package dev.braid.ingest.store;
 
+import dev.braid.platform.DiskFile;
+import dev.braid.wire.WireReader;
+import org.jspecify.annotations.Nullable;
 import dev.braid.platform.DiskFullException;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -7,7 +10,7 @@ import dev.braid.wire.WireWriter;
 
 /**
  * The tail of a member's log, with group commit. Space is filled with zeros ahead of use, so that a sync changes no file
- * metadata and an append never meets a full disk.
+ * metadata and an append never meets a full disk. Records and zeros are written by the thread that syncs them.
  */
 public final class Log {
     /** Kept back from batches, for votes and seals. */
@@ -16,7 +19,11 @@ public final class Log {
     /** Kept back from everything, for notes of progress and the segment's footer. */
     private static final int SLACK_BYTES = 8 << 10;
 
-    private static final int GROWTH_BYTES = 256 << 10;
+    private static final int GROWTH_BYTES = 256 << 10, MOST_GROWTH_BYTES = 4 << 20;
+
+    /** The zeros ahead are enough for so many commits like the last. */
+    private static final int COMMITS_AHEAD = 16;
+
     private static final byte[] ZEROS = new byte[64 << 10];
     private static final byte[] NOTHING = {};
 
@@ -37,6 +44,12 @@ public final class Log {
     private final Metrics.Timing syncTime;
     private final WireWriter head = new WireWriter();
     private WireWriter unwritten = new WireWriter(4096);
+
+    /** The records of the running sync, and where they go. */
+    private WireWriter writing = new WireWriter(4096);
+
+    private Segment writingTo;
+    private int writingAt;
     private Segment active;
     private int allocated;
     private long appended = 1;
@@ -54,7 +67,7 @@ public final class Log {
     Log(Platform platform, String directory, Segment active, Runnable onSynced) {
         this.platform = platform;
         this.directory = directory;
-        this.active = active;
+        this.active = writingTo = active;
         this.onSynced = onSynced;
         allocated = (int) active.records().file().size();
         growAgainAtNanos = paceNanos = platform.loop().nanos();
@@ -120,8 +133,11 @@ public final class Log {
     /** Starts a sync, if one is wanted and none is running. */
     public void commit() {
         if (!wantsCommit()) return;
-        write();
-        Segment written = active;
+        WireWriter records = unwritten;
+        unwritten = writing;
+        writing = records;
+        Segment written = writingTo = active;
+        int at = writingAt = written.end - records.size();
         long ticket = appended;
         int end = written.end;
         long startNanos = platform.loop().nanos();
@@ -129,7 +145,18 @@ public final class Log {
         urgent = false;
         paceNanos = (paceNanos - startNanos > 0 ? paceNanos : startNanos) + SYNC_SPACING_NANOS;
         boolean rolled = (rollWanted || active.entries >= SEGMENT_ENTRIES || active.end >= SEGMENT_BYTES) && roll();
-        written.records().file().sync(() -> {
+        int ahead = Math.clamp((long) COMMITS_AHEAD * records.size(), GROWTH_BYTES, MOST_GROWTH_BYTES);
+        int zerosFrom = allocated;
+        int zerosUntil = !rolled && room() < RESERVE_BYTES + ahead && mayGrow() ? allocated + ahead : 0;
+        DiskFile file = written.records().file();
+        Runnable writes = () -> {
+            file.write(at, records.array(), 0, records.size());
+            fill(file, zerosFrom, zerosUntil);
+        };
+        file.writeAndSync(writes, () -> {
+            written.records().dropCache();
+            writing = records.array().length > MOST_GROWTH_BYTES ? new WireWriter(GROWTH_BYTES) : records.clear();
+            if (zerosUntil > 0) grown(zerosUntil);
             long tookNanos = platform.loop().nanos() - startNanos;
             syncTime.record(tookNanos);
             syncNanos = Math.min(tookNanos, lastSyncNanos);
@@ -140,12 +167,6 @@ public final class Log {
             if (rolled) written.finish();
             onSynced.run();
         });
-    }
-
-    /** Fills space ahead while nothing waits for the disk, to keep that work away from receipts. */
-    public void prepare() {
-        if (syncing || room() >= RESERVE_BYTES + GROWTH_BYTES / 2 || !grow(RESERVE_BYTES)) return;
-        wanted = ++appended;
     }
 
     /** Begins a new segment at the next commit, so that this one can expire. */
@@ -184,11 +205,20 @@ public final class Log {
         frame(NOTHING);
     }
 
-    /** Hands what was appended to the file, where it can be read. */
-    void write() {
-        if (unwritten.size() == 0) return;
-        active.records().write(active.end - unwritten.size(), unwritten.array(), unwritten.size());
-        unwritten = unwritten.array().length > GROWTH_BYTES ? new WireWriter(GROWTH_BYTES) : unwritten.clear();
+    /** The body of a record that may not have reached its file yet, or null if it has. */
+    @Nullable
+    WireReader pending(Entry entry) {
+        int unwrittenAt = active.end - unwritten.size();
+        if (entry.segment.number == active.number && entry.position >= unwrittenAt)
+            return body(unwritten, entry.position - unwrittenAt);
+        return syncing && entry.segment.number == writingTo.number && entry.position >= writingAt
+                ? body(writing, entry.position - writingAt)
+                : null;
+    }
+
+    private static WireReader body(WireWriter records, int at) {
+        int length = new WireReader(records.array(), at, Integer.BYTES).i32();
+        return new WireReader(records.array(), at + RecordFile.HEADER_BYTES, length);
     }
 
     private int frame(byte[] content) {
@@ -205,17 +235,23 @@ public final class Log {
         return allocated - active.end - active.indexBytes;
     }
 
+    /** On the loop, for a burst that has outrun the zeros ahead. Only zeros are ever written beyond what is allocated. */
     private boolean grow(int needed) {
-        if (platform.loop().nanos() - growAgainAtNanos < 0) return false;
-        try {
-            fill(active, allocated, allocated + needed - room() + GROWTH_BYTES);
-            return true;
-        } catch (DiskFullException e) {
-            growAgainAtNanos = platform.loop().nanos() + FULL_RETRY_NANOS;
-            return false;
-        } finally {
-            allocated = (int) active.records().file().size();
-        }
+        if (!mayGrow()) return false;
+        int until = allocated + needed - room() + GROWTH_BYTES;
+        fill(active.records().file(), allocated, until);
+        return grown(until);
+    }
+
+    private boolean mayGrow() {
+        return platform.loop().nanos() - growAgainAtNanos >= 0;
+    }
+
+    /** Takes on the file's new size, and says whether the disk had room for all of it. */
+    private boolean grown(int until) {
+        allocated = (int) active.records().file().size();
+        if (allocated < until) growAgainAtNanos = platform.loop().nanos() + FULL_RETRY_NANOS;
+        return allocated >= until;
     }
 
     private boolean roll() {
@@ -228,9 +264,7 @@ public final class Log {
         int keep = active.end + active.indexBytes + SLACK_BYTES;
         allocated = Math.min(allocated, keep);
         active.records().file().truncate(allocated);
-        try {
-            fill(next, 0, ZEROS.length);
-        } catch (DiskFullException e) {
+        if (!begin(next)) {
             next.close();
             platform.disk().delete(next.name);
             rollWanted = false;
@@ -247,7 +281,21 @@ public final class Log {
         return true;
     }
 
-    private static void fill(Segment segment, int from, int until) {
-        for (int at = from; at < until; at += ZEROS.length) segment.records().write(at, ZEROS, ZEROS.length);
+    private static boolean begin(Segment segment) {
+        try {
+            return fill(segment.records().file(), 0, ZEROS.length);
+        } catch (DiskFullException _) {
+            return false;
+        }
+    }
+
+    /** False if the disk is full. */
+    private static boolean fill(DiskFile file, int from, int until) {
+        try {
+            for (int at = from; at < until; at += ZEROS.length) file.write(at, ZEROS, 0, ZEROS.length);
+            return true;
+        } catch (DiskFullException _) {
+            return false;
+        }
     }
 }

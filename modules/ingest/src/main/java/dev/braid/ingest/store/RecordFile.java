@@ -78,6 +78,11 @@ final class RecordFile {
         file.write(position, bytes, 0, length);
     }
 
+    /** Another thread has written to the file. */
+    void dropCache() {
+blockLength = 0;
+}
+
     DiskFile file() {
         return file;
     }

@@ -1,5 +1,7 @@
 package dev.braid.ingest.store;
 
+import dev.braid.platform.DiskFile;
+import dev.braid.platform.DiskFullException;
 import dev.braid.platform.Disk;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
@@ -40,6 +42,9 @@ final class Segment {
             this.page = page;
         }
     }
+
+    /** A record that a start has read, and takes on unless it follows a torn write. */
+    private record Found(int position, Runnable adopt) {}
 
     private static final String SUFFIX = ".v1";
     private static final RecordType[] TYPES = RecordType.values();
@@ -91,6 +96,11 @@ final class Segment {
         if (records == null) records = new RecordFile(disk.open(name), salt);
         return records;
     }
+
+    /** A reader for another thread, which the caller closes. It works on even if the segment is deleted. */
+    RecordFile openAgain() {
+return new RecordFile(disk.open(name), salt);
+}
 
     long bytes() {
         return (long) end + indexBytes;
@@ -148,7 +158,7 @@ final class Segment {
         return true;
     }
 
-    /** Writes the index. The records must be synced already, or the index could outlast them. */
+    /** Writes the index, or throws {@link DiskFullException}. The records must be synced already, or it could outlast them. */
     void finish() {
         var out = new WireWriter(indexBytes + 64);
         var footer = new WireWriter().u8(RecordType.FOOTER.ordinal());
@@ -163,11 +173,18 @@ final class Segment {
         int footerAt = end + out.size();
         records().frame(out, footerAt, footer, NOTHING);
         out.i32(footerAt);
-        records().write(end, out.array(), out.size());
-        records().file().truncate(end + out.size());
-        for (Part part : parts.values()) part.lines = null;
-        finished = true;
-        close();
+        int at = end;
+        DiskFile file = records().file();
+        if (file.size() < at + out.size()) {
+            var zeros = new byte[(int) (at + out.size() - file.size())];
+            file.write(file.size(), zeros, 0, zeros.length);
+        }
+        file.truncate(at + out.size());
+        file.writeAndSync(() -> file.write(at, out.array(), 0, out.size()), () -> {
+            for (Part part : parts.values()) part.lines = null;
+            finished = true;
+            close();
+        });
     }
 
     private boolean readFooter() {
@@ -193,31 +210,34 @@ final class Segment {
      */
     private void recover() {
         var gaps = new ArrayList<Integer>();
+        var found = new ArrayList<Found>();
         int[] syncedEnd = {0};
         scan((position, in) -> {
             if (position != end) gaps.add(end);
             switch (in.oneOf(TYPES)) {
-                case ENTRY, FENCE -> {}
-                case PROGRESS -> syncedEnd[0] = Math.max(syncedEnd[0], in.i32());
+                case ENTRY -> {
+                    Label label = Label.read(in);
+                    found.add(new Found(position, () -> index(label, position, true)));
+                }
+                case PROGRESS -> {
+                    syncedEnd[0] = Math.max(syncedEnd[0], in.i32());
+                    Progress noted = Progress.read(in);
+                    found.add(new Found(position, () -> progress = progress.max(noted)));
+                }
+                case FENCE -> {
+                    Fence noted = Fence.read(in);
+                    found.add(new Found(position, () -> fence = fence.max(noted)));
+                }
                 case INDEX, FOOTER -> syncedEnd[0] = position;
             }
         });
         while (damagedSpans < gaps.size() && gaps.get(damagedSpans) < syncedEnd[0]) damagedSpans++;
         if (damagedSpans < gaps.size()) {
-            records().file().truncate(gaps.get(damagedSpans));
+            end = gaps.get(damagedSpans);
+            records().file().truncate(end);
             close();
         }
-        scan((position, in) -> {
-            switch (in.oneOf(TYPES)) {
-                case ENTRY -> index(Label.read(in), position, true);
-                case PROGRESS -> {
-                    in.i32();
-                    progress = progress.max(Progress.read(in));
-                }
-                case FENCE -> fence = fence.max(Fence.read(in));
-                case INDEX, FOOTER -> {}
-            }
-        });
+        for (Found record : found) if (record.position < end) record.adopt.run();
         writeAgainFrom(syncedEnd[0]);
     }
 

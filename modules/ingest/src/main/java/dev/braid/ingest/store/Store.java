@@ -1,5 +1,8 @@
 package dev.braid.ingest.store;
 
+import java.util.Map;
+import dev.braid.platform.Loop;
+import java.util.HashMap;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFullException;
 import dev.braid.platform.Metrics;
@@ -38,6 +41,7 @@ public final class Store {
         long keySum;
     }
 
+    private final Loop loop;
     private final Disk disk;
     private final Log log;
     private final List<Segment> segments = new ArrayList<>();
@@ -65,6 +69,7 @@ public final class Store {
     private boolean lostEntries;
 
     public Store(Platform platform, String trio, Runnable onSynced) {
+loop = platform.loop();
         disk = platform.disk();
         damage = platform.metrics()
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
@@ -205,6 +210,22 @@ public final class Store {
         return false;
     }
 
+    /**
+     * At least those batches of the windows from {@code oldest} up to {@code window} that were stored once that one was
+     * open. It reads only the newest segments' indexes, so it suits a start.
+     */
+    public List<Label> batchesStoredSince(long window, long oldest) {
+        var labels = new ArrayList<Label>();
+        for (Segment segment : segments) {
+            if (segment.finished && segment.progress.closedBefore() < window) continue;
+            for (Segment.Part part : segment.parts.subMap(Page.of(oldest), Page.of(window) + 1).values())
+                lostEntries |= !use(segment).readPart(part, entry -> {
+                    if (entry.label().kind() == Label.Kind.BATCH) labels.add(entry.label());
+                });
+        }
+        return labels;
+    }
+
     /** How many entries the live pages keep in memory. */
     public int liveEntries() {
         int count = 0;
@@ -239,8 +260,8 @@ public final class Store {
     /** An entry's content, or null if it is damaged. */
     public byte @Nullable [] read(Entry entry) {
         if (entry.cached != null) return entry.cached;
-        log.write();
-        WireReader in = use(entry.segment).records().read(entry.position);
+        WireReader in = log.pending(entry);
+        if (in == null) in = use(entry.segment).records().read(entry.position);
         if (in == null) {
             Label label = entry.label();
             // A damaged vote may be the only copy, and the peers stand in for it.
@@ -248,10 +269,76 @@ public final class Store {
             if (isCopy && damaged.put(label.key(), label) == null) damage.add(1);
             return null;
         }
-        in.u8();
-        Label.read(in);
-        return in.raw(in.remaining());
+        return content(in);
     }
+
+    /**
+     * Runs {@code use} once {@link #read} can give these entries, up to so many bytes of them, without waiting for the disk: at once for those of live
+     * windows, and otherwise after reading them on another thread.
+     */
+    public void preload(List<Entry> entries, long maxBytes, Loop.Priority priority, Runnable use) {
+        var cold = new ArrayList<Entry>();
+        var readers = new HashMap<Long, RecordFile>();
+        for (Entry entry : entries) {
+            Segment segment = entry.segment;
+if (entry.cached != null || isLive(entry.label().lastWindow()) || log.pending(entry) != null) continue;
+            if (!readers.containsKey(segment.number)) {
+                if (!segments.contains(segment)) continue;
+                readers.put(segment.number, segment.openAgain());
+            }
+            cold.add(entry);
+        }
+        if (cold.isEmpty()) {
+            use.run();
+            return;
+        }
+        loop.offload(priority, () -> readAll(cold, maxBytes, readers), contents -> {
+            for (RecordFile reader : readers.values()) reader.file().close();
+            for (int i = 0; i < contents.length; i++) cold.get(i).cached = contents[i];
+            use.run();
+            for (Entry entry : cold) entry.cached = null;
+        });
+    }
+
+    /** A damaged record's content is left null, for {@link #read} to note. */
+    private static byte[][] readAll(List<Entry> entries, long maxBytes, Map<Long, RecordFile> readers) {
+        var contents = new byte[entries.size()][];
+long bytes = 0;
+        for (int i = 0; i < contents.length && bytes < maxBytes; i++) {
+            Entry entry = entries.get(i);
+            WireReader in = Objects.requireNonNull(readers.get(entry.segment.number)).read(entry.position);
+            if (in == null) continue;
+contents[i] = content(in);
+bytes += contents[i].length;
+        }
+        return contents;
+    }
+
+    private static byte[] content(WireReader record) {
+        record.u8();
+        Label.read(record);
+        return record.raw(record.remaining());
+    }
+
+    /** The first finished segment with at least this number. */
+    @Nullable
+    Segment finishedFrom(long number) {
+        for (Segment segment : segments) if (segment.number >= number && segment.finished) return segment;
+        return null;
+    }
+
+    /** Reads the entries in a damaged stretch of a segment, which marks them, and its index, which rebuilds that. */
+    void noteDamage(Segment segment, int from, int until) {
+        if (!segments.contains(segment)) return;
+        for (long page : segment.parts.keySet())
+            for (Entry entry : entries(page))
+                if (entry.segment.number == segment.number && entry.position >= from && entry.position < until) read(entry);
+    }
+
+    /** Whether a window is so recent that its records are in memory or the page cache. */
+    public boolean isLive(long window) {
+return window >= liveFromWindow;
+}
 
     /** Lets go of what belongs to earlier windows. */
     public void liveFrom(long window) {

@@ -34,7 +34,8 @@ class StoreTest {
         add(0, "synced");
         sync();
         for (int filler = 0; filler < 100; filler++) add(1, "cached " + filler);
-        store.log().write();
+        store.log().barrier();
+store.log().commit();
         machine.disk().failSyncs();
         machine.kill();
         machine.start();
@@ -52,7 +53,8 @@ class StoreTest {
         Entry torn = add(1, "torn");
         add(2, "after");
         store.note(new Progress(WINDOW + 3, 0, 0));
-        store.log().write();
+        store.log().barrier();
+store.log().commit();
         restartWithout(torn);
         assertThat(held(0, 1, 2)).containsExactly(true, false, false);
         assertThat(store.progress().closedBefore()).isZero();

@@ -1,5 +1,6 @@
 package dev.braid.node.shell;
 
+import java.util.function.Supplier;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
@@ -132,8 +133,12 @@ public final class DataDirectory implements Disk, AutoCloseable {
      * Syncs a file on another thread, and with it the directories that lead to {@code newName}. A failed sync stops the
      * node: the kernel may have dropped the pages, and a second try would claim success.
      */
-    void sync(FileChannel channel, @Nullable Path newName, Runnable done) {
-        loop.offload(syncThreads, () -> force(channel, newName), nanos -> {
+    void sync(List<Runnable> writes, FileChannel channel, @Nullable Path newName, Runnable done) {
+        Supplier<Long> work = () -> {
+writes.forEach(Runnable::run);
+return force(channel, newName);
+};
+loop.offload(syncThreads, work, nanos -> {
             syncTiming.record(nanos);
             done.run();
         });

@@ -1,5 +1,6 @@
 package dev.braid.node.shell;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.braid.platform.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,8 +17,9 @@ final class SyncedFile implements DiskFile {
 
     private final DataDirectory directory;
     private final FileChannel channel;
-    private Path path;
-    private volatile long size;
+    private volatile Path path;
+    private final AtomicLong size;
+    private List<Runnable> writes = new ArrayList<>();
     private List<Runnable> waiting = new ArrayList<>();
     private boolean syncing;
     private boolean closed;
@@ -29,12 +31,12 @@ final class SyncedFile implements DiskFile {
         this.directory = directory;
         this.path = path;
         this.channel = channel;
-        size = channel.size();
+        size = new AtomicLong(channel.size());
     }
 
     @Override
     public long size() {
-        return size;
+        return size.get();
     }
 
     @Override
@@ -57,7 +59,7 @@ final class SyncedFile implements DiskFile {
         try {
             for (int done = 0; done < length; ) {
                 done += channel.write(piece(buffer, offset + done, length - done), position + done);
-                size = Math.max(size, position + done);
+                size.accumulateAndGet(position + done, Math::max);
             }
         } catch (IOException cause) {
             throw directory.failure(path, cause);
@@ -67,7 +69,7 @@ final class SyncedFile implements DiskFile {
     @Override
     public void truncate(long newSize) {
         try {
-            size = channel.truncate(newSize).size();
+            size.set(channel.truncate(newSize).size());
         } catch (IOException cause) {
             throw new UncheckedIOException(path.toString(), cause);
         }
@@ -79,6 +81,12 @@ final class SyncedFile implements DiskFile {
         waiting.add(done);
         advance();
     }
+
+    @Override
+    public void writeAndSync(Runnable moreWrites, Runnable done) {
+writes.add(moreWrites);
+sync(done);
+}
 
     @Override
     public void close() {
@@ -104,7 +112,9 @@ final class SyncedFile implements DiskFile {
         syncing = true;
         Path newName = nameSynced ? null : path;
         nameSynced = true;
-        directory.sync(channel, newName, () -> {
+List<Runnable> first = writes;
+writes = new ArrayList<>();
+        directory.sync(first, channel, newName, () -> {
             for (int i = 0; i < covered.size(); i++) covered.get(i).run();
             syncing = false;
             advance();
