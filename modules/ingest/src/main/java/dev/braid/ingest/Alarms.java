@@ -33,7 +33,7 @@ final class Alarms {
 
     private static void inspect(TrioMember member, Findings found) {
         String trio = "trio " + member.trio().name();
-        if (member.holdings.isFull())
+        if (member.admission.isFull())
             found.add(
                     "ingest-disk-full",
                     trio,

@@ -13,17 +13,12 @@ import dev.braid.ingest.closing.Polls;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.closing.Witness;
+import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.copy.Copies;
-import dev.braid.ingest.copy.Fencing;
 import dev.braid.ingest.copy.Fetcher;
-import dev.braid.ingest.copy.Greeting;
-import dev.braid.ingest.copy.History;
-import dev.braid.ingest.copy.Holdings;
 import dev.braid.ingest.copy.PageServer;
 import dev.braid.ingest.copy.ParsedBodies;
 import dev.braid.ingest.copy.Reconciler;
-import dev.braid.ingest.copy.Recovery;
-import dev.braid.ingest.store.Scrubber;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
@@ -32,10 +27,14 @@ import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.Status;
 import dev.braid.ingest.overlap.Claim;
 import dev.braid.ingest.overlap.Disputes;
+import dev.braid.ingest.recovery.Fencing;
+import dev.braid.ingest.recovery.Greeting;
+import dev.braid.ingest.recovery.HistoryMerge;
+import dev.braid.ingest.recovery.Recovery;
+import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
-import dev.braid.ingest.seal.Stance;
 import dev.braid.ingest.serve.Exports;
 import dev.braid.ingest.serve.Intake;
 import dev.braid.ingest.serve.Lateness;
@@ -43,6 +42,7 @@ import dev.braid.ingest.serve.Receipts;
 import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
+import dev.braid.ingest.store.Scrubber;
 import dev.braid.ingest.store.Store;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
@@ -66,8 +66,8 @@ final class TrioMember implements Peer.Handler {
 
     final Peers peers;
     final Ledger ledger;
-    final Holdings holdings;
-    final History history;
+    final Admission admission;
+    final HistoryMerge history;
     final Recovery recovery;
     final Availability availability;
     final GracePeriod grace;
@@ -128,23 +128,23 @@ final class TrioMember implements Peer.Handler {
         ledger = new Ledger(store, firstWindow);
         roster = new Roster(ledger, availability);
         disputes = new Disputes(loop, pulse, self, store, peers, new Disputing());
-        holdings = new Holdings(store, ledger, roster, peers, disputes, this::isMerged);
-        reconciler = new Reconciler(platform, calls, name, store, holdings, pulse);
+        admission = new Admission(store, ledger, roster, peers, disputes, this::isMerged);
+        reconciler = new Reconciler(platform, calls, name, store, admission, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
-        history = new History(loop, peers, ledger, reconciler);
+        history = new HistoryMerge(loop, peers, ledger, reconciler);
         peerWatch = new PeerWatch(peers, roster, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
         fencing = new Fencing(loop, self, peers, store, ledger, reconciler);
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing);
         var forwarders = new Forwarders(calls, name, readThrough);
         witness = new Witness(peers, ledger, roster, availability, forwarders, peerWatch);
-        polls = new Polls(peers, pulse, roster, witness, readThrough, holdings::supply);
+        polls = new Polls(peers, pulse, roster, witness, readThrough, admission::supply);
         grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls);
         closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
 
         var lateness = new Lateness(ledger, fetcher);
         receipts = new Receipts(platform, name, pulse, peers, store.log(), lateness, disputes, roster);
-        intake = new Intake(loop, disputes, peers, store, ledger, roster, holdings, history, receipts);
+        intake = new Intake(loop, disputes, peers, store, ledger, roster, admission, history, receipts);
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes);
         stamper = new Stamper(loop, peers, ledger, fetcher);
         sealed = new SealedWindows(store, ledger, fetcher);
@@ -268,7 +268,7 @@ final class TrioMember implements Peer.Handler {
 
     @Override
     public void opened(Peer peer) {
-        copies[peer.slot()] = new Copies(peer, holdings, store.log(), disputes);
+        copies[peer.slot()] = new Copies(peer, admission, store.log(), disputes);
         recovery.greet(peer);
         receipts.forget(peer);
     }
@@ -295,11 +295,11 @@ final class TrioMember implements Peer.Handler {
             case LACKING -> receipts.receiveLacking(peer, in);
             case PARSED -> parsedBodies.receive(in);
             case STORED -> receipts.receiveStored(peer, in);
-            case STANCE -> agreement.receiveStance(peer, Stance.read(in));
+            case ACCEPTOR_STATE -> agreement.receiveAcceptorState(peer, AcceptorState.read(in));
             case DECIDED -> agreement.receiveDecided(peer, in.varint(), Seal.read(in));
-            case SPELL_OUT -> agreement.receiveSpellOut(peer, in.varint());
+            case ASK_FOR_KEYS -> agreement.receiveAskForKeys(peer, in.varint());
             case POLL -> polls.receivePoll(peer, in);
-            case SPARE -> holdings.receiveSpare(in, recovery.isReady());
+            case SPARE -> admission.receiveSpare(in, recovery.isReady());
             case FENCE -> fencing.receive(peer, in);
             case DISPUTE -> disputes.receive(peer, in);
             case EVIDENCE -> polls.receiveEvidence(peer, in);
@@ -350,7 +350,7 @@ final class TrioMember implements Peer.Handler {
         recovery.tick();
         if (recovery.isReady()) history.tick();
         grace.tick();
-        if (holdings.regainedRoom()) for (Peer peer : peers) peer.reset();
+        if (admission.regainedRoom()) for (Peer peer : peers) peer.reset();
 
         if (ticks++ % TICKS_PER_UPKEEP == 0) upkeep();
         pass();
@@ -381,7 +381,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     private boolean isStoring() {
-        return recovery.isReady() && !holdings.isFull();
+        return recovery.isReady() && !admission.isFull();
     }
 
     private String merging() {
@@ -420,7 +420,7 @@ final class TrioMember implements Peer.Handler {
         }
     }
 
-    private final class Sealing implements Agreement.Surroundings {
+    private final class Sealing implements Agreement.Context {
         @Override
         public void fetch(long window, List<Digest> keys) {
             fetcher.want(window, keys);

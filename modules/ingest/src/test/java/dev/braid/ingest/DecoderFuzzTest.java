@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.paxos.Acceptor;
 import dev.braid.cluster.paxos.Ballot;
-import dev.braid.ingest.copy.Greeting;
+import dev.braid.ingest.recovery.Greeting;
+import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.BatchSet;
 import dev.braid.ingest.seal.Seal;
-import dev.braid.ingest.seal.Stance;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Progress;
 import dev.braid.overlay.Messenger;
@@ -29,11 +29,12 @@ class DecoderFuzzTest {
         Label label = Label.of("pings", Digest.of("pings"), TestSite.batch("a", 1_000_000, 1_000_250, true, 2));
         var seal = new Seal(BatchSet.of(List.of(label.key())), List.of(label.source()));
         var ballot = new Ballot(2, 5);
-        var stance = new Stance(1000, Acceptor.<Seal>blank().accept(ballot, seal), seal.batches(), seal.missing());
-        var greeting = new Greeting(List.of(new NodeId("a")), new Progress(3, 2, 1), List.of(stance));
+        var reported =
+                new AcceptorState(1000, Acceptor.<Seal>blank().accept(ballot, seal), seal.batches(), seal.missing());
+        var greeting = new Greeting(List.of(new NodeId("a")), new Progress(3, 2, 1), List.of(reported));
         var saved = new ExportOutcome.SavedBatch(TestSite.batch("a", 1, 2, false, 1), List.of(0L));
         fuzz(label::write, Label::read);
-        fuzz(out -> stance.write(out, true), Stance::read);
+        fuzz(out -> reported.write(out, true), AcceptorState::read);
         fuzz(greeting::write, Greeting::read);
         fuzz(
                 out -> out.raw(

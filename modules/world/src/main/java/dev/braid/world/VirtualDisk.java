@@ -208,9 +208,9 @@ public final class VirtualDisk {
 
         @Override
         public void writeAndSync(Runnable writes, Runnable done) {
-writes.run();
-sync(done);
-}
+            writes.run();
+            sync(done);
+        }
 
         @Override
         public void close() {

@@ -140,7 +140,8 @@ public final class Roster {
         long first = ledger.sealedBefore() - Ledger.LIVE_SEALED_WINDOWS;
         for (long page = store.nextPage(Page.of(first)); page != Long.MAX_VALUE; page = store.nextPage(page + 1))
             for (Entry entry : store.entries(page))
-                if (entry.label().kind() == Label.Kind.BATCH && entry.label().lastWindow() >= first) labels.add(entry.label());
+                if (entry.label().kind() == Label.Kind.BATCH && entry.label().lastWindow() >= first)
+                    labels.add(entry.label());
         // A source may have been awaited lately on the strength of an older batch.
         for (Label label : store.batchesStoredSince(first, ledger.sealedBefore() - LOOKBACK_WINDOWS))
             if (label.lastWindow() < first && label.marks().awaitedFrom() >= first) labels.add(label);

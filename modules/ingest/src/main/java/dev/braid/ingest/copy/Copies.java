@@ -23,7 +23,7 @@ public final class Copies {
     private record Owed(long number, Label label, long ticket) {}
 
     private final Peer peer;
-    private final Holdings holdings;
+    private final Admission admission;
     private final Log log;
     private final ArrayDeque<Owed> owed = new ArrayDeque<>();
     private final Disputes disputes;
@@ -34,10 +34,10 @@ public final class Copies {
     private long received;
     private long asked;
 
-    public Copies(Peer peer, Holdings holdings, Log log, Disputes disputes) {
+    public Copies(Peer peer, Admission admission, Log log, Disputes disputes) {
         this.disputes = disputes;
         this.peer = peer;
-        this.holdings = holdings;
+        this.admission = admission;
         this.log = log;
     }
 
@@ -54,7 +54,7 @@ public final class Copies {
 
     public void receiveRepeat(WireReader in, boolean mayStore) {
         Label label = Label.read(in);
-        byte[] bytes = holdings.read(label);
+        byte[] bytes = admission.read(label);
         if (bytes != null) keep(label, bytes, mayStore);
         else {
             received++;
@@ -64,7 +64,7 @@ public final class Copies {
 
     private void keep(Label label, byte[] bytes, boolean mayStore) {
         if (label.kind() != Label.Kind.BATCH) throw new MalformedException("a copy is not a batch");
-        Label own = mayStore ? holdings.keep(label, bytes, peer.slot()) : null;
+        Label own = mayStore ? admission.keep(label, bytes, peer.slot()) : null;
         received++;
         if (own != null) owed.add(new Owed(received, own, log.barrier()));
     }

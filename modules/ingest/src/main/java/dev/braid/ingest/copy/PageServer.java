@@ -1,18 +1,17 @@
 package dev.braid.ingest.copy;
 
-import dev.braid.platform.Loop;
-import java.util.function.Consumer;
-import java.util.List;
-import dev.braid.wire.Digest;
-import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Page;
 import dev.braid.ingest.store.Store;
+import dev.braid.platform.Loop;
+import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Answers a peer that compares its pages with this member's, or pulls records from one. */
 public final class PageServer {
@@ -56,7 +55,8 @@ public final class PageServer {
         var keys = new ArrayList<Digest>();
         long passed = 0;
         for (Entry entry : store.entries(page)) {
-            if (keys.size() == MAX_KEYS) return new WireWriter().list(keys, WireWriter::digest).varint(passed);
+            if (keys.size() == MAX_KEYS)
+                return new WireWriter().list(keys, WireWriter::digest).varint(passed);
             Label label = entry.label();
             if (passed++ >= skip && label.kind() != Label.Kind.VOTE && differs[Page.slice(page, label)])
                 keys.add(label.key());

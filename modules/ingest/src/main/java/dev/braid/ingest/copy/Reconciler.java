@@ -54,19 +54,19 @@ public final class Reconciler {
     private final Calls calls;
     private final String trio;
     private final Store store;
-    private final Holdings holdings;
+    private final Admission admission;
     private final Pulse pulse;
     private final Metrics.Counter fetched;
 
     /** The peer may be overloaded, or its reply large, so each timeout in a session allows more time. */
     private final int[] failures = new int[2];
 
-    public Reconciler(Platform platform, Calls calls, String trio, Store store, Holdings holdings, Pulse pulse) {
+    public Reconciler(Platform platform, Calls calls, String trio, Store store, Admission admission, Pulse pulse) {
         loop = platform.loop();
         this.calls = calls;
         this.trio = trio;
         this.store = store;
-        this.holdings = holdings;
+        this.admission = admission;
         this.pulse = pulse;
         fetched = platform.metrics()
                 .counter("braid_ingest_fetched_records_total", "Batches and seals fetched from peers", "trio", trio);
@@ -145,7 +145,7 @@ public final class Reconciler {
                 then.run();
                 return;
             }
-            if (holdings.isFull() && purpose != Purpose.MERGE) {
+            if (admission.isFull() && purpose != Purpose.MERGE) {
                 loop.schedule(TIMEOUT_NANOS / 4, () -> end(Result.FAILED));
                 return;
             }
@@ -154,7 +154,7 @@ public final class Reconciler {
             call(Calls.Request.PULL, request, in -> {
                 boolean room = true;
                 while (room && in.bool()) {
-                    room = holdings.adopt(Label.read(in), in.bytes(), purpose == Purpose.MERGE);
+                    room = admission.adopt(Label.read(in), in.bytes(), purpose == Purpose.MERGE);
                     fetched.add(1);
                 }
                 store.log().barrier();
@@ -180,7 +180,7 @@ public final class Reconciler {
             var keys = new ArrayList<Digest>();
             for (Entry entry : store.entries(page)) {
                 Label label = entry.label();
-                if (store.isDamaged(label.key()) || (purpose == Purpose.MERGE && holdings.couldInherit(label)))
+                if (store.isDamaged(label.key()) || (purpose == Purpose.MERGE && admission.couldInherit(label)))
                     keys.add(label.key());
             }
             return keys;

@@ -11,10 +11,10 @@ public enum Item {
     ASK(true),
     /** A copy is on the sender's disk. */
     STORED(false),
-    STANCE(false),
+    ACCEPTOR_STATE(false),
     DECIDED(false),
     /** Asks for a window's sets of batches in full. */
-    SPELL_OUT(true),
+    ASK_FOR_KEYS(true),
     /** Asks what more the receiver has from some sources, and perhaps for its evidence of their silence. */
     POLL(true),
     /** A batch of one of those sources that the asker lacks. */

@@ -29,7 +29,7 @@ import java.util.Objects;
  */
 public final class Agreement {
     /** What sealing needs from the rest of the member. */
-    public interface Surroundings {
+    public interface Context {
         /** Asks the peers for records of a window. A pass follows when they come. */
         void fetch(long window, List<Digest> keys);
 
@@ -50,12 +50,12 @@ public final class Agreement {
     private final Store store;
     private final Ledger ledger;
     private final Peers peers;
-    private final Surroundings surroundings;
+    private final Context context;
     private final Disputes disputes;
     private final Unions unions;
     private final NodeId self;
     private final Votes votes;
-    private final Spelling spelling;
+    private final SetResolver resolver;
     private List<NodeId> members = List.of();
     private long firstJudged = Long.MAX_VALUE;
 
@@ -67,7 +67,7 @@ public final class Agreement {
             Ledger ledger,
             Peers peers,
             Disputes disputes,
-            Surroundings surroundings) {
+            Context context) {
         this.disputes = disputes;
         this.loop = loop;
         this.pulse = pulse;
@@ -75,10 +75,10 @@ public final class Agreement {
         this.store = store;
         this.ledger = ledger;
         this.peers = peers;
-        this.surroundings = surroundings;
+        this.context = context;
         unions = new Unions(store, disputes);
         votes = new Votes(loop, store, ledger, unions);
-        spelling = new Spelling(pulse, peers, ledger, unions, surroundings::fetch);
+        resolver = new SetResolver(pulse, peers, ledger, unions, context::fetch);
     }
 
     public void configure(List<NodeId> trioMembers) {
@@ -115,8 +115,8 @@ public final class Agreement {
     /** Closes the first open window, which the peers in slots 0 and 1 may have judged too. False if out of room. */
     public boolean close(boolean judgedBy0, boolean judgedBy1) {
         Instance instance = votes.instance(ledger.closedBefore());
-        boolean with0 = judgedBy0 || instance.sides[0].stance != null;
-        return open(instance, with0, judgedBy1 || instance.sides[1].stance != null);
+        boolean with0 = judgedBy0 || instance.sides[0].reported != null;
+        return open(instance, with0, judgedBy1 || instance.sides[1].reported != null);
     }
 
     public boolean isClosedAtAPeer(long window) {
@@ -124,20 +124,20 @@ public final class Agreement {
         return instance != null && instance.anyPeerClosed();
     }
 
-    public void receiveStance(Peer peer, Stance stance) {
-        if (stance.onTime() == null) throw new MalformedException("a promise lacks its on-time set");
-        if (!isInReach(stance.window())) return;
-        Instance instance = votes.instance(stance.window());
+    public void receiveAcceptorState(Peer peer, AcceptorState reported) {
+        if (reported.onTime() == null) throw new MalformedException("a promise lacks its on-time set");
+        if (!isInReach(reported.window())) return;
+        Instance instance = votes.instance(reported.window());
         if (!instance.anyPeerClosed()) instance.changedAtNanos = loop.nanos();
-        instance.sides[peer.slot()].stance = stance;
+        instance.sides[peer.slot()].reported = reported;
     }
 
     public void receiveDecided(Peer peer, long window, Seal seal) {
         if (isInReach(window)) votes.instance(window).sides[peer.slot()].decided = seal;
     }
 
-    public void receiveSpellOut(Peer peer, long window) {
-        spelling.answer(peer, window, votes.instances.get(window));
+    public void receiveAskForKeys(Peer peer, long window) {
+        resolver.answer(peer, window, votes.instances.get(window));
     }
 
     /** A session has begun or ended: nothing that was said in an earlier one counts. */
@@ -190,7 +190,7 @@ public final class Agreement {
             if (instance != null && instance.decided != null) ledger.record(instance.decided);
             Seal seal = ledger.advance();
             if (seal == null) break;
-            surroundings.sealed(window, seal);
+            context.sealed(window, seal);
         }
         while (!votes.instances.isEmpty() && votes.instances.firstKey() < ledger.sealedBefore())
             votes.instances.pollFirstEntry();
@@ -199,14 +199,14 @@ public final class Agreement {
     private void step(Instance instance) {
         for (Peer peer : peers) {
             Seal decided = instance.sides[peer.slot()].decided;
-            BatchSet batches = decided == null ? null : spelling.spelledOut(instance, peer, decided.batches());
+            BatchSet batches = decided == null ? null : resolver.withKeys(instance, peer, decided.batches());
             if (decided == null || batches == null) continue;
             decide(instance, decided.with(batches));
             return;
         }
         if (disputes.holdUp(instance.window) || (instance.hasNewLosers && !votes.dropLosers(instance))) return;
         if (isUnanimous(instance)) {
-            decide(instance, new Seal(spelling.onTime(instance), List.of()));
+            decide(instance, new Seal(resolver.onTime(instance), List.of()));
             return;
         }
         for (Peer peer : peers) follow(instance, peer);
@@ -226,22 +226,22 @@ public final class Agreement {
         if (!instance.plain || instance.closingTicket == 0 || !store.log().reached(instance.closingTicket))
             return false;
         for (Instance.Side side : instance.sides) {
-            if (!side.plain || side.stance == null) return false;
-            if (!spelling.onTime(instance).matches(Objects.requireNonNull(side.stance.onTime()))) return false;
+            if (!side.plain || side.reported == null) return false;
+            if (!resolver.onTime(instance).matches(Objects.requireNonNull(side.reported.onTime()))) return false;
         }
         return true;
     }
 
     private void follow(Instance instance, Peer peer) {
-        Stance stance = instance.sides[peer.slot()].stance;
-        if (stance == null) return;
-        Acceptor<Seal> theirs = stance.acceptor();
+        AcceptorState reported = instance.sides[peer.slot()].reported;
+        if (reported == null) return;
+        Acceptor<Seal> theirs = reported.acceptor();
         Seal vote = theirs.value();
         Acceptor<Seal> own = instance.state;
         if (vote != null
                 && theirs.accepted().isAbove(own.accepted())
                 && !own.promised().isAbove(theirs.accepted())) {
-            BatchSet batches = spelling.held(instance, peer, vote.batches());
+            BatchSet batches = resolver.held(instance, peer, vote.batches());
             if (batches != null) votes.change(instance, own.accept(theirs.accepted(), vote.with(batches)));
         }
         if (ledger.isClosed(instance.window)
@@ -255,24 +255,25 @@ public final class Agreement {
         if (ballot == null || !ballot.equals(instance.state.promised()) || ballot.equals(instance.state.accepted()))
             return;
         for (Peer peer : peers) {
-            Stance stance = instance.sides[peer.slot()].stance;
-            if (stance == null) continue;
+            AcceptorState reported = instance.sides[peer.slot()].reported;
+            if (reported == null) continue;
             var proposal = new Proposal<NodeId, Seal>(ballot, self, members.size());
             proposal.hear(self, instance.state);
-            proposal.hear(peer.id(), stance.acceptor());
+            proposal.hear(peer.id(), reported.acceptor());
             if (!proposal.promised()) continue;
-            boolean bound = instance.state.value() != null || stance.acceptor().value() != null;
-            BatchSet theirs = Objects.requireNonNull(stance.onTime());
-            BatchSet onTime = bound ? theirs : spelling.held(instance, peer, theirs);
+            boolean bound =
+                    instance.state.value() != null || reported.acceptor().value() != null;
+            BatchSet theirs = Objects.requireNonNull(reported.onTime());
+            BatchSet onTime = bound ? theirs : resolver.held(instance, peer, theirs);
             if (onTime == null) continue;
-            Seal seal = proposal.pick(() -> union(instance, onTime, stance.missing()));
-            BatchSet batches = spelling.held(instance, peer, seal.batches());
+            Seal seal = proposal.pick(() -> union(instance, onTime, reported.missing()));
+            BatchSet batches = resolver.held(instance, peer, seal.batches());
             if (batches != null && votes.change(instance, instance.state.accept(ballot, seal.with(batches)))) return;
         }
     }
 
     private Seal union(Instance instance, BatchSet theirs, List<SourceId> theirMissing) {
-        BatchSet batches = spelling.onTime(instance).union(theirs);
+        BatchSet batches = resolver.onTime(instance).union(theirs);
         return new Seal(batches, unions.missing(instance.window, batches, instance.missing, theirMissing));
     }
 
@@ -326,8 +327,8 @@ public final class Agreement {
             if (side.told || !peer.status().ready()) continue;
             side.told = true;
             instance.changedAtNanos = loop.nanos();
-            new Stance(instance.window, instance.state, spelling.onTime(instance), instance.missing)
-                    .write(peer.send(Item.STANCE), side.wantsKeys);
+            new AcceptorState(instance.window, instance.state, resolver.onTime(instance), instance.missing)
+                    .write(peer.send(Item.ACCEPTOR_STATE), side.wantsKeys);
         }
     }
 
@@ -342,11 +343,11 @@ public final class Agreement {
     }
 
     private static boolean votedAlike(Instance instance, int slot) {
-        Stance stance = instance.sides[slot].stance;
-        return stance != null
+        AcceptorState reported = instance.sides[slot].reported;
+        return reported != null
                 && isDeciding(instance.state)
-                && isDeciding(stance.acceptor())
-                && stance.acceptor().accepted().equals(instance.state.accepted());
+                && isDeciding(reported.acceptor())
+                && reported.acceptor().accepted().equals(instance.state.accepted());
     }
 
     /** A vote below the member's promise may have been inherited after that promise was given, and proves nothing. */

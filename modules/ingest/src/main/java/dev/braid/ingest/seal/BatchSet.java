@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A set of batch keys. Members nearly always hold equal sets, so they send only the fingerprint, and the keys when asked.
- * A set that arrived as a fingerprint is of no use until it is matched with one that is spelled out.
+ * A set that arrived as a fingerprint is of no use until it is matched with one that has its keys.
  */
 public final class BatchSet {
     private static final int KEY_BYTES = 16;
@@ -55,9 +55,9 @@ public final class BatchSet {
         return new BatchSet(fingerprint, size, in.bool() ? in.raw(size * KEY_BYTES) : null);
     }
 
-    void write(WireWriter out, boolean spelledOut) {
-        out.digest(fingerprint).varint(size).bool(spelledOut && isSpelledOut());
-        if (spelledOut && encoded != null) out.raw(encoded);
+    void write(WireWriter out, boolean withKeys) {
+        out.digest(fingerprint).varint(size).bool(withKeys && hasKeys());
+        if (withKeys && encoded != null) out.raw(encoded);
     }
 
     public int size() {
@@ -68,7 +68,7 @@ public final class BatchSet {
         return new BatchSet(fingerprint, size, null);
     }
 
-    boolean isSpelledOut() {
+    boolean hasKeys() {
         return encoded != null;
     }
 

@@ -11,7 +11,7 @@ final class Instance {
     /** What concerns one peer, in the current session. */
     static final class Side {
         @Nullable
-        Stance stance;
+        AcceptorState reported;
 
         @Nullable
         Seal decided;
@@ -61,11 +61,11 @@ final class Instance {
     }
 
     boolean anyPeerClosed() {
-        return sides[0].stance != null || sides[1].stance != null;
+        return sides[0].reported != null || sides[1].reported != null;
     }
 
     /** For the disk, or a greeting. */
-    Stance stance(Acceptor<Seal> acceptor) {
-        return new Stance(window, acceptor, closedWith, missing);
+    AcceptorState report(Acceptor<Seal> acceptor) {
+        return new AcceptorState(window, acceptor, closedWith, missing);
     }
 }

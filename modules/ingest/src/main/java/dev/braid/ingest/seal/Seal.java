@@ -14,8 +14,8 @@ public record Seal(BatchSet batches, List<SourceId> missing) {
         return seal;
     }
 
-    void write(WireWriter out, boolean spelledOut) {
-        batches.write(out, spelledOut);
+    void write(WireWriter out, boolean withKeys) {
+        batches.write(out, withKeys);
         writeSources(out, missing);
         out.varint(0);
     }

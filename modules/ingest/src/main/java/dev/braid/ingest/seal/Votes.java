@@ -40,36 +40,36 @@ public final class Votes {
                 if (label.kind() != Label.Kind.VOTE || label.firstWindow() < ledger.sealedBefore()) continue;
                 byte[] bytes = store.read(entry);
                 if (bytes == null) continue;
-                Stance stance = Stance.read(new WireReader(bytes));
-                Instance instance = instance(stance.window());
-                instance.state = stance.acceptor();
-                instance.missing = stance.missing();
-                instance.closedWith = stance.onTime();
-                ledger.closeBefore(stance.window() + 1);
+                AcceptorState reported = AcceptorState.read(new WireReader(bytes));
+                Instance instance = instance(reported.window());
+                instance.state = reported.acceptor();
+                instance.missing = reported.missing();
+                instance.closedWith = reported.onTime();
+                ledger.closeBefore(reported.window() + 1);
             }
     }
 
     /** Everything that a starting peer must not go back on. */
-    public List<Stance> undecided() {
-        var stances = new ArrayList<Stance>();
+    public List<AcceptorState> undecided() {
+        var states = new ArrayList<AcceptorState>();
         for (Instance instance : instances.values())
-            if (instance.state.promised().isAbove(Ballot.NONE)) stances.add(instance.stance(instance.state));
-        return stances;
+            if (instance.state.promised().isAbove(Ballot.NONE)) states.add(instance.report(instance.state));
+        return states;
     }
 
     /**
      * Takes on a peer's promise, and its vote if the batches are here, as this member may have made them too and forgotten.
      * False if out of room.
      */
-    public boolean inherit(Stance stance) {
-        if (stance.window() < ledger.sealedBefore()) return true;
-        Instance instance = instance(stance.window());
-        if (instance.missing.isEmpty()) instance.missing = stance.missing();
-        if (size(stance.onTime()) > size(instance.closedWith)) instance.closedWith = stance.onTime();
-        Seal vote = stance.acceptor().value();
-        Acceptor<Seal> merged = vote != null && unions.holdsAll(stance.window(), vote.batches())
-                ? instance.state.merge(stance.acceptor())
-                : instance.state.promise(stance.acceptor().promised());
+    public boolean inherit(AcceptorState reported) {
+        if (reported.window() < ledger.sealedBefore()) return true;
+        Instance instance = instance(reported.window());
+        if (instance.missing.isEmpty()) instance.missing = reported.missing();
+        if (size(reported.onTime()) > size(instance.closedWith)) instance.closedWith = reported.onTime();
+        Seal vote = reported.acceptor().value();
+        Acceptor<Seal> merged = vote != null && unions.holdsAll(reported.window(), vote.batches())
+                ? instance.state.merge(reported.acceptor())
+                : instance.state.promise(reported.acceptor().promised());
         return merged.equals(instance.state) || change(instance, merged);
     }
 
@@ -98,7 +98,7 @@ public final class Votes {
         var out = new WireWriter();
         BatchSet closingWith = ledger.isClosed(instance.window) ? null : unions.onTime(instance.window);
         if (closingWith != null) instance.closedWith = closingWith.withoutKeys();
-        instance.stance(state).write(out, true);
+        instance.report(state).write(out, true);
         if (!store.log().hasRoom(out.size())) return false;
         if (closingWith != null) instance.onTime = closingWith;
         ledger.closeBefore(Math.max(ledger.closedBefore(), instance.window + 1));

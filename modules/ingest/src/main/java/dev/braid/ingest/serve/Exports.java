@@ -3,10 +3,10 @@ package dev.braid.ingest.serve;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
-import dev.braid.ingest.copy.History;
 import dev.braid.ingest.copy.Reconciler;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
+import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
@@ -31,7 +31,7 @@ public final class Exports {
     private final Loop loop;
     private final Store store;
     private final Ledger ledger;
-    private final History history;
+    private final HistoryMerge history;
     private final Receipts receipts;
     private final Lateness lateness;
     private final Pulse pulse;
@@ -42,7 +42,7 @@ public final class Exports {
             Pulse pulse,
             Store store,
             Ledger ledger,
-            History history,
+            HistoryMerge history,
             Receipts receipts,
             Lateness lateness,
             Disputes disputes) {
@@ -130,7 +130,8 @@ public final class Exports {
                 if (entry != null) entries.add(entry);
                 if (entries.size() == PAGE_BATCHES) break;
             }
-            loop.defer(() -> store.preload(entries, PAGE_BYTES, Loop.Priority.BACKGROUND, () -> fill(page, failed, sinceNanos)));
+            loop.defer(() ->
+                    store.preload(entries, PAGE_BYTES, Loop.Priority.BACKGROUND, () -> fill(page, failed, sinceNanos)));
         }
 
         private void fill(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed, long sinceNanos) {

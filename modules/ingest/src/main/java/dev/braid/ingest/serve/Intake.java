@@ -4,11 +4,11 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Roster;
-import dev.braid.ingest.copy.History;
-import dev.braid.ingest.copy.Holdings;
+import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.overlap.SameRows;
+import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
@@ -39,8 +39,8 @@ public final class Intake {
     private final Store store;
     private final Ledger ledger;
     private final Roster roster;
-    private final Holdings holdings;
-    private final History history;
+    private final Admission admission;
+    private final HistoryMerge history;
     private final Receipts receipts;
     private final Map<String, Digest> streamDigests = new HashMap<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
@@ -53,8 +53,8 @@ public final class Intake {
             Store store,
             Ledger ledger,
             Roster roster,
-            Holdings holdings,
-            History history,
+            Admission admission,
+            HistoryMerge history,
             Receipts receipts) {
         this.loop = loop;
         this.disputes = disputes;
@@ -62,7 +62,7 @@ public final class Intake {
         this.store = store;
         this.ledger = ledger;
         this.roster = roster;
-        this.holdings = holdings;
+        this.admission = admission;
         this.history = history;
         this.receipts = receipts;
     }
@@ -131,7 +131,7 @@ public final class Intake {
                 return;
             }
         }
-        Label stored = holdings.keep(batch, bytes, Roster.SELF);
+        Label stored = admission.keep(batch, bytes, Roster.SELF);
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
         else
             receipts.await(stored, bytes, repeat, outcome -> {

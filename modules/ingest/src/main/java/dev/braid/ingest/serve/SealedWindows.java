@@ -1,6 +1,5 @@
 package dev.braid.ingest.serve;
 
-import dev.braid.platform.Loop;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.copy.Fetcher;
@@ -11,6 +10,7 @@ import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
+import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +71,8 @@ public final class SealedWindows implements SealedLog {
         var read = new Read(window, stream, reply, gone);
         var entries = new ArrayList<Entry>();
         if (!store.isLive(window))
-            for (Entry entry : store.batchesIn(window)) if (entry.label().source().stream().equals(stream)) entries.add(entry);
+            for (Entry entry : store.batchesIn(window))
+                if (entry.label().source().stream().equals(stream)) entries.add(entry);
         store.preload(entries, Long.MAX_VALUE, Loop.Priority.PROTECTED_QUERY, () -> {
             if (!attempt(read)) waiting.add(read);
         });

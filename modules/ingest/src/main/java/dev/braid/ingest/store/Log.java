@@ -1,12 +1,12 @@
 package dev.braid.ingest.store;
 
 import dev.braid.platform.DiskFile;
-import dev.braid.wire.WireReader;
-import org.jspecify.annotations.Nullable;
 import dev.braid.platform.DiskFullException;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
+import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tail of a member's log, with group commit. Space is filled with zeros ahead of use, so that a sync changes no file

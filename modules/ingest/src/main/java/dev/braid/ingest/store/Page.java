@@ -1,7 +1,7 @@
 package dev.braid.ingest.store;
 
-import dev.braid.wire.Windows;
 import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

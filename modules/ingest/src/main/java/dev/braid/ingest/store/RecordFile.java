@@ -80,8 +80,8 @@ final class RecordFile {
 
     /** Another thread has written to the file. */
     void dropCache() {
-blockLength = 0;
-}
+        blockLength = 0;
+    }
 
     DiskFile file() {
         return file;

@@ -1,8 +1,8 @@
 package dev.braid.ingest.store;
 
+import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.DiskFullException;
-import dev.braid.platform.Disk;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -99,8 +99,8 @@ final class Segment {
 
     /** A reader for another thread, which the caller closes. It works on even if the segment is deleted. */
     RecordFile openAgain() {
-return new RecordFile(disk.open(name), salt);
-}
+        return new RecordFile(disk.open(name), salt);
+    }
 
     long bytes() {
         return (long) end + indexBytes;

@@ -1,10 +1,8 @@
 package dev.braid.ingest.store;
 
-import java.util.Map;
-import dev.braid.platform.Loop;
-import java.util.HashMap;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFullException;
+import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
 import dev.braid.wire.Digest;
@@ -16,10 +14,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,7 +36,7 @@ public final class Store {
     private static final int OPEN_OLD_SEGMENTS = 4;
 
     /** Where one page's index lies. */
-    private static final class Shelf {
+    private static final class PageIndex {
         final List<Segment.Part> parts = new ArrayList<>(1);
         long keySum;
     }
@@ -45,7 +45,7 @@ public final class Store {
     private final Disk disk;
     private final Log log;
     private final List<Segment> segments = new ArrayList<>();
-    private final TreeMap<Long, Shelf> shelves = new TreeMap<>();
+    private final TreeMap<Long, PageIndex> indexes = new TreeMap<>();
     private final TreeMap<Long, Page> pages = new TreeMap<>();
     private final ArrayDeque<Entry> cached = new ArrayDeque<>();
     private final ArrayDeque<Segment> opened = new ArrayDeque<>();
@@ -69,7 +69,7 @@ public final class Store {
     private boolean lostEntries;
 
     public Store(Platform platform, String trio, Runnable onSynced) {
-loop = platform.loop();
+        loop = platform.loop();
         disk = platform.disk();
         damage = platform.metrics()
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
@@ -142,10 +142,10 @@ loop = platform.loop();
         Segment segment = entry.segment;
         if (segments.getLast().number != segment.number) segments.add(segment);
         for (long number = Page.of(label.firstWindow()); number <= Page.of(label.lastWindow()); number++) {
-            Shelf shelf = shelves.computeIfAbsent(number, _ -> new Shelf());
-            if (shelf.parts.isEmpty() || shelf.parts.getLast().segment.number != segment.number)
-                shelf.parts.add(Objects.requireNonNull(segment.parts.get(number)));
-            if (isNew) shelf.keySum += Page.weight(label);
+            PageIndex index = indexes.computeIfAbsent(number, _ -> new PageIndex());
+            if (index.parts.isEmpty() || index.parts.getLast().segment.number != segment.number)
+                index.parts.add(Objects.requireNonNull(segment.parts.get(number)));
+            if (isNew) index.keySum += Page.weight(label);
             Page page = pages.get(number);
             if (page != null) page.put(entry);
         }
@@ -179,7 +179,7 @@ loop = platform.loop();
 
     /** A view of a page's entries, which must not be used across an {@link #add}. */
     public Collection<Entry> entries(long page) {
-        return shelves.containsKey(page) ? load(page).entries.values() : List.of();
+        return indexes.containsKey(page) ? load(page).entries.values() : List.of();
     }
 
     /** A view of the batches that overlap a window, in the order of the log. */
@@ -192,7 +192,7 @@ loop = platform.loop();
         List<Label> found = List.of();
         long first = Page.of(label.firstWindow());
         for (long page = first; page <= Page.of(label.lastWindow()); page++) {
-            if (page > first && !shelves.containsKey(page)) continue;
+            if (page > first && !indexes.containsKey(page)) continue;
             for (Label other : load(page).recordsAround(label)) {
                 boolean seen = page > first && Page.of(other.firstWindow()) < page;
                 if (seen || !other.overlaps(label) || other.key().equals(label.key())) continue;
@@ -218,7 +218,8 @@ loop = platform.loop();
         var labels = new ArrayList<Label>();
         for (Segment segment : segments) {
             if (segment.finished && segment.progress.closedBefore() < window) continue;
-            for (Segment.Part part : segment.parts.subMap(Page.of(oldest), Page.of(window) + 1).values())
+            for (Segment.Part part :
+                    segment.parts.subMap(Page.of(oldest), Page.of(window) + 1).values())
                 lostEntries |= !use(segment).readPart(part, entry -> {
                     if (entry.label().kind() == Label.Kind.BATCH) labels.add(entry.label());
                 });
@@ -242,19 +243,19 @@ loop = platform.loop();
 
     /** The first page from this one on that holds anything, or {@link Long#MAX_VALUE}. */
     public long nextPage(long page) {
-        Long next = shelves.ceilingKey(page);
+        Long next = indexes.ceilingKey(page);
         return next == null ? Long.MAX_VALUE : next;
     }
 
     /** The sum of a page's keys, which is equal at members that hold the same batches and seals. */
     public long keySum(long page) {
-        Shelf shelf = shelves.get(page);
-        return shelf == null ? 0 : shelf.keySum;
+        PageIndex index = indexes.get(page);
+        return index == null ? 0 : index.keySum;
     }
 
     /** The same for each slice of a page. */
     public long[] sliceSums(long page) {
-        return shelves.containsKey(page) ? load(page).sliceSums : new long[Page.SLICES];
+        return indexes.containsKey(page) ? load(page).sliceSums : new long[Page.SLICES];
     }
 
     /** An entry's content, or null if it is damaged. */
@@ -281,7 +282,7 @@ loop = platform.loop();
         var readers = new HashMap<Long, RecordFile>();
         for (Entry entry : entries) {
             Segment segment = entry.segment;
-if (entry.cached != null || isLive(entry.label().lastWindow()) || log.pending(entry) != null) continue;
+            if (entry.cached != null || isLive(entry.label().lastWindow()) || log.pending(entry) != null) continue;
             if (!readers.containsKey(segment.number)) {
                 if (!segments.contains(segment)) continue;
                 readers.put(segment.number, segment.openAgain());
@@ -303,13 +304,14 @@ if (entry.cached != null || isLive(entry.label().lastWindow()) || log.pending(en
     /** A damaged record's content is left null, for {@link #read} to note. */
     private static byte[][] readAll(List<Entry> entries, long maxBytes, Map<Long, RecordFile> readers) {
         var contents = new byte[entries.size()][];
-long bytes = 0;
+        long bytes = 0;
         for (int i = 0; i < contents.length && bytes < maxBytes; i++) {
             Entry entry = entries.get(i);
-            WireReader in = Objects.requireNonNull(readers.get(entry.segment.number)).read(entry.position);
+            WireReader in =
+                    Objects.requireNonNull(readers.get(entry.segment.number)).read(entry.position);
             if (in == null) continue;
-contents[i] = content(in);
-bytes += contents[i].length;
+            contents[i] = content(in);
+            bytes += contents[i].length;
         }
         return contents;
     }
@@ -332,13 +334,14 @@ bytes += contents[i].length;
         if (!segments.contains(segment)) return;
         for (long page : segment.parts.keySet())
             for (Entry entry : entries(page))
-                if (entry.segment.number == segment.number && entry.position >= from && entry.position < until) read(entry);
+                if (entry.segment.number == segment.number && entry.position >= from && entry.position < until)
+                    read(entry);
     }
 
     /** Whether a window is so recent that its records are in memory or the page cache. */
     public boolean isLive(long window) {
-return window >= liveFromWindow;
-}
+        return window >= liveFromWindow;
+    }
 
     /** Lets go of what belongs to earlier windows. */
     public void liveFrom(long window) {
@@ -352,7 +355,7 @@ return window >= liveFromWindow;
         long page = Page.of(window);
         Segment active = log.active();
         if (!active.parts.isEmpty() && active.parts.lastKey() < page) log.rollSoon();
-        shelves.headMap(page).clear();
+        indexes.headMap(page).clear();
         pages.headMap(page).clear();
         hot = null;
         damaged.values().removeIf(label -> label.lastWindow() < window);
@@ -399,9 +402,9 @@ return window >= liveFromWindow;
         fence = fence.max(segment.fence);
         damage.add(segment.damagedSpans);
         for (Segment.Part part : segment.parts.values()) {
-            Shelf shelf = shelves.computeIfAbsent(part.page, _ -> new Shelf());
-            shelf.parts.add(part);
-            shelf.keySum += part.keySum;
+            PageIndex index = indexes.computeIfAbsent(part.page, _ -> new PageIndex());
+            index.parts.add(part);
+            index.keySum += part.keySum;
         }
         if (segment.finished || segment.number == segments.getLast().number) return;
         unsyncedAtStart++;
@@ -433,17 +436,17 @@ return window >= liveFromWindow;
 
     private Page readPage(long number) {
         var page = new Page(number);
-        Shelf shelf = shelves.get(number);
-        if (shelf == null) return page;
-        for (Segment.Part part : shelf.parts)
+        PageIndex index = indexes.get(number);
+        if (index == null) return page;
+        for (Segment.Part part : index.parts)
             if (!use(part.segment).readPart(part, page::put)) {
                 damage.add(1);
                 lostEntries = true;
             }
-        shelf.keySum = 0;
+        index.keySum = 0;
         for (Entry entry : page.entries.values()) {
             Label label = entry.label();
-            shelf.keySum += Page.weight(label);
+            index.keySum += Page.weight(label);
             if (Page.of(label.firstWindow()) == number && unconfirmed.remove(label.key()))
                 entry.confirmation = Entry.Confirmation.NOT_GIVEN;
         }

@@ -35,7 +35,7 @@ class StoreTest {
         sync();
         for (int filler = 0; filler < 100; filler++) add(1, "cached " + filler);
         store.log().barrier();
-store.log().commit();
+        store.log().commit();
         machine.disk().failSyncs();
         machine.kill();
         machine.start();
@@ -54,7 +54,7 @@ store.log().commit();
         add(2, "after");
         store.note(new Progress(WINDOW + 3, 0, 0));
         store.log().barrier();
-store.log().commit();
+        store.log().commit();
         restartWithout(torn);
         assertThat(held(0, 1, 2)).containsExactly(true, false, false);
         assertThat(store.progress().closedBefore()).isZero();

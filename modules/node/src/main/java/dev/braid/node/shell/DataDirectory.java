@@ -1,6 +1,5 @@
 package dev.braid.node.shell;
 
-import java.util.function.Supplier;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,10 +135,10 @@ public final class DataDirectory implements Disk, AutoCloseable {
      */
     void sync(List<Runnable> writes, FileChannel channel, @Nullable Path newName, Runnable done) {
         Supplier<Long> work = () -> {
-writes.forEach(Runnable::run);
-return force(channel, newName);
-};
-loop.offload(syncThreads, work, nanos -> {
+            writes.forEach(Runnable::run);
+            return force(channel, newName);
+        };
+        loop.offload(syncThreads, work, nanos -> {
             syncTiming.record(nanos);
             done.run();
         });

@@ -1,6 +1,5 @@
 package dev.braid.node.shell;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.braid.platform.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A real file. One sync runs at a time, and all who ask meanwhile share the next. */
 final class SyncedFile implements DiskFile {
@@ -84,9 +84,9 @@ final class SyncedFile implements DiskFile {
 
     @Override
     public void writeAndSync(Runnable moreWrites, Runnable done) {
-writes.add(moreWrites);
-sync(done);
-}
+        writes.add(moreWrites);
+        sync(done);
+    }
 
     @Override
     public void close() {
@@ -112,8 +112,8 @@ sync(done);
         syncing = true;
         Path newName = nameSynced ? null : path;
         nameSynced = true;
-List<Runnable> first = writes;
-writes = new ArrayList<>();
+        List<Runnable> first = writes;
+        writes = new ArrayList<>();
         directory.sync(first, channel, newName, () -> {
             for (int i = 0; i < covered.size(); i++) covered.get(i).run();
             syncing = false;

@@ -20,7 +20,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The one way in for batches and seals, which keeps the store and the roster in step. */
-public final class Holdings {
+public final class Admission {
     private static final int LEAST_ROOM_BYTES = 32 << 10;
 
     /** Allows for the label, in the record and in the index of every page. */
@@ -35,7 +35,8 @@ public final class Holdings {
     private boolean full;
 
     /** @param isMerged whether all that this member may have lost of a window with its disk is back */
-    public Holdings(Store store, Ledger ledger, Roster roster, Peers peers, Disputes disputes, LongPredicate isMerged) {
+    public Admission(
+            Store store, Ledger ledger, Roster roster, Peers peers, Disputes disputes, LongPredicate isMerged) {
         this.disputes = disputes;
         this.isMerged = isMerged;
         this.store = store;

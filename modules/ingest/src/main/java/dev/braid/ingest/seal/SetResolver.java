@@ -10,14 +10,14 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the fingerprints that peers send into sets of batches: by matching one that is here, or else by asking. */
-final class Spelling {
+final class SetResolver {
     private final Pulse pulse;
     private final Peers peers;
     private final Ledger ledger;
     private final Unions unions;
     private final BiConsumer<Long, List<Digest>> fetch;
 
-    Spelling(Pulse pulse, Peers peers, Ledger ledger, Unions unions, BiConsumer<Long, List<Digest>> fetch) {
+    SetResolver(Pulse pulse, Peers peers, Ledger ledger, Unions unions, BiConsumer<Long, List<Digest>> fetch) {
         this.pulse = pulse;
         this.peers = peers;
         this.ledger = ledger;
@@ -25,10 +25,10 @@ final class Spelling {
         this.fetch = fetch;
     }
 
-    /** The set spelled out, once this member holds all of its batches. Until then it asks for what it lacks. */
+    /** The set with its keys, once this member holds all of its batches. Until then it asks for what it lacks. */
     @Nullable
     BatchSet held(Instance instance, Peer peer, BatchSet set) {
-        BatchSet batches = spelledOut(instance, peer, set);
+        BatchSet batches = withKeys(instance, peer, set);
         if (batches == null || (instance.onTime != null && batches.matches(instance.onTime))) return batches;
         List<Digest> lacking = unions.lacking(instance.window, batches);
         if (lacking.isEmpty()) return unions.hasLoser(batches) ? null : batches;
@@ -37,8 +37,8 @@ final class Spelling {
     }
 
     @Nullable
-    BatchSet spelledOut(Instance instance, Peer peer, BatchSet set) {
-        if (set.isSpelledOut()) return set;
+    BatchSet withKeys(Instance instance, Peer peer, BatchSet set) {
+        if (set.hasKeys()) return set;
         Seal vote = instance.state.value();
         if (vote != null && vote.batches().matches(set)) return vote.batches();
         Instance.Side side = instance.sides[peer.slot()];
@@ -49,7 +49,7 @@ final class Spelling {
         boolean copiesMayCome =
                 !ledger.isClosed(instance.window) && unions.held(instance.window) < set.size() && peers.bothPrompt();
         if (copiesMayCome && !pulse.isDue(instance.changedAtNanos + Peers.COPY_LAG_NANOS)) return null;
-        if (!side.askedForKeys) peer.send(Item.SPELL_OUT).varint(instance.window);
+        if (!side.askedForKeys) peer.send(Item.ASK_FOR_KEYS).varint(instance.window);
         side.askedForKeys = true;
         return null;
     }

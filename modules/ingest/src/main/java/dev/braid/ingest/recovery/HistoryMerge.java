@@ -1,5 +1,6 @@
-package dev.braid.ingest.copy;
+package dev.braid.ingest.recovery;
 
+import dev.braid.ingest.copy.Reconciler;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.Ledger;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
  * Merges the kept windows from each peer in the background, after a start, a lost session or another member's failure.
  * That also copies again whatever was left with one copy.
  */
-public final class History {
+public final class HistoryMerge {
     private static final long REST_NANOS = 1_000_000_000;
     private static final long VOUCH_NANOS = 3_000_000_000L;
 
@@ -36,7 +37,7 @@ public final class History {
     private final Set<Long> mergedPages = new HashSet<>();
     private boolean mergingAhead;
 
-    public History(Loop loop, Peers peers, Ledger ledger, Reconciler reconciler) {
+    public HistoryMerge(Loop loop, Peers peers, Ledger ledger, Reconciler reconciler) {
         this.loop = loop;
         this.peers = peers;
         this.ledger = ledger;

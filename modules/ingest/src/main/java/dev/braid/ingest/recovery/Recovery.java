@@ -1,13 +1,14 @@
-package dev.braid.ingest.copy;
+package dev.braid.ingest.recovery;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.closing.Roster;
+import dev.braid.ingest.copy.Reconciler;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
-import dev.braid.ingest.seal.Stance;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ public final class Recovery {
     private final Roster roster;
     private final Agreement agreement;
     private final Reconciler reconciler;
-    private final History history;
+    private final HistoryMerge history;
     private final Fencing fencing;
     private final Side[] sides;
     private final boolean[] merged = new boolean[2];
@@ -71,7 +72,7 @@ public final class Recovery {
             Roster roster,
             Agreement agreement,
             Reconciler reconciler,
-            History history,
+            HistoryMerge history,
             Fencing fencing) {
         this.fencing = fencing;
         this.loop = loop;
@@ -193,7 +194,8 @@ public final class Recovery {
         Greeting greeting = Objects.requireNonNull(sides[peer.slot()].greeting);
         ledger.skipTo(greeting.progress().settledBefore(), greeting.progress().oldestKept());
         ledger.closeBefore(greeting.progress().closedBefore());
-        for (Stance stance : greeting.undecided()) if (!agreement.votes().inherit(stance)) return false;
+        for (AcceptorState reported : greeting.undecided())
+            if (!agreement.votes().inherit(reported)) return false;
 
         return true;
     }

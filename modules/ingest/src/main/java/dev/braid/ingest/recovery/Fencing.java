@@ -1,6 +1,7 @@
-package dev.braid.ingest.copy;
+package dev.braid.ingest.recovery;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.ingest.copy.Reconciler;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;

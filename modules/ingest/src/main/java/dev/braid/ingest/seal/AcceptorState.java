@@ -14,20 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param onTime on disk and in greetings only {@link Instance#closedWith}, which older releases leave out
  * @param missing the sources that the member gave up on
  */
-public record Stance(
+public record AcceptorState(
         long window, Acceptor<Seal> acceptor, @Nullable BatchSet onTime, List<SourceId> missing) {
-    public static Stance read(WireReader in) {
-        return new Stance(
+    public static AcceptorState read(WireReader in) {
+        return new AcceptorState(
                 in.varint(),
                 Acceptor.read(in, Seal::read),
                 in.bool() ? BatchSet.read(in) : null,
                 in.list(SourceId::read));
     }
 
-    public void write(WireWriter out, boolean spelledOut) {
-        acceptor.write(out.varint(window), (to, seal) -> seal.write(to, spelledOut));
+    public void write(WireWriter out, boolean withKeys) {
+        acceptor.write(out.varint(window), (to, seal) -> seal.write(to, withKeys));
         out.bool(onTime != null);
-        if (onTime != null) onTime.write(out, spelledOut);
+        if (onTime != null) onTime.write(out, withKeys);
         Seal.writeSources(out, missing);
     }
 }
