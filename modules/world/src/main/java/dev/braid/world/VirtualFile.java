@@ -3,7 +3,7 @@ package dev.braid.world;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
@@ -13,12 +13,12 @@ final class VirtualFile {
     private static final byte[] EMPTY_SECTOR = new byte[SECTOR_BYTES];
 
     /** The writes since one sync began: the size then, and the old bytes of each sector that they touched. */
-    private record Unsynced(long number, int size, SortedMap<Integer, byte[]> sectors) {}
+    private record Unsynced(long number, int size, Map<Integer, byte[]> sectors) {}
 
     private final Deque<Unsynced> unsynced = new ArrayDeque<>();
 
     /** What the disk holds of the sectors whose sync failed, and that have not been written since. */
-    private final SortedMap<Integer, byte[]> neverWritten = new TreeMap<>();
+    private final Map<Integer, byte[]> neverWritten = new TreeMap<>();
 
     /** May end before the file does. The rest is zeros, so room that 1,000 nodes hold back takes no memory. */
     private byte[] bytes;

@@ -136,8 +136,10 @@ public final class Log {
         WireWriter records = unwritten;
         unwritten = writing;
         writing = records;
-        Segment written = writingTo = active;
-        int at = writingAt = written.end - records.size();
+        Segment written = active;
+        int at = written.end - records.size();
+        writingTo = written;
+        writingAt = at;
         long ticket = appended;
         int end = written.end;
         long startNanos = platform.loop().nanos();
