@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * cluster has formed. The rest belongs to the machine and applies at every start.
  *
  * @param secrets the first is current, and the others are still accepted
+ * @param relayBytesPerSecond the most that the node passes on for others, however much it could spare
  * @param binds only for the nodes that listen on other addresses than they advertise
  */
 public record ClusterFile(
@@ -22,6 +23,7 @@ public record ClusterFile(
         List<Script> scripts,
         long keepWindows,
         OptionalLong retentionBytes,
+ long relayBytesPerSecond,
         boolean plaintextHttp,
         @Nullable Tls tls,
         Map<NodeId, Bind> binds,
@@ -50,7 +52,8 @@ public record ClusterFile(
                 List.of(new Script("script", sql)),
                 DEFAULT_KEEP_WINDOWS,
                 OptionalLong.empty(),
-                true,
+ Long.MAX_VALUE,
+ true,
                 null,
                 Map.of(),
                 null,

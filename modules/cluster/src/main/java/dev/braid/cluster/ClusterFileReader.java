@@ -36,15 +36,15 @@ final class ClusterFileReader {
                         "tls",
                         "sql",
                         "retention",
-                        "retention_size",
-                        "alertmanager",
+                        "retention_size", "relay_mbit", "alertmanager",
                         "sites");
         Topology topology = topology(root.get("sites"));
         Setting tls = root.find("tls");
         if (tls != null && root.flag("plaintext_http"))
             throw tls.mistake("plaintext_http is set too; keep one of them");
         Path secretFile = existing(root.get("secret_file"), "make it with `braid keygen`");
-        var scripts = new ArrayList<ClusterFile.Script>();
+        Setting relay = root.find("relay_mbit");
+ var scripts = new ArrayList<ClusterFile.Script>();
         for (Setting script : root.items("sql"))
             scripts.add(new ClusterFile.Script(
                     script.text(), Setting.textOf(existing(script, "paths are relative to the cluster file"))));
@@ -54,6 +54,7 @@ final class ClusterFileReader {
                 List.copyOf(scripts),
                 keepWindows(root.find("retention")),
                 retentionBytes(root.find("retention_size")),
+ relay == null ? Long.MAX_VALUE : (long) (relay.number(1, 100_000) * 125_000),
                 root.flag("plaintext_http"),
                 tls == null ? null : tls(tls),
                 Collections.unmodifiableMap(binds),

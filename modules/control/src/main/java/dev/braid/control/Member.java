@@ -31,7 +31,7 @@ public record Member(
         Consumer<List<byte[]>> secretsListener) {
     /** Call on the platform's loop. */
     public static Member start(Platform platform, ClusterFile file, NodeId self, Planner planner, long heapBytes) {
-        var overlay = new Overlay(platform, self, file.topology(), file.secrets());
+        var overlay = new Overlay(platform, self, file.topology(), file.secrets(), file.relayBytesPerSecond());
         var siteMessenger = new SiteMessenger(platform, self, file.topology(), file.secrets(), overlay);
         var ingest = new TrioIngest(platform, self, siteMessenger, file.retentionBytes());
         ingest.announceStart(file.topology());

@@ -30,15 +30,23 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
     private final Publications publications;
     private final Subscriptions subscriptions;
 
-    /** @param secrets the first seals datagrams, and any opens them */
+    /** A node that relays as much as its CPU can spare. */
     public Overlay(Platform platform, NodeId self, Topology topology, List<byte[]> secrets) {
-        loop = platform.loop();
+        this(platform, self, topology, secrets, Long.MAX_VALUE);
+    }
+
+    /**
+     * @param secrets the first seals datagrams, and any opens them
+     * @param relayBytesPerSecond the most that this node passes on for others
+     */
+    public Overlay(Platform platform, NodeId self, Topology topology, List<byte[]> secrets, long relayBytesPerSecond) {
+ loop = platform.loop();
         geography = new Geography(self, topology);
         keyring = new Keyring(secrets);
         picker = new RelayPicker(loop, geography);
         links = new Links(platform, geography, keyring, picker);
-        survey = new Survey(platform, links, geography, picker);
-        messages = new Messages(platform, links, geography);
+        survey = new Survey(platform, links, geography, picker, relayBytesPerSecond);
+ messages = new Messages(platform, links, geography);
         publications = new Publications(platform, links, geography);
         subscriptions = new Subscriptions(platform, links);
         links.listen(survey.relay());

@@ -31,6 +31,7 @@ final class Globe {
     static final String AMERICA = "north_america", EUROPE = "europe", ASIA = "asia";
     static final String SOUTH = "south_america", OCEANIA = "oceania";
     static final List<String> REGIONS = List.of(AMERICA, EUROPE, ASIA, SOUTH, OCEANIA);
+    static final long RELAY_BYTES_PER_SECOND = 4_000_000;
     static final byte[] SECRET = "a secret of thirty-two bytes....".getBytes(StandardCharsets.US_ASCII);
 
     private static final String CITIES = """
@@ -64,13 +65,13 @@ final class Globe {
         for (Node node : topology.nodes())
             world.add(node.id().name(), node.peer(), platform -> boot(node.id(), platform));
         delays(10, 150);
-        world.machines().forEach(Machine::start);
+ world.machines().forEach(Machine::start);
         run(0.001);
     }
 
     private void boot(NodeId id, Platform real) {
         var overlay = new Overlay(
-                new Platform(real.loop(), real.network(), real.disk(), new Counting()), id, topology, List.of(SECRET));
+                new Platform(real.loop(), real.network(), real.disk(), new Counting()), id, topology, List.of(SECRET), RELAY_BYTES_PER_SECOND);
         overlays.put(id.name(), overlay);
         programs.getOrDefault(id.name(), List.of()).forEach(program -> program.accept(overlay));
     }

@@ -19,12 +19,9 @@ class NarrowCableTest {
         assertThat(riseOfTheWorstDelay(1)).isLessThanOrEqualTo(25);
     }
 
-    /** One seed can pass by luck. In about one of six, a few windows are still slower, as docs/overlay.md says. */
     @Test
     void andThatIsNoLuckOfTheSeed() {
-        assertThat(LongStream.rangeClosed(2, 16).map(this::riseOfTheWorstDelay).filter(rise -> rise > 25))
-                .hasSizeLessThanOrEqualTo(4)
-                .allMatch(rise -> rise <= 150);
+        assertThat(LongStream.rangeClosed(2, 16).map(this::riseOfTheWorstDelay).boxed().toList()).allMatch(rise -> rise <= 25);
     }
 
     private long riseOfTheWorstDelay(long seed) {

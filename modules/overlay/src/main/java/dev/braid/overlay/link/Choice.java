@@ -1,6 +1,5 @@
 package dev.braid.overlay.link;
 
-import dev.braid.overlay.link.Chunk.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,18 +17,18 @@ final class Choice {
     private final List<Path> justDirect;
     private final Primary primary;
     private final Sluggishness sluggishness;
-    private final Timetable liveTimes;
+
     private long racedAt;
     private long guardedAt;
     private long bulkAt;
 
     /** @param all the paths as they come and go, the direct one first */
-    Choice(Reach reach, List<Path> all, Primary primary, Sluggishness sluggishness, Timetable liveTimes, long now) {
+    Choice(Reach reach, List<Path> all, Primary primary, Sluggishness sluggishness,  long now) {
         this.reach = reach;
         this.all = all;
         this.primary = primary;
         this.sluggishness = sluggishness;
-        this.liveTimes = liveTimes;
+        
         direct = all.getFirst();
         justDirect = List.of(direct);
         racedAt = guardedAt = bulkAt = now - Nanos.AGES;
@@ -52,7 +51,7 @@ final class Choice {
     }
 
     boolean spills(long now) {
-        return reach == Reach.WORLD && direct.congestion.overloaded(now) && sluggishness.nanos(now) < Nanos.SECOND;
+        return reach == Reach.WORLD && direct.bottleneck.overloaded(now) && sluggishness.nanos(now) < Nanos.SECOND;
     }
 
     /** A detour out of a jam helps only if it has room. Otherwise it loads two full cables in place of one. */
@@ -60,10 +59,7 @@ final class Choice {
         return path != direct && direct.overrun(now) && path.full(now);
     }
 
-    /** Whether the detours carry nothing but copies. */
-    boolean standingBy(long now) {
-        return well() && !spills(now);
-    }
+
 
     /** The path for an urgent packet: the best that works, or else one that has not yet fallen. */
     @Nullable
@@ -91,15 +87,15 @@ final class Choice {
     /** The paths that take a copy of a packet with small frames. */
     List<Path> copies(Path lead, Chunk.Guard guard, long now) {
         racedAt = now;
-        if (reach == Reach.WORLD) liveTimes.recur(now);
+        
         var copies = new ArrayList<Path>();
         // The twin and the standby are farther, so a lost packet would cost the difference.
-        if (lead.congestion.wantsDoubles(now)) copies.add(lead);
+        if (lead.feedback.wantsDoubles(now)) copies.add(lead);
         // A direct path that comes and goes is the fastest whenever it is there.
         if (lead != direct && direct.hasRoom(Lane.URGENT) && !direct.jammed(now)) copies.add(direct);
         if (guard != Chunk.Guard.CUTS) return copies;
         guardedAt = now;
-        boolean jam = lead.congestion.jammed(now);
+        boolean jam = lead.feedback.nodeCongested(now);
         Path spare = null;
         for (Path path : all) {
             if (path == lead
@@ -124,8 +120,8 @@ final class Choice {
     double randomLoss(long now) {
         double most = 0;
         for (Path path : carriers(now)) {
-            double assumed = direct.congestion.randomLoss(now) * (1 + path.forward.relays());
-            most = Math.max(most, path.congestion.knowsLoss() ? path.congestion.randomLoss(now) : assumed);
+            double assumed = direct.feedback.randomLoss(now) * (1 + path.forward.relays());
+            most = Math.max(most, path.feedback.knowsLoss() ? path.feedback.randomLoss(now) : assumed);
         }
         return most;
     }
@@ -133,23 +129,25 @@ final class Choice {
     /** The primary, then the other detours that share its load. */
     List<Path> carriers(long now) {
         boolean spills = spills(now);
-        if (well() && !spills) return justDirect;
+        if ((well() || (primary.isDirect() && direct.probablyQueued(now))) && !spills) return justDirect;
         Path lead = lead(now);
         if (lead == null) return List.of();
         boolean straight = lead == primary.path() && lead.forward.isDirect();
         if (!lead.sound() || reach != Reach.WORLD || (straight && !spills)) return List.of(lead);
         var carriers = new ArrayList<Path>();
         if (straight || !lead.forward.isDirect()) carriers.add(lead);
-        long shortest = Nanos.AGES;
+        boolean rationed = false;
+ for (Path path : all) rationed |= path.bottleneck.rationed(now);
+ long shortest = Nanos.AGES;
         for (Path path : all) if (path.sound() && !path.forward.isDirect()) shortest = Math.min(shortest, path.cost());
         // A shorter detour that comes back must not push out those that carry the load.
         if (!lead.forward.isDirect()) shortest = Math.max(shortest, lead.cost());
         for (Path path : all)
             if (path != lead
                     && standsIn(path, now)
-                    && !(straight && (path.congestion.overflowedLately(now) || path.queuedLately(now)))
+                    && !(straight && (path.feedback.overflowedLately(now) || path.queuedLately(now) || path.full(now)))
                     && !path.forward.isDirect()
-                    && path.cost() < shortest + STRIPE_SLACK_NANOS) carriers.add(path);
+                    && path.cost() < shortest + (rationed ? 3 : 1) * STRIPE_SLACK_NANOS) carriers.add(path);
         return carriers.isEmpty() ? List.of(lead) : carriers;
     }
 

@@ -23,12 +23,7 @@ public abstract class Chunk {
         REFUSAL
     }
 
-    /** The queues to a peer, in the order in which they are served. */
-    public enum Lane {
-        URGENT,
-        BULK,
-        CATCH_UP
-    }
+
 
     /** What an urgent chunk is sent twice for, ahead of any timeout. Each includes those before it. */
     public enum Guard {
@@ -40,6 +35,9 @@ public abstract class Chunk {
 
     boolean settled;
     boolean queued;
+    /** The lane in which it waits, or last waited. */
+    Lane queuedIn = Lane.URGENT;
+
     long order;
 
     /** No less than {@link #write} takes, and no more than {@link #MAX_BYTES}. */
@@ -80,9 +78,11 @@ public abstract class Chunk {
 
     protected void delivered() {}
 
-    /** Whether it is waiting for its turn to leave. */
-    protected final boolean waiting() {
-        return queued && pending();
+
+
+ /** Whether it belongs to a protected query, which a full relay passes on before other bulk. */
+    protected boolean isProtected() {
+        return false;
     }
 
     final boolean pending() {

@@ -15,7 +15,8 @@ final class Delays {
     private final RecentPeak recentBest;
     private RecentPeak recentBase;
     private RecentPeak lastingBase;
-    private final RecentPeak fullPacketBase;
+    private RecentPeak oldestBase;
+ private final RecentPeak fullPacketBase;
     private boolean hasOrigin;
     private int originMicros;
     private long newestOneWay;
@@ -28,6 +29,7 @@ final class Delays {
         recentBest = new RecentPeak(2 * Nanos.SECOND, now);
         recentBase = new RecentPeak(2 * Nanos.SECOND, now);
         lastingBase = new RecentPeak(15 * Nanos.SECOND, now);
+ oldestBase = new RecentPeak(90 * Nanos.SECOND, now);
         fullPacketBase = new RecentPeak(15 * Nanos.SECOND, now);
     }
 
@@ -53,6 +55,7 @@ final class Delays {
         peerStall = ack.stallMillis() * Nanos.MILLI;
         recentBase.add(-oneWay, now);
         lastingBase.add(-oneWay, now);
+ oldestBase.add(-oneWay, now);
     }
 
     /** The newest packet was a large one. */
@@ -70,6 +73,7 @@ final class Delays {
         hasOrigin = false;
         recentBase = new RecentPeak(2 * Nanos.SECOND, now);
         lastingBase = new RecentPeak(15 * Nanos.SECOND, now);
+ oldestBase = new RecentPeak(90 * Nanos.SECOND, now);
     }
 
     boolean measured() {
@@ -113,7 +117,13 @@ final class Delays {
         return hasOrigin ? Math.max(0, newestOneWay + lastingBase.value()) : 0;
     }
 
-    /** The queue, counting one that never drains. */
+    /** The same, of the last few seconds only. */
+ long newestBurstQueueNanos() { return hasOrigin ? Math.max(0, newestOneWay + recentBase.value()) : 0; }
+
+ /** The queue, counting one that has stood through a whole catch-up. */
+ long lastingQueueNanos() { return hasOrigin ? Math.max(0, steadyOneWay + oldestBase.value()) : 0; }
+
+ /** The queue, counting one that never drains. */
     long standingQueueNanos() {
         return hasOrigin ? Math.max(0, steadyOneWay + lastingBase.value()) : 0;
     }

@@ -10,7 +10,9 @@ public interface Detours {
     enum Purpose {
         /** They take little of a relay's capacity, and every millisecond counts. */
         SMALL_FRAMES,
-        BULK
+        BULK,
+        /** The flow's relays are full, so another will do even if it is in the same region. */
+        OVERFLOW
     }
 
     /** New one-relay routes that, with those in use, make up to {@code total} that are unlikely to fail together. */

@@ -1,42 +1,45 @@
 package dev.braid.overlay.link;
 
 import dev.braid.overlay.link.Chunk.Guard;
-import dev.braid.overlay.link.Chunk.Lane;
-import dev.braid.wire.Windows;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Empties one peer's outbox onto its paths, lane by lane, as fast as they allow. */
+/** Empties one peer's outbox onto its paths: urgent chunks at once, and the others through the pacer. */
 final class Dispatcher {
-    private static final long STARVED_NANOS = 100 * Nanos.MILLI;
-    // Small frames are under way from just before a window's end, by a wrong clock, to a little after it.
-    private static final long SMALL_FRAMES_MILLIS = 300;
-    private static final long EARLY_MILLIS = 25;
-    private static final long MAX_ARREARS_NANOS = 100 * Nanos.MILLI;
-
-    private final Links links;
+    private final Pacer pacer;
     private final Reach reach;
     private final Outbox outbox;
     private final Paths paths;
     private final Packets packets;
     private final Bundling bundling;
-    private long bulkDueAt;
-    private long sentBytes;
+    private final Runnable afterPacedSend;
+    private List<Path> stripes = List.of();
+    /** What a window of the streams that insist on catching up comes to. */
+ long insistedBytes;
 
-    Dispatcher(Links links, Reach reach, Outbox outbox, Paths paths, Packets packets, long now) {
-        this.links = links;
+ private long sentBytes;
+
+    Dispatcher(Pacer pacer, Reach reach, Outbox outbox, Paths paths, Packets packets, Runnable afterPacedSend, long now) {
+        this.pacer = pacer;
         this.reach = reach;
         this.outbox = outbox;
         this.paths = paths;
         this.packets = packets;
+        this.afterPacedSend = afterPacedSend;
         bundling = new Bundling(now);
-        bulkDueAt = now + Nanos.AGES;
     }
 
-    /** Sends what may go now, and returns when more may. */
+    /** Sends what may go now, and returns when the urgent chunks that wait for company must go. */
     long send(long now) {
-        long urgentDueAt = sendUrgent(now);
-        bulkDueAt = sendPaced(Lane.BULK, now);
-        return Nanos.earlier(Nanos.earlier(urgentDueAt, bulkDueAt), sendPaced(Lane.CATCH_UP, now));
+        long dueAt = sendUrgent(now);
+        stripes = outbox.nextPaced() == null ? List.of() : paths.choice.stripes(now);
+        for (Path path : stripes) pacer.offer(path.bottleneck, new Stripe(this, path));
+        return dueAt;
+    }
+
+    /** Takes the peer out of the pacer's lines until the next call of {@link #send}. */
+    void hold() {
+        stripes = List.of();
     }
 
     /** What it has sent since the last call. */
@@ -46,10 +49,9 @@ final class Dispatcher {
         return bytes;
     }
 
-    /** Returns when what it has left to wait for company must go. */
     private long sendUrgent(long now) {
-        Path lead = outbox.has(Lane.URGENT) ? paths.choice.lead(now) : null;
-        while (lead != null && outbox.has(Lane.URGENT) && lead.hasRoom(Lane.URGENT)) {
+        Path lead = outbox.hasUrgent() ? paths.choice.lead(now) : null;
+        while (lead != null && outbox.hasUrgent() && lead.hasRoom(Lane.URGENT)) {
             if (outbox.mayBundle()) {
                 if (bundling.readyAt() - now > 0) return bundling.readyAt();
                 bundling.sent(now);
@@ -57,14 +59,13 @@ final class Dispatcher {
             List<Chunk> chunks = outbox.take(Lane.URGENT);
             Guard guard = Guard.NONE;
             for (int i = 0; i < chunks.size(); i++)
-                if (chunks.get(i).guard().compareTo(guard) > 0)
-                    guard = chunks.get(i).guard();
+                if (chunks.get(i).guard().compareTo(guard) > 0) guard = chunks.get(i).guard();
             boolean raced = guard != Guard.NONE;
-            sentBytes += packets.data(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
-            List<Path> copies = raced ? paths.choice.copies(lead, guard, now) : List.of();
-            for (int i = 0; i < copies.size(); i++)
-                sentBytes +=
-                        packets.data(copies.get(i), Lane.URGENT, chunks, urgentAnswer(copies.get(i), true), true, now);
+            write(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
+            if (!raced) continue;
+            if (reach == Reach.WORLD) pacer.quiet.sentSmallFrames(now);
+            for (Path path : paths.choice.copies(lead, guard, now))
+                write(path, Lane.URGENT, chunks, urgentAnswer(path, true), true, now);
         }
         return now + Nanos.AGES;
     }
@@ -75,50 +76,40 @@ final class Dispatcher {
         return (reach == Reach.SITE ? path.packetsInFlight() < 2 : raced) ? Answer.LEISURELY : Answer.SOON;
     }
 
-    /** Deals packets out to the paths in turn while they have room, and returns when a pacer will allow more. */
-    private long sendPaced(Lane lane, long now) {
-        long wakeAt = now + Nanos.AGES;
-        if (!outbox.has(lane) || (lane == Lane.CATCH_UP && outbox.has(Lane.BULK))) return wakeAt;
-        long dueAt = now - Math.clamp(now - bulkDueAt, 0, MAX_ARREARS_NANOS);
-        List<Path> stripes = paths.choice.stripes(now);
-        if (stripes.isEmpty()) return wakeAt;
-        Burst.Size burst = outbox.burstSize(lane, stripes.size(), cableIsFull(now), now);
-        for (boolean sent = true; sent; ) {
-            sent = false;
-            for (int i = 0; i < stripes.size() && outbox.has(lane); i++) {
-                Path path = stripes.get(i);
-                if (!path.hasRoom(lane) || readyAt(path, lane, now) - now > 0) continue;
-                List<Chunk> chunks = outbox.take(lane);
-                boolean ackNow = path.crowded(lane)
-                        ? !path.sound() || !outbox.has(lane)
-                        : reach != Reach.SITE && (lane == Lane.CATCH_UP || !outbox.has(lane));
-                int bytes = packets.data(path, lane, chunks, ackNow ? Answer.NOW : Answer.SOON, false, now);
-                path.congestion.sent(lane, bytes, burst, dueAt, now);
-                sentBytes += bytes;
-                sent = true;
-            }
-        }
-        for (Path path : stripes) {
-            if (!outbox.has(lane) || !path.hasRoom(lane)) continue;
-
-            wakeAt = Nanos.earlier(wakeAt, readyAt(path, lane, now));
-        }
-        return wakeAt;
+    private Packet write(Path path, Lane lane, List<Chunk> chunks, Answer answer, boolean copy, long now) {
+        Packet packet = packets.data(path, lane, chunks, answer, copy, now);
+        sentBytes += packet.bytes + Packets.ENVELOPE_BYTES;
+        return packet;
     }
 
-    /** Ends that stall look like a jam too, but their backlog must be sent in the moments when they run. */
-    private boolean cableIsFull(long now) {
-        long stall = Math.max(links.stallMillis() * Nanos.MILLI, paths.direct.delays.peerStallNanos());
-        Congestion direct = paths.direct.congestion;
-        return (direct.jammed(now) || (paths.primary.isDirect() && direct.tight(now))) && stall < STARVED_NANOS;
-    }
+    private record Stripe(Dispatcher owner, Path path) implements Pacer.Flow {
+        @Override
+        public @Nullable Chunk next() {
+            Chunk chunk = owner.stripes.contains(path) ? owner.outbox.nextPaced() : null;
+            return chunk != null && path.hasRoom(chunk.queuedIn) ? chunk : null;
+        }
 
-    private long readyAt(Path path, Lane lane, long now) {
-        if (lane == Lane.BULK) return path.congestion.bulkReadyAt(outbox.burst.beganAt(), now);
-        // Other nodes send small frames over the cable just after each window's end, and this one can't see them.
-        long reserved =
-                SMALL_FRAMES_MILLIS - Math.floorMod(links.loop.wallMillis() + EARLY_MILLIS, Windows.LENGTH_MILLIS);
-        if (reserved > 0 && path.congestion.narrow(now)) return now + reserved * Nanos.MILLI;
-        return path.congestion.catchUpReadyAt(now);
+        @Override
+        public long waitingBytes(Lane lane) {
+            return owner.outbox.bytes(lane) / Math.max(1, owner.stripes.size());
+        }
+
+        @Override
+ public long insistedBytes() { return owner.insistedBytes / Math.max(1, owner.stripes.size()); }
+
+ @Override
+ public long newestWindow() {
+            return owner.outbox.newestWindow();
+        }
+
+        @Override
+        public Packet send(Lane lane, long now) {
+
+            List<Chunk> chunks = owner.outbox.take(lane);
+            boolean last = owner.outbox.nextPaced() == null;
+            boolean ackNow = path.crowded(lane) ? last || !path.sound() : last && owner.reach != Reach.SITE;
+            if (path.idle()) owner.afterPacedSend.run();
+            return owner.write(path, lane, chunks, ackNow ? Answer.NOW : Answer.SOON, false, now);
+        }
     }
 }

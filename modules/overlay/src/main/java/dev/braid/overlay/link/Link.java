@@ -14,19 +14,18 @@ public interface Link {
     /** Says that some queued chunks have changed their lane. */
     void sortAgain();
 
-    /** Says that so much queued catch-up has become live, and is part of this second's burst. */
-    void promoted(long bytes);
 
-    /** Whether the way has lately been shown to have little room. */
-    boolean narrow();
 
-    /** Whether packets wait in a full queue on the way there or back. */
-    boolean jammed();
 
-    /** The longest queue that the last second's bulk met. */
-    long bulkQueueNanos();
 
-    /** For how long every path has been down, or zero. */
+
+
+
+
+    /** Adds a stream whose catch-up is not gaining. Call before each tick for as long as that lasts. */
+ void insist(long bytesPerWindow);
+
+ /** For how long every path has been down, or zero. */
     long unreachableNanos();
 
     long roundTripNanos();

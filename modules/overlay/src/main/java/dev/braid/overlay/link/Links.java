@@ -5,6 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Keyring;
 import dev.braid.overlay.datagram.Protocol;
+import dev.braid.overlay.datagram.Route;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
@@ -15,7 +16,6 @@ import dev.braid.wire.WireWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,7 +27,7 @@ public final class Links {
     public static final long TICK_NANOS = 500 * Nanos.MILLI;
     static final Chunk.Type[] TYPES = Chunk.Type.values();
     private static final long PAUSE_NANOS = 3 * Nanos.SECOND;
-    private static final int TICKS_PER_KEY_SWEEP = 40;
+    private static final int TICKS_PER_SWEEP = 40;
     private static final int UDP_AND_IP_BYTES = 28;
 
     /** Reads one chunk, whose type has been read already. */
@@ -37,21 +37,21 @@ public final class Links {
 
     /** Decides whether to pass on an authentic datagram between two other nodes. */
     public interface Gate {
-        /** @param claimedBytesPerSecond what the flow would send this way if its direct path failed, or zero */
-        boolean admits(Header header, int bytes, long claimedBytesPerSecond);
+        boolean admits(Header header, int bytes);
     }
 
     final Loop loop;
     final Geography geography;
     final Detours detours;
-    final Weather weather;
+    final NodeConditions conditions;
+    final Pacer pacer;
     final WireWriter body = new WireWriter(2 * Network.MAX_DATAGRAM_BYTES);
     private final Network network;
     private final Keyring keyring;
     private final int self;
     private final Loopback loopback;
     private final Int2ObjectLinkedOpenHashMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
-    private final Map<String, Cable> cables = new HashMap<>();
+
     private final Map<Chunk.Type, Reader> readers = new EnumMap<>(Chunk.Type.class);
     private final List<Consumer<NodeId>> restartListeners = new ArrayList<>();
     private final Metrics.Counter sentBytes;
@@ -62,7 +62,7 @@ public final class Links {
     private final Metrics.Counter forged;
     private final Metrics.Counter replayed;
     private final IncompatiblePeers incompatible;
-    private final RecentPeak stalls;
+
     private long ticks;
     private long tickedAt;
     private long wokeAt;
@@ -76,9 +76,10 @@ public final class Links {
         self = geography.self().id().code();
         tickedAt = loop.nanos();
         wokeAt = tickedAt - Nanos.AGES;
-        weather = new Weather(loop.nanos());
+        conditions = new NodeConditions(loop.nanos());
+ pacer = new Pacer(loop);
         loopback = new Loopback(this);
-        stalls = new RecentPeak(5 * Nanos.SECOND, loop.nanos());
+
         Metrics metrics = platform.metrics();
         sentBytes = metrics.counter("braid_overlay_sent_bytes_total", "Bytes in this node's own datagrams");
         sentDatagrams = metrics.counter("braid_overlay_sent_datagrams_total", "This node's own datagrams");
@@ -146,7 +147,7 @@ public final class Links {
 
     /** Whether some cable from this node is so full that anything sent for safety's sake does harm. */
     public boolean jammed() {
-        return weather.jammed(loop.nanos());
+        return conditions.congestion.present(loop.nanos());
     }
 
     /** How long ago this node last stood still for some seconds. */
@@ -158,11 +159,13 @@ public final class Links {
         long now = loop.nanos();
         long late = ticks == 0 ? 0 : now - tickedAt - TICK_NANOS;
         // A long pause is a single event, and says nothing about the packets that come after it.
-        stalls.add(late < TICK_NANOS ? late : 0, now);
+        conditions.timerRan(late < TICK_NANOS ? late : 0, now);
         if (now - tickedAt > PAUSE_NANOS) wokeAt = now;
         tickedAt = now;
         for (Peer peer : peers()) if (!peer.tick(now)) forget(peer);
-        if (++ticks % TICKS_PER_KEY_SWEEP == 0) keyring.forgetKeys();
+        if (++ticks % TICKS_PER_SWEEP != 0) return;
+ keyring.forgetKeys();
+ pacer.forgetUnused(now);
     }
 
     /** Forgets the peers that have left or moved. */
@@ -194,23 +197,35 @@ public final class Links {
                             .id(),
                     header.version());
         else if (header.to() != self) {
-            boolean hasFlags = header.kind() == Header.Kind.URGENT && opened.length() > 0;
-            long claimed = hasFlags ? Claim.bytesPerSecond(PathHeader.claim(opened.array()[0])) : 0;
-            if (relay.admits(header, length, claimed)) sendTo(header.hopAfter(self), buffer, offset, length);
+
+
+            if (relay.admits(header, length)) sendTo(header.hopAfter(self), buffer, offset, length);
         } else {
             Peer peer = Objects.requireNonNull(peer(header.from()));
             if (!peer.receive(header, new WireReader(opened.array(), 0, opened.length()))) replayed.add(1);
         }
     }
 
-    Cable cableTo(Node peer) {
-        return cables.computeIfAbsent(geography.region(peer), _ -> new Cable(loop.nanos()));
+    /** A full relay holds this node to a share of its capacity. */
+    public void refusedBy(NodeId relay, long share, boolean exhausted) {
+        long now = loop.nanos();
+        pacer.share(relay.code()).grant(share, exhausted, now);
+        for (Peer peer : peers()) peer.refusedBy(relay.code(), exhausted, now);
     }
 
-    /** How late this node's timers have run lately. Datagrams wait as long to be read. */
-    int stallMillis() {
-        return Math.clamp(stalls.value() / Nanos.MILLI, 0, 255);
+    /** Paths to the same region, by the same relays, are taken to share their narrowest link. */
+    Bottleneck bottleneck(Route route, Node peer) {
+        Reach reach = geography.reach(peer);
+        String place =
+                switch (reach) {
+                    case SITE -> peer.id().name();
+                    case REGION -> peer.site();
+                    case WORLD -> geography.region(peer);
+                };
+ return pacer.bottleneck(route, reach, place);
     }
+
+
 
     void dispatch(Link from, Chunk.Type type, WireReader in) {
         Objects.requireNonNull(readers.get(type)).read(from, in);

@@ -48,26 +48,19 @@ final class Loopback implements Link {
     @Override
     public void sortAgain() {}
 
-    @Override
-    public void promoted(long bytes) {}
+
+
+
+
+
+
+
 
     @Override
-    public boolean narrow() {
-        return false;
-    }
+ public void insist(long bytesPerWindow) {}
 
-    @Override
-    public boolean jammed() {
-        return false;
-    }
-
-    @Override
-    public long bulkQueueNanos() {
-        return 0;
-    }
-
-    @Override
-    public long unreachableNanos() {
+ @Override
+ public long unreachableNanos() {
         return 0;
     }
 

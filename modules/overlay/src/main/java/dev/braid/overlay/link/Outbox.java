@@ -1,102 +1,108 @@
 package dev.braid.overlay.link;
 
-import dev.braid.overlay.link.Chunk.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The chunks that wait for one peer. Their owners bound them: messages by bytes, and frames by the subscriber's limit. */
 final class Outbox {
-    private static final Comparator<Chunk> BY_RANK =
-            (a, b) -> a.rank() != b.rank() ? Long.compare(a.rank(), b.rank()) : Long.compare(a.order, b.order);
+    static final Comparator<Chunk> BY_PRIORITY = (a, b) -> a.queuedIn != b.queuedIn
+            ? a.queuedIn.compareTo(b.queuedIn)
+            : a.rank() != b.rank() ? Long.compare(a.rank(), b.rank()) : Long.compare(a.order, b.order);
 
     private final Queue<Chunk> urgent = new ArrayDeque<>();
-    private final Queue<Chunk> bulk = new PriorityQueue<>(BY_RANK);
-    private final Queue<Chunk> catchUp = new PriorityQueue<>(BY_RANK);
-    final Burst burst;
-    private long bulkBytes;
-    private long urgentBytes;
-    private int pressing;
+    private final Queue<Chunk> paced = new PriorityQueue<>(BY_PRIORITY);
+    private final long[] bytes = new long[Lane.values().length];
+    private long newestWindow = Long.MIN_VALUE;
+
+ private int pressing;
     private long nextOrder;
 
-    Outbox(long now) {
-        burst = new Burst(now);
-    }
-
-    void add(Chunk chunk, long now) {
+    void add(Chunk chunk) {
         chunk.order = nextOrder++;
         enqueue(chunk);
-        if (chunk.lane() == Lane.BULK) burst.queued(chunk, now);
+        if (chunk.queuedIn == Lane.BULK) newestWindow = Math.max(newestWindow, chunk.window());
     }
 
     void resend(Chunk chunk) {
         if (chunk.pending() && !chunk.queued) enqueue(chunk);
     }
 
-    boolean has(Lane lane) {
-        Queue<Chunk> queue = queue(lane);
-        while (!queue.isEmpty() && !queue.element().pending()) remove(queue);
-        return !queue.isEmpty();
+    boolean hasUrgent() {
+        return head(urgent) != null;
+    }
+
+    @Nullable
+    Chunk nextPaced() {
+        return head(paced);
     }
 
     boolean isEmpty() {
-        return !has(Lane.URGENT) && !has(Lane.BULK) && !has(Lane.CATCH_UP);
+        return !hasUrgent() && nextPaced() == null;
+    }
+
+    long bytes(Lane lane) {
+        return bytes[lane.ordinal()];
+    }
+
+
+
+ /** The newest window of any frame that was queued as bulk. */
+    long newestWindow() {
+        return newestWindow;
     }
 
     /** Whether the urgent chunks would leave room in their packet, and can all wait a little. */
     boolean mayBundle() {
-        return pressing == 0 && urgentBytes < Chunk.MAX_BYTES;
+        return pressing == 0 && bytes(Lane.URGENT) < Chunk.MAX_BYTES;
     }
 
-    /** Takes one packet's worth. */
+    /** Takes one packet's worth of a lane that is first in its queue. */
     List<Chunk> take(Lane lane) {
-        Queue<Chunk> queue = queue(lane);
+        Queue<Chunk> queue = lane == Lane.URGENT ? urgent : paced;
         var chunks = new ArrayList<Chunk>(2);
         int room = Chunk.MAX_BYTES;
-        while (has(lane) && queue.element().size() <= room) {
-            room -= queue.element().size();
+        for (Chunk next = head(queue); next != null && next.queuedIn == lane && next.size() <= room; next = head(queue)) {
+            room -= next.size();
             chunks.add(remove(queue));
         }
         return chunks;
     }
 
-    /** One stripe's part of the burst. The lane must have a chunk. */
-    Burst.Size burstSize(Lane lane, int stripes, boolean jammed, long now) {
-        return burst.size(queue(lane).element(), bulkBytes, stripes, jammed, now);
-    }
-
     /** Puts each chunk in its present lane, and drops those that are obsolete. */
     void sortAgain() {
         var all = new ArrayList<Chunk>();
-        for (Lane lane : Lane.values()) while (has(lane)) all.add(remove(queue(lane)));
+        while (hasUrgent()) all.add(remove(urgent));
+        while (nextPaced() != null) all.add(remove(paced));
         all.forEach(this::enqueue);
     }
 
+    private @Nullable Chunk head(Queue<Chunk> queue) {
+        while (!queue.isEmpty() && !queue.element().pending()) remove(queue);
+        return queue.peek();
+    }
+
     private void enqueue(Chunk chunk) {
-        Lane lane = chunk.lane();
+        chunk.queuedIn = chunk.lane();
         chunk.queued = true;
-        queue(lane).add(chunk);
-        count(queue(lane), chunk, 1);
+        (chunk.queuedIn == Lane.URGENT ? urgent : paced).add(chunk);
+
+ count(chunk, 1);
     }
 
     private Chunk remove(Queue<Chunk> queue) {
         Chunk chunk = queue.remove();
         chunk.queued = false;
-        count(queue, chunk, -1);
+        count(chunk, -1);
         return chunk;
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private void count(Queue<Chunk> queue, Chunk chunk, int sign) {
-        if (queue == bulk) bulkBytes += (long) sign * chunk.size();
-        if (queue == urgent) urgentBytes += (long) sign * chunk.size();
-        if (queue == urgent && chunk.pressing()) pressing += sign;
-    }
-
-    private Queue<Chunk> queue(Lane lane) {
-        return lane == Lane.URGENT ? urgent : lane == Lane.BULK ? bulk : catchUp;
+    private void count(Chunk chunk, int sign) {
+        bytes[chunk.queuedIn.ordinal()] += (long) sign * chunk.size();
+        if (chunk.queuedIn == Lane.URGENT && chunk.pressing()) pressing += sign;
     }
 }

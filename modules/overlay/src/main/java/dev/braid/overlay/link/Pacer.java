@@ -1,37 +1,97 @@
 package dev.braid.overlay.link;
 
-/** Spaces packets out at a rate, in groups that leave together. */
+import dev.braid.overlay.datagram.Route;
+import dev.braid.platform.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends all of a node's packets that aren't urgent: at each bottleneck by priority, and as fast as its rate allows. */
 final class Pacer {
-    private final long groupNanos;
-    private long freeAt;
-    private long groupAt;
+    /** A detour's traffic comes on top of what its links carried before, so it starts with care. */
+    private static final long DETOUR_SPREAD_NANOS = 350 * Nanos.MILLI;
 
-    Pacer(long groupNanos, long now) {
-        this.groupNanos = groupNanos;
-        freeAt = groupAt = now;
+    private static final long DIRECT_SPREAD_NANOS = 100 * Nanos.MILLI;
+    private static final long FORGET_NANOS = 120 * Nanos.SECOND;
+
+    /** What one peer has for one path. */
+    interface Flow {
+        /** The chunk that would go next, or null if this path can take none now. The flow then leaves the line. */
+        @Nullable
+        Chunk next();
+
+        /** This path's part of what waits in a lane. */
+        long waitingBytes(Lane lane);
+
+        long newestWindow();
+
+ /** This path's part of one window of the streams that insist on catching up. */
+ long insistedBytes();
+
+        Packet send(Lane lane, long now);
     }
 
-    /** When the next packet may leave. */
-    long readyAt(long now) {
-        return now == groupAt && freeAt - now < groupNanos ? now : freeAt;
+    /** @param place the peer's region, or its site inside this region, or its name inside this site */
+    private record Key(Route route, Reach reach, String place) {}
+
+    final QuietTime quiet;
+ private final Loop loop;
+    private final Alarm alarm;
+    private final Runnable runTask = this::run;
+    private final Map<Key, Bottleneck> bottlenecks = new HashMap<>();
+    private final Map<Integer, RelayShare> shares = new HashMap<>();
+    private final List<Bottleneck> busy = new ArrayList<>();
+    private boolean runDue;
+
+    Pacer(Loop loop) {
+        this.loop = loop;
+ quiet = new QuietTime(loop);
+        alarm = new Alarm(loop, runTask);
     }
 
-    /** Makes up for a timer that rang late, so that a busy machine doesn't stretch every burst. */
-    void spendSince(long dueAt, int bytes, double bytesPerSecond, long now) {
-        groupAt = now;
-        freeAt = Nanos.later(freeAt, dueAt) + (long) (bytes * (Nanos.SECOND / bytesPerSecond));
+    Bottleneck bottleneck(Route route, Reach reach, String place) {
+        return bottlenecks.computeIfAbsent(new Key(route, reach, place), _ -> {
+            var relays = new ArrayList<RelayShare>();
+            if (route.relays() > 0) relays.add(share(route.first()));
+            if (route.relays() > 1) relays.add(share(route.second()));
+            long spread = reach != Reach.WORLD ? 0 : route.isDirect() ? DIRECT_SPREAD_NANOS : DETOUR_SPREAD_NANOS;
+            return new Bottleneck(loop, reach, quiet, relays, spread);
+        });
     }
 
-    void holdUntil(long moment) {
-        freeAt = Nanos.later(freeAt, moment);
+    /** At most one for each node of the cluster. */
+    RelayShare share(int relay) {
+        return shares.computeIfAbsent(relay, _ -> new RelayShare(loop.nanos()));
     }
 
-    /** Whether the last group was as large as the rate allowed. */
-    boolean heldBack() {
-        return freeAt - groupAt >= groupNanos;
+    /** Puts a flow in line, once the others have had this pass of the loop to join it. */
+    void offer(Bottleneck bottleneck, Flow flow) {
+        if (!bottleneck.flows.contains(flow)) bottleneck.flows.add(flow);
+        if (!busy.contains(bottleneck)) busy.add(bottleneck);
+        if (!runDue) loop.defer(runTask);
+        runDue = true;
     }
 
-    void spend(int bytes, double bytesPerSecond, long now) {
-        spendSince(now, bytes, bytesPerSecond, now);
+    /** One packet for each bottleneck in turn, so that a flow with several paths uses them all. */
+    private void run() {
+        runDue = false;
+        long now = loop.nanos();
+        long wakeAt;
+        do {
+            wakeAt = now + Nanos.AGES;
+            for (int i = 0; i < busy.size(); i++) wakeAt = Nanos.earlier(wakeAt, busy.get(i).sendNext(now));
+        } while (wakeAt == now);
+        busy.removeIf(bottleneck -> bottleneck.flows.isEmpty());
+        if (!busy.isEmpty()) alarm.noLaterThan(wakeAt);
+    }
+
+    /** What is known of the straight way to a region is kept. */
+    void forgetUnused(long now) {
+        bottlenecks
+                .entrySet()
+                .removeIf(entry -> !(entry.getKey().route.isDirect() && entry.getKey().reach == Reach.WORLD)
+                        && entry.getValue().unusedNanos(now) > FORGET_NANOS);
     }
 }

@@ -1,13 +1,14 @@
 package dev.braid.overlay.link;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A packet that awaits its acknowledgement. */
 final class Packet {
     final long sequence;
     final long sentAt;
     final int bytes;
-    final Chunk.Lane lane;
+    
 
     /** When the receiver answers at the latest, if the packet took no time. */
     final long answerAt;
@@ -15,15 +16,18 @@ final class Packet {
     boolean copy;
 
     List<Chunk> chunks;
-    /** How much was under way when it left. */
-    long flightBytes;
+    /** The controller that paced it, if any, and how much that had sent by then. */
+    @Nullable RateController controller;
 
-    Packet(PathHeader header, long sentAt, int bytes, Chunk.Lane lane, List<Chunk> chunks, boolean copy) {
+    long sentBytes;
+ long drainedAt;
+
+    Packet(PathHeader header, long sentAt, int bytes,  List<Chunk> chunks, boolean copy) {
         this.sequence = header.sequence();
         this.answerAt = sentAt + header.answer().holdNanos;
         this.sentAt = sentAt;
         this.bytes = bytes;
-        this.lane = lane;
+        
         this.chunks = chunks;
         this.copy = copy;
     }

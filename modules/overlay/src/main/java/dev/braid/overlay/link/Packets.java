@@ -5,7 +5,7 @@ import dev.braid.overlay.datagram.Header.Kind;
 import dev.braid.overlay.datagram.Keyring;
 import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.Route;
-import dev.braid.overlay.link.Chunk.Lane;
+import dev.braid.platform.Network;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the packets for one peer, and adds the acknowledgements that are owed to any that go the right way. */
 final class Packets {
+    static final int ENVELOPE_BYTES = Network.MAX_DATAGRAM_BYTES - Keyring.MAX_BODY_BYTES;
     private static final int MAX_INBOUND_PATHS = 16;
     private static final int MAX_CHALLENGES_PER_TICK = 16;
     private static final long BACKLOG_NANOS = 100 * Nanos.MILLI;
@@ -30,18 +31,20 @@ final class Packets {
         body = links.body;
     }
 
-    /** Returns the datagram's size. */
-    int data(Path path, Lane lane, List<Chunk> chunks, Answer answer, boolean copy, long now) {
+    Packet data(Path path, Lane lane, List<Chunk> chunks, Answer answer, boolean copy, long now) {
         PathHeader header = path.nextHeader(answer, now);
         header.write(body.clear(), path.forward);
         for (int i = 0; i < chunks.size(); i++) chunks.get(i).write(body);
         addAcks(path.forward, now);
-        path.sent(new Packet(header, now, body.size(), lane, chunks, copy));
-        return links.transmit(session.header(lane == Lane.URGENT ? Kind.URGENT : Kind.BULK, path.forward), body);
+        var packet = new Packet(header, now, body.size(), chunks, copy);
+        path.sent(packet);
+        boolean urgent = lane == Lane.URGENT || (lane == Lane.BULK && chunks.getFirst().isProtected());
+        links.transmit(session.header(urgent ? Kind.URGENT : Kind.BULK, path.forward), body);
+        return packet;
     }
 
-    void probe(Path path, long now) {
-        for (int left = path.probes(now); left > 0; left--) sendProbe(path, left <= 2 ? path.probeBytes() : 0, now);
+    void probe(Path path, boolean primary, long now) {
+        for (int left = path.probes(primary, now); left > 0; left--) sendProbe(path, left <= 2 ? path.probeBytes(now) : 0, now);
     }
 
     private void sendProbe(Path path, int bytes, long now) {
@@ -50,7 +53,7 @@ final class Packets {
         addAcks(path.forward, now);
         int padding = bytes - body.size();
         if (padding > 0) body.raw(new byte[padding]);
-        path.sent(new Packet(header, now, body.size(), Lane.URGENT, List.of(), false));
+        path.sent(new Packet(header, now, body.size(), List.of(), false));
         links.transmit(session.header(Kind.URGENT, path.forward), body);
     }
 
@@ -65,7 +68,7 @@ final class Packets {
         if (packet != null) {
             var arrivals = new Arrivals(packet);
             arrivals.add(packet, now);
-            arrivals.acknowledge(links.stallMillis(), now).write(body);
+            arrivals.acknowledge(links.conditions.stallMillis(), now).write(body);
         }
         links.transmit(
                 session.challenge(refused, packet == null ? refused.route().reversed() : packet.back()), body);
@@ -113,7 +116,7 @@ final class Packets {
         for (int i = 0; i < inbound.size() && body.size() + Ack.MAX_BYTES <= Keyring.MAX_BODY_BYTES; i++) {
             Arrivals arrivals = inbound.get(i);
             if (arrivals.owed() && arrivals.back.equals(route))
-                arrivals.acknowledge(links.stallMillis(), now).write(body);
+                arrivals.acknowledge(links.conditions.stallMillis(), now).write(body);
         }
     }
 }

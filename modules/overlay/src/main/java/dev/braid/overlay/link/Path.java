@@ -1,7 +1,7 @@
 package dev.braid.overlay.link;
 
 import dev.braid.overlay.datagram.Route;
-import dev.braid.overlay.link.Chunk.Lane;
+import dev.braid.overlay.link.Detours.Purpose;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,24 +20,29 @@ final class Path {
     private static final int SIZE_TOLERANCE_BYTES = 48;
     private static final int MAX_OVERDUE = 1024;
     private static final long BACKOFF_NANOS = 50 * Nanos.MILLI;
-    private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
+    private static final long BRIEF_SILENCE_NANOS = 900 * Nanos.MILLI;
+ private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
     private static final long CUT_SILENCE_NANOS = 2500 * Nanos.MILLI;
     private static final long QUEUE_MEMORY_NANOS = 10 * Nanos.SECOND;
-    private static final long SUSPECT_FLIGHT_BYTES = 4L * Chunk.MAX_BYTES;
+
 
     final int id;
     final Route forward;
     final Route back;
     final Delays delays;
-    final Congestion congestion;
+    final Feedback feedback;
+    final Bottleneck bottleneck;
+    /** The straight way to its first hop, which is the bottleneck itself on a direct path. */
+    private final Bottleneck firstHop;
+
     /** Null unless it was chosen from route reports, to fail apart from the direct path. */
     Detours.@Nullable Purpose nominatedFor;
 
-    /** The grade of the {@link Claim} that its packets make. */
-    int claim;
+
 
     private final Sluggishness sluggishness;
     private final Outbox outbox;
+    private final SendWindow window;
     private final Excuse excuse = new Excuse();
     private final ArrayDeque<Packet> flight = new ArrayDeque<>();
     /** Given up on, though a late acknowledgement can still save their resending. */
@@ -48,6 +53,8 @@ final class Path {
     private int strikes;
     private int doubtedBytes;
     private boolean proven;
+
+
     private long struckAt;
     // These three are times of sending.
     private long firstMissAt;
@@ -64,8 +71,7 @@ final class Path {
             Route forward,
             Route back,
             Delays delays,
-            Congestion congestion,
-            Sluggishness sluggishness,
+            Reach reach, Bottleneck bottleneck, Bottleneck firstHop, NodeConditions conditions, Sluggishness sluggishness,
             Outbox outbox,
             long now) {
         this.id = id;
@@ -74,19 +80,21 @@ final class Path {
         this.outbox = outbox;
         this.sluggishness = sluggishness;
         this.delays = delays;
-        this.congestion = congestion;
+        this.bottleneck = bottleneck;
+ this.firstHop = firstHop;
+ feedback = new Feedback(reach, delays, bottleneck, conditions); window = new SendWindow(reach);
         struckAt = answeredSendAt =
                 firstMissAt = lastMissAt = answeredAt = queuedAt = lostInJamAt = sentAt = now - Nanos.AGES;
     }
 
     PathHeader nextHeader(Answer answer, long now) {
-        return new PathHeader(id, nextSequence++, Nanos.stamp(now), answer, claim, back);
+        return new PathHeader(id, nextSequence++, Nanos.stamp(now), answer, back);
     }
 
     void sent(Packet packet) {
         flight.add(packet);
         flightBytes += packet.bytes;
-        packet.flightBytes = flightBytes;
+        
         sentAt = packet.sentAt;
     }
 
@@ -95,21 +103,25 @@ final class Path {
         long expected = delays.roundTripNanos();
         boolean wasMeasured = delays.measured();
         delays.add(ack, now);
-        congestion.answered(delays, now);
+        feedback.answered(now);
         if (delays.roundTripNanos() - delays.leastRoundTripNanos() > QUEUED_NANOS) queuedAt = now;
         answeredAt = now;
         answeredSendAt = now - delays.newestRoundTripNanos();
         boolean steady = wasMeasured && strikes < 2;
         if (doubtedBytes == 0 || (overrun(now) && excuse.cover(doubtedBytes, now))) prove(now);
-        while (!overdue.isEmpty() && overdue.element().sequence <= ack.newest()) {
+        int tail = 0;
+ while (!overdue.isEmpty() && overdue.element().sequence <= ack.newest()) {
             Packet packet = overdue.remove();
-            congestion.overdue(packet, ack.covers(packet.sequence), delays, now);
-            if (steady && ack.lacksOnly(packet.sequence)) congestion.timedOutAlone(delays, now);
-            if (!ack.covers(packet.sequence)) continue;
+            if (!ack.covers(packet.sequence)) {
+ if (packet.controller != null && now - packet.sentAt < BRIEF_SILENCE_NANOS + expected && ++tail >= 3) feedback.lostTail(packet, now);
+ feedback.lost(packet, steady && ack.lacksOnly(packet.sequence), true, now);
+ continue;
+ }
+ feedback.arrived(packet, packet.sequence == ack.newest(), now);
             // A jam, there and back, explains some lateness without a busy peer.
             if (wasMeasured && packet.sequence == ack.newest())
                 sluggishness.answeredLate(
-                        2 * (now - packet.sentAt - expected - 2 * congestion.allowanceNanos(now)), now);
+                        2 * (now - packet.sentAt - expected - 2 * feedback.allowanceNanos(now)), now);
             arrived(packet, now);
         }
         Packet unexplained = null;
@@ -118,13 +130,12 @@ final class Path {
             Packet packet = flight.remove();
             flightBytes -= packet.bytes;
             if (ack.covers(packet.sequence)) {
-                congestion.arrived(packet, before, delays, now);
-                if (packet.sequence == ack.newest()) congestion.timed(packet, delays, now);
+                feedback.arrived(packet, packet.sequence == ack.newest(), now);
+ window.arrived(packet.bytes, before);
                 arrived(packet, now);
                 if (unexplained != null && packet.bytes >= unexplained.bytes - SIZE_TOLERANCE_BYTES) unexplained = null;
             } else {
-                congestion.lost(packet, before, delays, now);
-                if (steady && ack.lacksOnly(packet.sequence)) congestion.lostAlone(delays, now);
+                window.lost(feedback.lost(packet, steady && ack.lacksOnly(packet.sequence), false, now));
                 if (!packet.copy) packet.chunks.forEach(Chunk::lost);
                 resend(packet);
                 if (packet.bytes > SAFE_BYTES) unexplained = packet;
@@ -141,24 +152,23 @@ final class Path {
 
     private void prove(long now) {
         if (strikes > 1 || !proven) upSince = now;
-        proven = true;
-        strikes = 0;
+        proven = true;  strikes = 0;
         doubtedBytes = 0;
     }
 
     /** Whether the path still delivers, but through a jam. */
     boolean jammed(long now) {
-        long silence = forward.isDirect() && back.isDirect() ? congestion.cableSilenceNanos(now) : now - answeredAt;
+        long silence = forward.isDirect() && back.isDirect() ? bottleneck.silenceNanos(now) : now - answeredAt;
         return congested(now) && silence < CUT_SILENCE_NANOS && !(suspect() && excuse.wornOut(now));
     }
 
     /** The same, and the jam loses packets. */
     boolean overrun(long now) {
-        return congestion.jamOverflows(now) && jammed(now);
+        return (feedback.nodeState(now) == Congestion.State.OVERFLOWING || bottleneck.rationed(now)) && jammed(now);
     }
 
     private boolean congested(long now) {
-        return congestion.cableJammed(now) || (congestion.jammed(now) && queuedLately(now));
+        return bottleneck.congestion.present(now) || firstHop.congestion.present(now) || (feedback.nodeCongested(now) && queuedLately(now));
     }
 
     /** Whether it offers no way out of a jam. */
@@ -171,7 +181,7 @@ final class Path {
     }
 
     private void strike(Packet missed, long now) {
-        if (congestion.jammed(now)) lostInJamAt = now;
+        if (feedback.nodeCongested(now)) lostInJamAt = now;
         int bytes = missed.bytes > SAFE_BYTES ? missed.bytes : 0;
         // A full queue explains the loss, and a detour would load two more cables.
         if (overrun(now) && excuse.cover(bytes, now)) return;
@@ -203,15 +213,17 @@ final class Path {
         long unanswered = answerAt + delays.timeoutNanos();
         long silent = answeredAt + 2 * Answer.SOON.holdNanos + delays.roundTripNanos() / 4;
         return Nanos.later(unanswered, silent)
-                + Math.max(sluggishness.nanos(now), congestion.allowanceNanos(now))
+                + Math.max(sluggishness.nanos(now), feedback.allowanceNanos(now))
                 + Math.min(strikes, STRIKES_TO_FALL) * BACKOFF_NANOS;
     }
 
     void timeOut(long now) {
         Packet largest = flight.element();
         for (Packet packet : flight) if (packet.bytes > largest.bytes) largest = packet;
-        strike(largest, now);
-        congestion.timedOut(flight.element(), flight.size(), delays, now);
+        // A cut seldom comes in the middle of a burst.
+ boolean headPassed = strikes == 0 && flight.element().sentAt - answeredSendAt < 10 * Nanos.MILLI && flight.element().controller != null;
+ feedback.timedOut(flight, headPassed, now);
+ strike(largest, now);
         abandon();
     }
 
@@ -261,13 +273,13 @@ final class Path {
     }
 
     boolean hasRoom(Lane lane) {
-        return congestion.hasRoom(lane, flightBytes)
-                && (!suspect() || flightBytes < (lane == Lane.URGENT ? 4 : 1) * SUSPECT_FLIGHT_BYTES);
+        return window.hasRoom(lane, flightBytes)
+                && (!suspect() || flightBytes < (lane == Lane.URGENT ? 16 : bottleneck.paced() ? 4 : 1) * Chunk.MAX_BYTES);
     }
 
     /** Whether the sender will soon need an acknowledgement to go on. */
     boolean crowded(Lane lane) {
-        return !sound() || !congestion.hasRoom(lane, 2 * flightBytes);
+        return !sound() || !window.hasRoom(lane, 2 * flightBytes);
     }
 
     /** A path in doubt is probed at once, and one that is down only when it has answered or a tick says so. */
@@ -276,14 +288,16 @@ final class Path {
     }
 
     /** Probes are small until one gets through, because a dead path needs no more. */
-    int probeBytes() {
-        return strikes == 1 || answeredAt - struckAt > 0 ? doubtedBytes : 0;
-    }
+    int probeBytes(long now) {
+ if (feedback.nodeCongested(now)) return 0;
+        return answeredSinceStrike() ? doubtedBytes : 0; }
+
+ private boolean answeredSinceStrike() { return answeredAt - struckAt > 0; }
 
     /** The last chance of a path that has worked is a train, so that a short run of loss seldom takes it down. */
-    int probes(long now) {
+    int probes(boolean primary, long now) {
         if (strikes != STRIKES_TO_FALL - 1) return 1;
-        return proven && !congestion.jammed(now) ? LAST_CHANCE_PROBES : 2;
+        return primary && proven && !feedback.nodeCongested(now) ? LAST_CHANCE_PROBES : 2;
     }
 
     boolean sound() {
@@ -294,7 +308,12 @@ final class Path {
         return strikes > 0;
     }
 
-    boolean down() {
+    /** Whether it has missed only one answer, at a time when a full queue is a likelier cause than a cut. */
+ boolean probablyQueued(long now) { return strikes == 1 && (feedback.congestionIsNew(now) ); }
+
+ boolean missedOnce() { return strikes == 1; }
+
+ boolean down() {
         return strikes >= STRIKES_TO_FALL;
     }
 
@@ -332,6 +351,6 @@ final class Path {
 
     /** The round trip, raised by loss beyond what coding hides. */
     long cost() {
-        return (long) (delays.recentRoundTripNanos() * (1 + 15 * Math.max(0, congestion.loss() - 0.12)));
+        return (long) (delays.recentRoundTripNanos() * (1 + 15 * Math.max(0, feedback.loss() - 0.12)));
     }
 }

@@ -12,9 +12,12 @@ import java.util.List;
 final class Paths {
     private static final int MAX_PATHS = 10;
     private static final int MAX_OCEAN_DETOURS = 4;
-    private static final int BULK_STANDBYS = 2;
+    /** Flows of this rate would fill the few quickest relays together, so they draw theirs by capacity. */
+ private static final int HEAVY_BYTES_PER_SECOND = 60_000;
+ private static final int BULK_STANDBYS = 2;
     private static final long CALM_AFTER_NANOS = 10 * Nanos.SECOND;
     private static final long RENOMINATE_NANOS = 3 * Nanos.SECOND;
+    private static final long ADD_RELAY_NANOS = 400 * Nanos.MILLI;
     private static final Comparator<Path> BY_COST = Comparator.comparingLong(Path::cost);
 
     final Path direct;
@@ -26,12 +29,14 @@ final class Paths {
     private final Outbox outbox;
     private final List<Path> all = new ArrayList<>();
     private final Sluggishness sluggishness = new Sluggishness();
-    private final Claim claim = new Claim();
-    private final Timetable liveTimes;
+
+
     private final RecentPeak failingStandbys;
     private int nextId;
+ private boolean heavy;
     private long troubledAt;
     private long nominatedAt;
+    private long addedRelayAt;
     private long workedAt;
 
     Paths(Links links, Node peer, Reach reach, Outbox outbox, long now) {
@@ -39,11 +44,11 @@ final class Paths {
         this.peer = peer;
         this.reach = reach;
         this.outbox = outbox;
-        liveTimes = links.cableTo(peer).live;
+        
         direct = create(Route.DIRECT, Route.DIRECT, now);
         primary = new Primary(direct, now);
-        choice = new Choice(reach, all, primary, sluggishness, liveTimes, now);
-        troubledAt = nominatedAt = now - Nanos.AGES;
+        choice = new Choice(reach, all, primary, sluggishness, now);
+        troubledAt = nominatedAt = addedRelayAt = now - Nanos.AGES;
         workedAt = now;
         failingStandbys = new RecentPeak(3 * Nanos.SECOND, now);
     }
@@ -91,7 +96,8 @@ final class Paths {
     }
 
     /** The slow upkeep of a flow that is in use. */
-    void tick(long now) {
+    void tick(double bytesPerSecond, long now) {
+ heavy = bytesPerSecond > (heavy ? 0.5 : 1) * HEAVY_BYTES_PER_SECOND;
         if (choice.lead(now) != null) workedAt = now;
         primary.review(all, now);
         int failing = 0;
@@ -108,13 +114,7 @@ final class Paths {
         else keepStandbys(now);
     }
 
-    /** Has the standbys ask their relays to keep room for equal parts of the flow. */
-    void claim(double bytesPerSecond, long now) {
-        int grade = choice.standingBy(now) && choice.carriesBulk(now)
-                ? claim.grade(bytesPerSecond / BULK_STANDBYS, now)
-                : 0;
-        for (int i = 1; i < all.size(); i++) all.get(i).claim = grade;
-    }
+
 
     boolean needsProof(Path path, long now) {
         if (choice.pointless(path, now)) return false;
@@ -126,13 +126,18 @@ final class Paths {
         if (!path.idle() || (path == primary.path() && path.sound())) return false;
         if (choice.pointless(path, now)) return false;
         long gap = path == direct ? Nanos.SECOND / 3 : 2 * Nanos.SECOND;
-        return path.congestion.jammed(now) ? path.quietNanos(now) > 2 * gap : path.down() || path.quietNanos(now) > gap;
+        return path.feedback.nodeCongested(now) ? path.quietNanos(now) > 2 * gap : path.down() || path.quietNanos(now) > gap;
     }
 
     private void widen(long now) {
         troubledAt = now;
-        if (now - nominatedAt < RENOMINATE_NANOS || (primary.isDirect() && direct.overrun(now))) return;
-        nominate(reach == Reach.SITE ? 1 : reach == Reach.REGION ? 2 : MAX_OCEAN_DETOURS, now);
+        if (now - nominatedAt < RENOMINATE_NANOS || (primary.isDirect() && (direct.overrun(now) || direct.probablyQueued(now)))) return;
+        // One silence is more often loss than a cut, and one detour will tell which.
+ if (reach == Reach.WORLD && primary.isDirect() && direct.missedOnce() && !choice.carriesBulk(now)) {
+   if (all.size() == 1) nominate(1, purpose(now), now);
+   return;
+ }
+ nominate(reach == Reach.SITE ? 1 : reach == Reach.REGION ? 2 : MAX_OCEAN_DETOURS, purpose(now), now);
         nominatedAt = now;
         // If only the way back is cut, the data can still go straight.
         Path detour = primary.path();
@@ -152,18 +157,18 @@ final class Paths {
     private void keepStandbys(long now) {
         int standbys = choice.carriesBulk(now) ? BULK_STANDBYS : choice.guardsAgainstCuts(now) ? 1 : 0;
         // The quickest way round is drawn again and again while it is cut, so each that fails is backed by one more.
-        if (standbys > 0 && !direct.congestion.jammed(now)) standbys += (int) failingStandbys.value();
+        if (standbys > 0 && !direct.feedback.nodeCongested(now)) standbys += (int) failingStandbys.value();
         if (reach != Reach.WORLD) standbys = 0;
         if (now - troubledAt > CALM_AFTER_NANOS) {
             for (int i = all.size() - 1; i > 0; i--) if (!suitsAsStandby(all.get(i), now)) drop(all.get(i));
             while (all.size() > standbys + 1) drop(Collections.max(all.subList(1, all.size()), BY_COST));
         }
-        if (all.size() <= standbys) nominate(standbys, now);
+        if (all.size() <= standbys) nominate(standbys, purpose(now), now);
     }
 
     /** What was found by trial may share the direct path's cable, and what was drawn for bulk may be long. */
     private boolean suitsAsStandby(Path path, long now) {
-        return path.nominatedFor == Purpose.SMALL_FRAMES || path.nominatedFor == purpose(now);
+        return (path.nominatedFor == Purpose.SMALL_FRAMES && !heavy) || path.nominatedFor == purpose(now);
     }
 
     private void gamble(long now) {
@@ -177,16 +182,20 @@ final class Paths {
         }
     }
 
-    private void nominate(int total, long now) {
+    private void nominate(int total, Purpose purpose, long now) {
+        int known = all.size();
+        for (Route route : links.detours.nominate(peer, detoursInUse(), total, purpose)) add(route, route.reversed(), now);
+        for (Path path : all.subList(known, all.size())) path.nominatedFor = purpose;
+    }
+
+    private List<Route> detoursInUse() {
         var inUse = new ArrayList<Route>();
         for (Path path : all) if (!path.forward.isDirect() && !path.down()) inUse.add(path.forward);
-        int known = all.size();
-        for (Route route : links.detours.nominate(peer, inUse, total, purpose(now))) add(route, route.reversed(), now);
-        for (Path path : all.subList(known, all.size())) path.nominatedFor = purpose(now);
+        return inUse;
     }
 
     private Purpose purpose(long now) {
-        return choice.carriesSmallFrames(now) ? Purpose.SMALL_FRAMES : Purpose.BULK;
+        return choice.carriesSmallFrames(now) && !heavy ? Purpose.SMALL_FRAMES : Purpose.BULK;
     }
 
     /** The peer got through this way, so it is worth a try when nothing else works. */
@@ -194,17 +203,18 @@ final class Paths {
         if (!arrivedBy.isDirect() && choice.lead(now) == null) add(back, arrivedBy, now);
     }
 
-    /** Replaces the paths through a relay that has no room for this flow. */
-    void refusedBy(int relay, long now) {
-        for (Path path : List.copyOf(all)) if (path.forward.passes(relay)) drop(path);
-        if (choice.standingBy(now)) {
-            claim.refused(now);
-            keepStandbys(now);
-            return;
+    /** A full relay stays in use, and the flow adds another. Returns whether this flow passes it. */
+    boolean refusedBy(int relay, boolean exhausted, long now) {
+        boolean passes = false;
+        for (Path path : choice.carriers(now)) {
+            if (!path.forward.passes(relay)) continue;
+            passes = true;
+            if (exhausted) path.bottleneck.congestion.sawOverflow(now);
         }
-        nominatedAt = now - Nanos.AGES;
-        widen(now);
-        primary.review(all, now);
+        if (!passes || !choice.carriesBulk(now) || now - addedRelayAt < ADD_RELAY_NANOS) return passes;
+        addedRelayAt = troubledAt = now;
+        nominate(detoursInUse().size() + 1, Purpose.OVERFLOW, now);
+        return true;
     }
 
     private void add(Route forward, Route back, long now) {
@@ -216,11 +226,10 @@ final class Paths {
         long guess =
                 (links.geography.guessNanos(forward, peer) + links.geography.guessNanos(back.reversed(), peer)) / 2;
         List<Node> relays = links.geography.relays(forward);
-        Cable first = links.cableTo(relays.isEmpty() ? peer : relays.getFirst());
-        var congestion =
-                new Congestion(reach, !forward.isDirect(), liveTimes, first, links.weather, links.loop.random(), now);
+        Bottleneck firstHop = links.bottleneck(Route.DIRECT, relays.isEmpty() ? peer : relays.getFirst());
+
         var path = new Path(
-                nextId++ & 0xfffff, forward, back, new Delays(guess, now), congestion, sluggishness, outbox, now);
+                nextId++ & 0xfffff, forward, back, new Delays(guess, now), reach, links.bottleneck(forward, peer), firstHop, links.conditions, sluggishness, outbox, now);
         if (forward.isDirect() && !all.isEmpty()) path.shareDoubt(all.getFirst());
         all.add(path);
         return path;

@@ -20,7 +20,7 @@ public final class Peer implements Link {
     private static final long FORGET_NANOS = SESSION_SILENCE_NANOS + 10 * Nanos.SECOND;
 
     /** What is known of the direct path. */
-    public record Direct(boolean measured, boolean up, long roundTripNanos, double loss, long unansweredNanos) {}
+    public record Direct(boolean measured, boolean up, long roundTripNanos, double loss, boolean congested, long unansweredNanos) {}
 
     private final Links links;
     private final Node node;
@@ -34,7 +34,8 @@ public final class Peer implements Link {
     private final Alarm alarm;
     private boolean flushDue;
     private boolean closed;
-    private long usedAt;
+    private long insistedBytes;
+ private long usedAt;
     private long heardAt;
     private double bytesPerSecond;
 
@@ -47,10 +48,10 @@ public final class Peer implements Link {
                 links.loop.random(),
                 links.geography.self().id().code(),
                 node.id().code());
-        outbox = new Outbox(now);
+        outbox = new Outbox();
         paths = new Paths(links, node, reach, outbox, now);
         packets = new Packets(links, session);
-        dispatcher = new Dispatcher(links, reach, outbox, paths, packets, now);
+        dispatcher = new Dispatcher(links.pacer, reach, outbox, paths, packets, this::flushSoon, now);
         // Through the deferred flush, so that after a pause the waiting acknowledgements are read before any timeout.
         alarm = new Alarm(links.loop, this::flushSoon);
         usedAt = now - Nanos.AGES;
@@ -79,7 +80,7 @@ public final class Peer implements Link {
             paths.resume(now);
         }
         usedAt = now;
-        outbox.add(chunk, now);
+        outbox.add(chunk);
         flushSoon();
     }
 
@@ -89,19 +90,19 @@ public final class Peer implements Link {
         flushSoon();
     }
 
-    @Override
-    public void promoted(long bytes) {
-        outbox.burst.promoted(bytes, links.loop.nanos());
-        sortAgain();
-    }
 
-    @Override
+
+    /** Whether the way has lately been shown to have little room. */
     public boolean narrow() {
-        return paths.primary.path().congestion.narrow(links.loop.nanos());
+
+        return paths.primary.path().bottleneck.narrow(links.loop.nanos());
     }
 
     @Override
-    public long unreachableNanos() {
+ public void insist(long bytesPerWindow) { insistedBytes += bytesPerWindow; }
+
+ @Override
+ public long unreachableNanos() {
         long now = links.loop.nanos();
         return inUse(now) ? paths.unreachableNanos(now) : 0;
     }
@@ -116,14 +117,9 @@ public final class Peer implements Link {
         return paths.choice.randomLoss(links.loop.nanos());
     }
 
-    @Override
-    public long bulkQueueNanos() {
-        Path path = paths.primary.path();
-        // A packet takes its own time on the cable, and often follows one of its twin's.
-        return path.congestion.bulkQueueNanos() - 2 * path.delays.packetNanos();
-    }
 
-    @Override
+
+    /** Whether packets wait in a full queue on the way there or back. */
     public boolean jammed() {
         return paths.primary.path().jammed(links.loop.nanos());
     }
@@ -134,7 +130,8 @@ public final class Peer implements Link {
                 path.delays.measured(),
                 path.delays.measured() && !path.down(),
                 path.delays.recentRoundTripNanos(),
-                path.congestion.loss(),
+                path.feedback.loss(),
+ path.bottleneck.congestion.present(links.loop.nanos()),
                 path.unansweredNanos(links.loop.nanos()));
     }
 
@@ -151,9 +148,8 @@ public final class Peer implements Link {
                 id(), used, paths.choice.reason(now), sinceMillis, primary.changes(), Math.round(bytesPerSecond));
     }
 
-    public void refusedBy(NodeId relay) {
-        paths.refusedBy(relay.code(), links.loop.nanos());
-        flushSoon();
+    void refusedBy(int relay, boolean exhausted, long now) {
+        if (inUse(now) && paths.refusedBy(relay, exhausted, now)) flushSoon();
     }
 
     /** Returns false for a datagram that has been seen before, or is out of date. */
@@ -195,13 +191,15 @@ public final class Peer implements Link {
     /** Returns false once the link has been idle for long enough to forget it. */
     boolean tick(long now) {
         packets.tick();
+ dispatcher.insistedBytes = insistedBytes;
+ insistedBytes = 0;
         bytesPerSecond +=
                 (dispatcher.takeSentBytes() * ((double) Nanos.SECOND / Links.TICK_NANOS) - bytesPerSecond) / 8;
         if (inUse(now)) {
-            paths.tick(now);
-            paths.claim(bytesPerSecond, now);
+            paths.tick(bytesPerSecond, now);
+            
             if (paths.choice.lead(now) == null) outbox.sortAgain();
-            for (Path path : paths.all()) if (paths.dueForProbe(path, now)) packets.probe(path, now);
+            for (Path path : paths.all()) if (paths.dueForProbe(path, now)) packets.probe(path, path == paths.primary.path(), now);
             flushSoon();
         }
         return now - heardAt < FORGET_NANOS || inUse(now);
@@ -209,6 +207,7 @@ public final class Peer implements Link {
 
     void close() {
         closed = true;
+ dispatcher.hold();
         alarm.cancel();
     }
 
@@ -231,11 +230,12 @@ public final class Peer implements Link {
                 all.get(i).timeOut(now);
         boolean inUse = inUse(now);
         if (inUse) paths.review(now);
-        long wakeAt = session.paired() ? dispatcher.send(now) : now + Nanos.AGES;
+        dispatcher.hold();
+ long wakeAt = session.paired() ? dispatcher.send(now) : now + Nanos.AGES;
         for (int i = 0; i < all.size(); i++) {
             Path path = all.get(i);
             if (inUse && (paths.needsProof(path, now) || (!session.paired() && path.idle() && !path.down())))
-                packets.probe(path, now);
+                packets.probe(path, path == paths.primary.path(), now);
             if (!path.idle()) wakeAt = Nanos.earlier(wakeAt, path.timeoutAt(now));
         }
         wakeAt = Nanos.earlier(wakeAt, packets.acknowledgeDue(now));

@@ -3,6 +3,7 @@ package dev.braid.overlay.message;
 import dev.braid.overlay.Messenger.Channel;
 import dev.braid.overlay.Messenger.Priority;
 import dev.braid.overlay.link.Chunk;
+import dev.braid.overlay.link.Lane;
 import dev.braid.overlay.link.Link;
 import dev.braid.wire.WireWriter;
 import java.util.Objects;

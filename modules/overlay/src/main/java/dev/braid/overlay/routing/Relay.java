@@ -2,112 +2,141 @@ package dev.braid.overlay.routing;
 
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.ReplayWindow;
-import dev.braid.overlay.link.Geography;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.function.Consumer;
 
 /**
- * Decides which of other nodes' datagrams to pass on. The budget protects this node's own work. As it runs low, new
- * bulk flows are refused first, then those that were admitted or granted room ahead, and urgent packets last.
+ * Decides which of other nodes' datagrams to pass on. Its capacity is half of the CPU that this node has to spare. When
+ * senders want more, each is told its fair share of that. Bulk beyond the capacity is dropped first, and urgent packets last.
  */
 public final class Relay implements Links.Gate {
-    /** About 3,000 full datagrams, or a twentieth of a core. */
-    static final long BYTES_PER_SECOND = 4_000_000;
+    /** A core passes on about 60,000 full datagrams a second. */
+    private static final double CORE_BYTES_PER_SECOND = 80_000_000;
 
-    private static final int MAX_FLOWS = 1024;
-    private static final long ADMITTED_NANOS = 3 * Nanos.SECOND;
+    private static final double LEAST_BYTES_PER_SECOND = 400_000;
+    /** The rest of the capacity is kept for urgent packets. */
+    private static final double BULK_SHARE = 0.97;
+
+    private static final int MAX_SESSIONS = 1024;
     private static final long REFUSAL_GAP_NANOS = 200 * Nanos.MILLI;
 
-    private static final class Flow {
-        final ReplayWindow window = new ReplayWindow();
-        long admittedAt;
+    /** Tells a sender how many bytes a second it may send this way. */
+    interface Refusals {
+        /** @param exhausted whether some of its packets have been dropped already */
+        void send(int sender, long share, boolean exhausted);
+    }
+
+    /** What one node has offered in this tick and the two before it. */
+    private static final class Sender {
+        long bytes, lastBytes, earlierBytes;
         long refusedAt;
 
-        Flow(long now) {
-            admittedAt = refusedAt = now - Nanos.AGES;
+        long bytesPerSecond() {
+            return lastBytes + Math.max(bytes, earlierBytes);
         }
     }
 
     private final Loop loop;
-    private final Consumer<Header> refuse;
-    private final Long2ObjectLinkedOpenHashMap<Flow> flows = new Long2ObjectLinkedOpenHashMap<>();
-    private final Grants grants;
-    private final Metrics.Counter refusedClaims;
+    private final Refusals refusals;
+    private final Long2ObjectLinkedOpenHashMap<ReplayWindow> sessions = new Long2ObjectLinkedOpenHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<Sender> senders = new Int2ObjectLinkedOpenHashMap<>();
     private final Metrics.Counter relayed;
     private final Metrics.Counter refused;
-    private double budgetBytes = BYTES_PER_SECOND;
-    private double refillPerSecond = BYTES_PER_SECOND;
-    private long refilledAt;
-    private long bytesSinceTick;
-    private double usedPerSecond;
+    private final Metrics.Counter shares;
+    private final double limit;
+    private double capacity;
+    /** Holds up to a second of the capacity, since traffic comes in one burst a second. */
+    private double budgetBytes;
 
-    Relay(Platform platform, Geography geography, Consumer<Header> refuse) {
+    private long refilledAt;
+    private long offeredPerSecond;
+
+    Relay(Platform platform, long limitBytesPerSecond, Refusals refusals) {
         loop = platform.loop();
-        this.refuse = refuse;
-        grants = new Grants(geography);
-        refusedClaims = platform.metrics()
-                .counter("braid_overlay_refused_claims_total", "Flows for which this node had no room to stand by");
+        this.refusals = refusals;
+        limit = (double) limitBytesPerSecond;
+        budgetBytes = capacity = Math.min(limit, CORE_BYTES_PER_SECOND / 2);
         refilledAt = loop.nanos();
-        relayed = platform.metrics().counter("braid_overlay_relayed_bytes_total", "Bytes passed on for other nodes");
-        refused =
-                platform.metrics().counter("braid_overlay_refused_bytes_total", "Bytes that a full relay turned away");
+        Metrics metrics = platform.metrics();
+        relayed = metrics.counter("braid_overlay_relayed_bytes_total", "Bytes passed on for other nodes");
+        refused = metrics.counter("braid_overlay_refused_bytes_total", "Bytes that a full relay turned away");
+        shares = metrics.counter("braid_overlay_refused_claims_total", "Times that a full relay held a sender to a share");
+        metrics.gauge("braid_overlay_relay_capacity_bytes", "What this node can relay in a second", () -> capacity);
     }
 
     @Override
-    public boolean admits(Header header, int bytes, long claimedBytesPerSecond) {
+    public boolean admits(Header header, int bytes) {
         long now = loop.nanos();
-        Flow flow = flows.getAndMoveToLast(header.session());
-        if (flow == null) {
-            flow = new Flow(now);
-            flows.put(header.session(), flow);
-            if (flows.size() > MAX_FLOWS) flows.removeFirst();
+        ReplayWindow window = sessions.getAndMoveToLast(header.session());
+        if (window == null) {
+            window = new ReplayWindow();
+            sessions.put(header.session(), window);
+            if (sessions.size() > MAX_SESSIONS) sessions.removeFirst();
         }
-        if (!flow.window.admit(header.number())) return false;
-        budgetBytes = Math.min(BYTES_PER_SECOND, budgetBytes + refillPerSecond * (now - refilledAt) / Nanos.SECOND);
+        if (!window.admit(header.number())) return false;
+        Sender sender = senders.get(header.from());
+        if (sender == null) {
+            sender = new Sender();
+            sender.refusedAt = now - Nanos.AGES;
+            senders.put(header.from(), sender);
+        }
+        sender.bytes += bytes;
+        budgetBytes = Math.min(capacity, budgetBytes + capacity * (now - refilledAt) / Nanos.SECOND);
         refilledAt = now;
-        boolean bulk = header.kind() == Header.Kind.BULK;
-        if (claimedBytesPerSecond > 0 && !grants.grant(header, claimedBytesPerSecond, grantable(), now)) {
-            refusedClaims.add(1);
-            refuse(flow, header, now);
-        }
-        double reserve = !bulk ? 0 : now - flow.admittedAt < ADMITTED_NANOS || grants.covers(header) ? 0.1 : 0.5;
-        if (budgetBytes - bytes < reserve * BYTES_PER_SECOND) {
+        // Urgent packets may overdraw the budget, which holds bulk back until it is repaid.
+        if (budgetBytes < (header.kind() == Header.Kind.BULK ? bytes : -capacity)) {
             refused.add(bytes);
-            flow.admittedAt = now - Nanos.AGES;
-            refuse(flow, header, now);
+            if (now - sender.refusedAt > REFUSAL_GAP_NANOS) refuse(header.from(), sender, fairShare(), true, now);
             return false;
         }
-        if (bulk) flow.admittedAt = now;
         budgetBytes -= bytes;
-        bytesSinceTick += bytes;
         relayed.add(bytes);
         return true;
     }
 
-    private void refuse(Flow flow, Header header, long now) {
-        if (now - flow.refusedAt <= REFUSAL_GAP_NANOS) return;
-        flow.refusedAt = now;
-        refuse.accept(header);
-    }
-
-    /** The rest is for flows that come with no grant, and for what the first window sends twice. */
-    private long grantable() {
-        return (long) (refillPerSecond / 2);
-    }
-
     void tick() {
-        grants.expire(loop.nanos());
-        usedPerSecond += (bytesSinceTick * ((double) Nanos.SECOND / Links.TICK_NANOS) - usedPerSecond) / 4;
-        bytesSinceTick = 0;
-        refillPerSecond = BYTES_PER_SECOND * Math.clamp(2 * (1 - loop.load()), 0.1, 1);
+        senders.values().removeIf(sender -> sender.bytes + sender.lastBytes == 0);
+        offeredPerSecond = 0;
+        for (Sender sender : senders.values()) {
+            sender.earlierBytes = sender.lastBytes;
+            sender.lastBytes = sender.bytes;
+            sender.bytes = 0;
+            offeredPerSecond += sender.bytesPerSecond();
+        }
+        // The load includes the relaying itself.
+        double spare = CORE_BYTES_PER_SECOND * (1 - loop.load()) + Math.min(offeredPerSecond, capacity);
+        capacity = Math.min(limit, Math.max(LEAST_BYTES_PER_SECOND, spare / 2));
+        if (offeredPerSecond <= BULK_SHARE * capacity) return;
+        long share = fairShare();
+        for (var entry : senders.int2ObjectEntrySet())
+            if (entry.getValue().bytesPerSecond() > share * 9 / 10)
+                refuse(entry.getIntKey(), entry.getValue(), share, false, loop.nanos());
+    }
+
+    /** Max-min fairness: senders that want less than the share keep what they have, and the others divide the rest. */
+    private long fairShare() {
+        long[] demands = senders.values().stream().mapToLong(Sender::bytesPerSecond).sorted().toArray();
+        long left = (long) (BULK_SHARE * capacity);
+        int sharing = demands.length;
+        for (int i = 0; sharing > 1 && demands[i] < left / sharing; i++) {
+            left -= demands[i];
+            sharing--;
+        }
+        return left / sharing;
+    }
+
+    private void refuse(int code, Sender sender, long share, boolean exhausted, long now) {
+        if (exhausted) sender.refusedAt = now;
+        shares.add(1);
+        refusals.send(code, share, exhausted);
     }
 
     long spareBytesPerSecond() {
-        return (long) Math.max(0, Math.min(budgetBytes, refillPerSecond - usedPerSecond - grants.mostBytesPerSecond()));
+        return (long) Math.max(0, Math.min(budgetBytes + capacity / 2, capacity - offeredPerSecond));
     }
 }

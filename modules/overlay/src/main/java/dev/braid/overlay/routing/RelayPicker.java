@@ -34,6 +34,9 @@ public final class RelayPicker implements Detours {
 
     private record Heard(Node node, Report report, long roundTripNanos, long at) {}
 
+    /** What the relays with most room have reported. One that has not reported lately is taken to have half of it. */
+ private long mostSpare = 4_000_000;
+
     private final Loop loop;
     private final Geography geography;
     private final Map<String, List<Node>> nodesByRegion = new TreeMap<>();
@@ -62,16 +65,21 @@ public final class RelayPicker implements Detours {
         heard.removeIf(old -> old.node.equals(node));
         heard.add(new Heard(node, report, roundTripNanos, loop.nanos()));
         if (heard.size() > REPORTS_PER_REGION) heard.remove();
+ mostSpare = 1;
+ for (var region : reports.values()) for (Heard any : region) mostSpare = Math.max(mostSpare, any.report.spareBytesPerSecond());
     }
 
     /** Paths between two regions tend to fail together, so each nominee is in a region of its own. */
     @Override
     public List<Route> nominate(Node peer, List<Route> inUse, int total, Purpose purpose) {
         Set<String> regions = promisingRegions(peer);
-        for (Route route : inUse) for (Node relay : geography.relays(route)) regions.remove(geography.region(relay));
+        var used = new ArrayList<Node>();
+ for (Route route : inUse) used.addAll(geography.relays(route));
+ if (purpose != Purpose.OVERFLOW) for (Node relay : used) regions.remove(geography.region(relay));
         var weights = new LinkedHashMap<Node, Double>();
         if (inUse.size() < total) for (String region : regions) weigh(region, peer, purpose, weights);
-        var routes = new ArrayList<Route>();
+        used.forEach(weights::remove);
+ var routes = new ArrayList<Route>();
         while (inUse.size() + routes.size() < total && !weights.isEmpty()) {
             Node relay = draw(weights);
             routes.add(Route.via(relay.id().code()));
@@ -126,7 +134,7 @@ public final class RelayPicker implements Detours {
             if (node.site().equals(self.site()) != node.site().equals(peer.site()) && nodesByRegion.size() > 2)
                 continue;
             double nanos = stretch * (geography.guessNanos(self, node) + geography.guessNanos(node, peer));
-            if (!isEnd(node, peer)) weights.put(node, weight(Relay.BYTES_PER_SECOND / 2, nanos, purpose));
+            if (!isEnd(node, peer)) weights.put(node, weight(mostSpare / 2, nanos, purpose));
         }
         for (Heard heard : reports.getOrDefault(region, new ArrayDeque<>()))
             if (!heard.node.site().equals(peer.site()) && loop.nanos() - heard.at < EXPIRED_NANOS)
@@ -146,8 +154,9 @@ public final class RelayPicker implements Detours {
     private double weight(Heard heard, Node peer, double stretch, Purpose purpose) {
         long age = loop.nanos() - heard.at;
         long spare = heard.report.spareBytesPerSecond();
-        if (age > FRESH_NANOS) spare = Math.max(spare, Relay.BYTES_PER_SECOND / 2);
+        if (age > FRESH_NANOS) spare = Math.max(spare, mostSpare / 2);
         Report.Leg leg = heard.report.to(geography.region(peer));
+ if (leg != null && leg.congested() && age < FRESH_NANOS) spare /= 20;
         // A report gives the mean for a region, which says less than the two sites' places do.
         double onward = leg == null || (geography.located(heard.node) && geography.located(peer))
                 ? stretch * geography.guessNanos(heard.node, peer)
@@ -162,7 +171,7 @@ public final class RelayPicker implements Detours {
         return (spareBytesPerSecond + 1)
                 * switch (purpose) {
                     case SMALL_FRAMES -> StrictMath.exp(-millis / CLOSE_MILLIS);
-                    case BULK -> 1 / (millis * millis * millis);
+                    case BULK, OVERFLOW -> 1 / (millis * millis * millis);
                 };
     }
 

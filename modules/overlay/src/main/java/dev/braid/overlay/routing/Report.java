@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Report(long spareBytesPerSecond, List<Report.Leg> legs) {
     /** The direct paths from the node to a region. */
-    record Leg(int region, boolean up, int roundTripMillis, int lossPercent, int ageSeconds) {}
+    record Leg(int region, boolean up, boolean congested, int roundTripMillis, int lossPercent, int ageSeconds) {}
 
     static final int MAX_LEGS = 64;
     static final int MAX_VALUE = 16_000;
@@ -19,7 +19,7 @@ record Report(long spareBytesPerSecond, List<Report.Leg> legs) {
     static Report read(WireReader in) {
         return new Report(
                 in.bounded(Integer.MAX_VALUE),
-                in.list(r -> new Leg(r.i32(), r.bool(), r.bounded(MAX_VALUE), r.bounded(100), r.bounded(MAX_VALUE))));
+                in.list(r -> new Leg(r.i32(), r.bool(), r.bool(), r.bounded(MAX_VALUE), r.bounded(100), r.bounded(MAX_VALUE))));
     }
 
     WireWriter write(WireWriter out) {
@@ -27,7 +27,7 @@ record Report(long spareBytesPerSecond, List<Report.Leg> legs) {
                 .list(
                         legs,
                         (w, leg) -> w.i32(leg.region)
-                                .bool(leg.up)
+                                .bool(leg.up).bool(leg.congested)
                                 .varint(leg.roundTripMillis)
                                 .varint(leg.lossPercent)
                                 .varint(leg.ageSeconds));

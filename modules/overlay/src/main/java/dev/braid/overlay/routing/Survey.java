@@ -3,7 +3,6 @@ package dev.braid.overlay.routing;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.overlay.Routes;
-import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.link.Chunk;
 import dev.braid.overlay.link.Geography;
 import dev.braid.overlay.link.Link;
@@ -53,12 +52,12 @@ public final class Survey {
     private final long startedAt;
     private long ticks;
 
-    public Survey(Platform platform, Links links, Geography geography, RelayPicker picker) {
+    public Survey(Platform platform, Links links, Geography geography, RelayPicker picker, long relayBytesPerSecond) {
         loop = platform.loop();
         this.links = links;
         this.geography = geography;
         this.picker = picker;
-        relay = new Relay(platform, geography, this::refuse);
+        relay = new Relay(platform, relayBytesPerSecond, this::refuse);
         startedAt = loop.nanos();
         links.read(Chunk.Type.REPORT, this::readReport);
         links.read(Chunk.Type.REFUSAL, this::readRefusal);
@@ -121,7 +120,7 @@ public final class Survey {
         Finding last = findings.get(site.name());
         if (direct.measured()) findings.put(site.name(), new Finding(direct, now));
         else if (last != null) {
-            var down = new Peer.Direct(true, false, last.direct.roundTripNanos(), last.direct.loss(), Nanos.AGES);
+            var down = new Peer.Direct(true, false, last.direct.roundTripNanos(), last.direct.loss(), false, Nanos.AGES);
             findings.put(site.name(), new Finding(down, now));
         }
         // One silent node says little about its site, so the next visit goes to another.
@@ -155,8 +154,7 @@ public final class Survey {
         }
         return new Report.Leg(
                 region.hashCode(),
-                freshest.up(),
-                Math.clamp(roundTrips / paths.size() / Nanos.MILLI, 0, Report.MAX_VALUE),
+                freshest.up(), freshest.congested(), Math.clamp(roundTrips / paths.size() / Nanos.MILLI, 0, Report.MAX_VALUE),
                 (int) (100 * loss / paths.size()),
                 freshest.up() ? Math.clamp(freshest.unansweredNanos() / Nanos.SECOND, 0, Report.MAX_VALUE) : 0);
     }
@@ -171,17 +169,14 @@ public final class Survey {
         to.send(Note.fleeting(report().write(Note.begin(Chunk.Type.REPORT).bool(wantsAnswer)), loop));
     }
 
-    private void refuse(Header header) {
-        Peer origin = links.peer(header.from());
-        var full = new Report(0, List.of());
-        if (origin != null)
-            origin.send(Note.fleeting(full.write(Note.begin(Chunk.Type.REFUSAL).i32(header.to())), loop));
+    private void refuse(int sender, long share, boolean exhausted) {
+        Peer origin = links.peer(sender);
+        if (origin != null) origin.send(Note.fleeting(Note.begin(Chunk.Type.REFUSAL).varint(share).bool(exhausted), loop));
     }
 
     private void readRefusal(Link from, WireReader in) {
-        Peer destination = links.existing(in.i32());
-        heard(from, Report.read(in));
-        if (destination != null) destination.refusedBy(from.id());
+        heard(from, new Report(0, List.of()));
+        links.refusedBy(from.id(), in.bounded(Integer.MAX_VALUE), in.bool());
     }
 
     private void heard(Link from, Report report) {

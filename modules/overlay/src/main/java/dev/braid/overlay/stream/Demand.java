@@ -11,59 +11,41 @@ import dev.braid.wire.WireWriter;
  * nothing else.
  *
  * @param feed the subscriber's number for this subscription at this sender
- * @param need for the windows before {@code neededFrom}
  * @param strand which symbols are this sender's: even strands start at a block's front, odd ones at its back, and each
  *     has its own repair symbols
  */
-record Demand(
-        long feed,
-        long version,
-        StreamKey key,
-        long cursor,
-        long limit,
-        long neededFrom,
-        Need need,
-        Share share,
-        int strand) {
+record Demand(long feed, long version, StreamKey key, int strand, Terms terms) {
     static final int STRANDS = 4;
     /** However much the subscriber allows. */
     static final int MAX_WINDOWS_AHEAD = 256;
 
     static final int MAX_KEY_BYTES = 1024;
-    private static final Need[] NEEDS = Need.values();
     private static final Share[] SHARES = Share.values();
+
+    /**
+     * The part that changes.
+     *
+     * @param neededFrom earlier windows travel as catch-up
+     * @param hedged whether to send the rest of each frame too, as a spare, because another sender is late with it
+     */
+    record Terms(long cursor, long limit, long neededFrom, Share share, boolean hedged, boolean insists, boolean isProtected) {}
 
     static Demand read(WireReader in) {
         long feed = in.varint();
         long version = in.varint();
         var key = new StreamKey(in.text());
         long cursor = in.signedVarint();
-        long limit = cursor + in.bounded(MAX_WINDOWS_AHEAD);
-        long neededFrom = cursor + in.bounded(MAX_WINDOWS_AHEAD);
-        return new Demand(
-                feed,
-                version,
-                key,
-                cursor,
-                limit,
-                Math.min(neededFrom, limit),
-                in.oneOf(NEEDS),
-                in.oneOf(SHARES),
-                in.bounded(STRANDS - 1));
+        int allowed = in.bounded(MAX_WINDOWS_AHEAD);
+        long neededFrom = cursor + in.bounded(allowed);
+        Share share = in.oneOf(SHARES);
+        int flags = in.bounded(8 * STRANDS - 1);
+        var terms = new Terms(cursor, cursor + allowed, neededFrom, share, (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0);
+        return new Demand(feed, version, key, flags >> 3, terms);
     }
 
     Note toNote() {
-        WireWriter out =
-                Note.begin(Chunk.Type.SUBSCRIBE).varint(feed).varint(version).text(key.name());
-        out.signedVarint(cursor).varint(limit - cursor).varint(neededFrom - cursor);
-        return new Note(out.u8(need.ordinal()).u8(share.ordinal()).u8(strand));
-    }
-
-    boolean asksTheSameAs(Demand other) {
-        return cursor == other.cursor
-                && limit == other.limit
-                && neededFrom == other.neededFrom
-                && need == other.need
-                && share == other.share;
+        WireWriter out = Note.begin(Chunk.Type.SUBSCRIBE).varint(feed).varint(version).text(key.name());
+        out.signedVarint(terms.cursor).varint(terms.limit - terms.cursor).varint(terms.neededFrom - terms.cursor);
+        return new Note(out.u8(terms.share.ordinal()).varint(strand << 3 | (terms.isProtected ? 4 : 0) | (terms.insists ? 2 : 0) | (terms.hedged ? 1 : 0)));
     }
 }

@@ -29,7 +29,7 @@ final class Feed {
     private boolean hasShown;
     private long version;
     private long toldAt;
-    private @Nullable Demand told;
+    private Demand.@Nullable Terms told;
     private @Nullable Note note;
 
     Feed(Links links, long id, Race race, NodeId sender, int strand, long cursor, long now) {
@@ -86,28 +86,20 @@ final class Feed {
         return limit == told.limit() || told.limit() - cursor >= Math.max(2, (limit - cursor) / 2);
     }
 
-    boolean wasTold(long cursor, long neededFrom, Share share) {
-        return told != null && told.share() == share && Math.max(told.neededFrom(), cursor) == neededFrom;
+    /** Whether the last demand differs from these terms at most by its cursor and limit. */
+    boolean wasTold(Demand.Terms terms) {
+        return told != null && told.share() == terms.share() && told.hedged() == terms.hedged()
+                && told.isProtected() == terms.isProtected() && Math.max(told.neededFrom(), terms.cursor()) == terms.neededFrom();
     }
 
     /** Sends the demand if it is news, or if the last was sent longer ago than {@code repeatNanos}. */
-    void tell(
-            StreamKey key,
-            long cursor,
-            long limit,
-            long neededFrom,
-            Need need,
-            Share share,
-            long repeatNanos,
-            long now) {
-        var demand = new Demand(id, version + 1, key, cursor, limit, neededFrom, need, share, strand);
+    void tell(StreamKey key, Demand.Terms terms, long repeatNanos, long now) {
         Link link = links.to(sender);
-        if (link == null || (told != null && told.asksTheSameAs(demand) && now - toldAt < repeatNanos)) return;
-        gone.headSet(cursor).clear();
-        version++;
-        told = demand;
+        if (link == null || (terms.equals(told) && now - toldAt < repeatNanos)) return;
+        gone.headSet(terms.cursor()).clear();
+        told = terms;
         toldAt = now;
-        replaceNote(link, demand.toNote());
+        replaceNote(link, new Demand(id, ++version, key, strand, terms).toNote());
     }
 
     void senderRestarted() {

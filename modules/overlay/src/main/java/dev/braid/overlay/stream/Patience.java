@@ -22,8 +22,9 @@ final class Patience {
         this.alarm = alarm;
     }
 
-    Share share(Feed feed, long cursor) {
-        return cursor < wholeBefore ? Share.WHOLE : lineup.share(feed, cursor);
+    /** Whether every sender should send all of this window's frame. */
+    boolean hedges(long cursor) {
+        return cursor < wholeBefore;
     }
 
     /**

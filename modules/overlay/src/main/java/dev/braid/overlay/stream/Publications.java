@@ -11,7 +11,6 @@ import dev.braid.overlay.link.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
-import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +23,7 @@ public final class Publications {
     /** Subscribers repeat their demand every two seconds at most. */
     private static final long LEASE_NANOS = 6 * Nanos.SECOND;
 
-    private static final long RATIONS_AT_MILLIS = 50;
+
     private static final long REOPEN_NANOS = 200 * Nanos.MILLI;
 
     private final Loop loop;
@@ -37,7 +36,7 @@ public final class Publications {
     private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
     private final Alarm reopen;
-    private final Alarm rations;
+
     private Publisher publisher = (_, _) -> null;
 
     public Publications(Platform platform, Links links, Geography geography) {
@@ -46,7 +45,7 @@ public final class Publications {
         this.geography = geography;
         metrics = platform.metrics();
         reopen = new Alarm(loop, this::openAll);
-        rations = new Alarm(loop, this::issueRations);
+
         links.read(Chunk.Type.SUBSCRIBE, (from, in) -> subscribe(from, Demand.read(in)));
         links.read(Chunk.Type.UNSUBSCRIBE, (from, in) -> remove(index(from.id(), in.varint())));
         links.onRestart(node -> removeIf(subscriber -> subscriber.node.equals(node)));
@@ -61,7 +60,7 @@ public final class Publications {
     public void tick() {
         long now = loop.nanos();
         removeIf(subscriber -> now - subscriber.heardAt() > LEASE_NANOS);
-    }
+ for (Subscriber subscriber : subscribers.values()) subscriber.insist(); }
 
     private void subscribe(Link from, Demand demand) {
         long index = index(from.id(), demand.feed());
@@ -78,24 +77,12 @@ public final class Publications {
             open(publication);
         }
         subscriber.publication.changed(subscriber);
-        if (demand.need() != Need.LEFTOVERS) awaitRations();
+
     }
 
-    /** Rations leave just after the first small frames, and are then paced with the live bulk. */
-    private void awaitRations() {
-        // A timer may ring a little early by the wall clock, which must not make two rounds of one.
-        long wall = loop.wallMillis();
-        long due = Windows.endMillis(Windows.of(wall - RATIONS_AT_MILLIS / 2)) + RATIONS_AT_MILLIS;
-        rations.noLaterThan(loop.nanos() + (due - wall) * Nanos.MILLI);
-    }
 
-    private void issueRations() {
-        for (Subscriber subscriber : subscribers.values()) {
-            if (subscriber.demand().need() == Need.LEFTOVERS) continue;
-            subscriber.issueRation();
-            awaitRations();
-        }
-    }
+
+
 
     private void meterRegionOf(NodeId node) {
         String region = regionOf(node);

@@ -61,6 +61,7 @@ final class Race implements FrameStreams.Subscription {
     private long waitingSince;
     private long symbolAt;
     private boolean insists;
+ private boolean isProtected;
     private boolean small;
     private boolean roundDue;
     private boolean settleDue;
@@ -101,9 +102,12 @@ final class Race implements FrameStreams.Subscription {
     }
 
     @Override
-    public void insist(boolean insists) {
-        if (insists != this.insists) settleSoon();
-        this.insists = insists;
+ public void insist(boolean insists) { if (insists != this.insists) settleSoon(); this.insists = insists; }
+
+ @Override
+ public void protect(boolean isProtected) {
+        if (isProtected != this.isProtected) settleSoon();
+        this.isProtected = isProtected;
     }
 
     @Override
@@ -198,27 +202,19 @@ final class Race implements FrameStreams.Subscription {
         long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
         long needed = Math.clamp(needed(now), cursor, end);
         for (Feed feed : lineup.feeds()) {
-            Share share = patience.share(feed, cursor);
+            Share share = lineup.share(feed, cursor);
+            // A near sender that is alive but behind may be waiting for the very link that the far one's copy would load.
+            boolean standsIn = !small && share != Share.NONE && lineup.hasLiveNearer(feed, cursor, now);
+            boolean hedged = standsIn || (share != Share.WHOLE && patience.hedges(cursor));
+            var terms = new Demand.Terms(cursor, end, needed, standsIn ? Share.NONE : share, hedged, insists, isProtected);
             boolean doubt = stuck || !feed.keepsUp(cursor);
-            boolean routine =
-                    small && !doubt && !insists && feed.canWait(cursor, end) && feed.wasTold(cursor, needed, share);
+            boolean routine = small && !doubt && !insists && feed.canWait(cursor, end) && feed.wasTold(terms);
             // Asking again is also what uncovers a sender's restart.
             long repeatNanos = doubt && !subscriptions.jammed() ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
-            if (!roundDue && routine) continue;
-            if (needed == cursor && !small && share != Share.NONE && lineup.hasLiveNearer(feed, cursor, now))
-                feed.tell(key, cursor, end, end, Need.HEDGES, share, repeatNanos, now);
-            else
-                feed.tell(
-                        key,
-                        cursor,
-                        end,
-                        needed,
-                        insists && needed == end ? Need.INSISTS : Need.LEFTOVERS,
-                        share,
-                        repeatNanos,
-                        now);
+            if (roundDue || !routine) feed.tell(key, terms, repeatNanos, now);
         }
-        roundDue = false;
+        
+ roundDue = false;
     }
 
     /** After a pause the twin is probably ahead, and the subscription's owner needs a moment to find that out. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscriber {
     final NodeId node;
     final Publication publication;
-    final Ration ration = new Ration();
+
     private final Links links;
     /** The windows that have been answered, with their transfer unless the answer was that they are gone. */
     private final TreeMap<Long, Optional<Transfer>> answered = new TreeMap<>();
@@ -22,6 +22,9 @@ final class Subscriber {
     private Demand demand;
     private long firstWanted;
     private long heardAt;
+ /** The mean of the last few. */
+ private long frameBytes;
+
     private boolean closed;
 
     Subscriber(Links links, NodeId node, Publication publication, Demand demand, long now) {
@@ -29,7 +32,7 @@ final class Subscriber {
         this.node = node;
         this.publication = publication;
         this.demand = demand;
-        firstWanted = demand.cursor();
+        firstWanted = demand.terms().cursor();
         heardAt = now;
     }
 
@@ -46,55 +49,45 @@ final class Subscriber {
     }
 
     boolean wants(long window) {
-        return window >= firstWanted && window < demand.limit();
+        return window >= firstWanted && window < demand.terms().limit();
     }
 
-    void update(Demand next, Link link, long now) {
-        if (next.version() <= demand.version()) return;
-        Demand last = demand;
-        demand = next;
+    void update(Demand newer, Link link, long now) {
+        if (newer.version() <= demand.version()) return;
+        Demand.Terms last = demand.terms(), next = newer.terms();
+        demand = newer;
         heardAt = now;
-        boolean rationChanged = ration.review(next.need(), link);
         // A sender that lost the race still owes its digest, which checks it and shows that it keeps up.
         long passed = next.cursor() - 1;
         firstWanted = passed >= firstWanted && passed < last.limit() ? passed : next.cursor();
         for (var transfer : answered.headMap(next.cursor()).values()) transfer.ifPresent(Transfer::cancel);
         answered.headMap(firstWanted).clear();
-        if (next.share() != last.share())
-            for (var transfer : answered.values())
-                if (transfer.isPresent()) transfer.get().send(link);
+        boolean shareChanged = next.share() != last.share() || next.hedged() != last.hedged();
+        if (shareChanged) for (var transfer : answered.values()) if (transfer.isPresent()) transfer.get().send(link);
         boolean anyCatchUp = next.neededFrom() > next.cursor() || last.neededFrom() > next.cursor();
-        if (rationChanged || next.share() != last.share() || (anyCatchUp && next.neededFrom() != last.neededFrom()))
-            link.sortAgain();
+        if (shareChanged || (anyCatchUp && next.neededFrom() != last.neededFrom())) link.sortAgain();
     }
 
-    /** Whether it may be waiting for the window, though the cable may not let it have that at once. */
+    /** Whether it waits for the window as live traffic. */
     boolean awaits(long window) {
-        return window >= demand.neededFrom() || demand.need() != Need.LEFTOVERS;
+        return window >= demand.terms().neededFrom();
     }
 
-    boolean getsLive(Frame frame) {
-        if (frame.small() && demand.need() == Need.HEDGES) return true;
-        if (!frame.small() && demand.share() == Share.NONE) return false;
-        return frame.window() >= demand.neededFrom() || ration.unlimited();
-    }
 
-    void issueRation() {
-        Link link = links.to(node);
-        if (link == null) return;
-        if (ration.review(demand.need(), link)) link.sortAgain();
-        if (demand.need() == Need.INSISTS && !ration.unlimited())
-            ration.issue(
-                    answered.tailMap(demand.cursor()).values().stream()
-                            .flatMap(Optional::stream)
-                            .toList(),
-                    link);
-    }
 
-    void offer(Frame frame) {
+
+
+    void insist() {
+   Link link = demand.terms().insists() ? links.to(node) : null;
+   if (link != null) link.insist(demand.terms().share() == Share.WHOLE || frameBytes <= Chunk.SMALL_BYTES ? frameBytes : frameBytes / 2);
+ }
+
+ void offer(Frame frame) {
         Link link = linkToAnswer(frame.window());
         if (link == null) return;
-        var transfer = new Transfer(this, frame);
+        long bytes = frame.bytes().length + (long) Transfer.SYMBOL_HEADER_BYTES * frame.layout().symbols();
+ frameBytes = frameBytes == 0 ? bytes : (7 * frameBytes + bytes) / 8;
+ var transfer = new Transfer(this, frame);
         answered.put(frame.window(), Optional.of(transfer));
         transfer.send(link);
     }

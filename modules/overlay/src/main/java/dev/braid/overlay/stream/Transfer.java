@@ -3,26 +3,26 @@ package dev.braid.overlay.stream;
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.coding.ReedSolomon;
 import dev.braid.overlay.link.Chunk;
+import dev.braid.overlay.link.Lane;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Nanos;
 import dev.braid.overlay.link.Note;
 import dev.braid.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * One sender's part of one frame for one subscriber. The sender sees to it that as many distinct symbols arrive as its
  * share has sources, so the subscriber never has to say which ones it lacks.
  */
 final class Transfer {
-    private static final int SYMBOL_HEADER_BYTES = Chunk.MAX_BYTES - Layout.MAX_SYMBOL_BYTES;
+    static final int SYMBOL_HEADER_BYTES = Chunk.MAX_BYTES - Layout.MAX_SYMBOL_BYTES;
     private static final double NEGLIGIBLE_LOSS = 0.002;
 
     private final Subscriber subscriber;
     private final Frame frame;
     private final Block[] blocks;
-    private final List<Symbol> symbols = new ArrayList<>();
-    private boolean announced;
+
+    private final boolean isProtected;
+ private boolean announced;
     private boolean cancelled;
 
     private static final class Block {
@@ -35,6 +35,7 @@ final class Transfer {
     Transfer(Subscriber subscriber, Frame frame) {
         this.subscriber = subscriber;
         this.frame = frame;
+ isProtected = subscriber.demand().terms().isProtected();
         blocks = new Block[frame.layout().blocks()];
         for (int i = 0; i < blocks.length; i++) blocks[i] = new Block();
     }
@@ -42,7 +43,9 @@ final class Transfer {
     /** Queues whatever the subscriber's present demand adds to what was queued before. */
     void send(Link link) {
         Demand demand = subscriber.demand();
-        Share share = frame.window() < demand.cursor() ? Share.NONE : frame.small() ? Share.WHOLE : demand.share();
+        Demand.Terms terms = demand.terms();
+ Share share = frame.small() || terms.hedged() ? Share.WHOLE : terms.share();
+ if (frame.window() < terms.cursor()) share = Share.NONE;
         // Symbols may wait in a queue, and the subscriber needs to know early that this sender has the frame.
         if (!announced && (share == Share.NONE || !frame.small()))
             subscriber.tell(link, heading(Note.begin(Chunk.Type.DIGEST)));
@@ -55,14 +58,13 @@ final class Transfer {
         Block block = blocks[blockIndex];
         int sources = frame.layout().sources(blockIndex);
         boolean fromFront = strand % 2 == 0;
-        int count = share == Share.WHOLE ? sources : fromFront ? (sources + 1) / 2 : sources / 2;
+        int count = share.sources(sources, fromFront);
         int added = 0;
         for (int i = 0; i < count; i++) {
             int index = fromFront ? i : sources - 1 - i;
             if ((block.sentSources >>> index & 1) != 0) continue;
             block.sentSources |= 1L << index;
-            symbols.add(new Symbol(blockIndex, index));
-            link.send(symbols.getLast());
+            link.send(new Symbol(blockIndex, index));
             added++;
         }
         if (added == 0 || frame.small() || !needed()) return;
@@ -84,29 +86,20 @@ final class Transfer {
         return (int) Math.ceil(expected + deviations * Math.sqrt(expected));
     }
 
-    /** The size of this sender's present share, without repair symbols. */
-    long bytes() {
-        long whole = (long) frame.layout().symbols() * symbolBytes();
-        return frame.small() || subscriber.demand().share() == Share.WHOLE ? whole : whole / 2;
-    }
+
 
     private int symbolBytes() {
         return SYMBOL_HEADER_BYTES + frame.layout().symbolBytes();
     }
 
-    /** Makes waiting symbols live until they come to so many bytes, and returns what they came to. */
-    long promote(long bytes) {
-        long promoted = 0;
-        for (Symbol symbol : symbols) if (promoted < bytes && symbol.promote()) promoted += symbol.size();
-        return promoted;
-    }
+
 
     void cancel() {
         cancelled = true;
     }
 
     private boolean needed() {
-        return subscriber.getsLive(frame);
+        return subscriber.awaits(frame.window());
     }
 
     private WireWriter heading(WireWriter out) {
@@ -118,18 +111,14 @@ final class Transfer {
     private final class Symbol extends Chunk {
         private final int block;
         private final int index;
-        private boolean promoted;
+
 
         Symbol(int block, int index) {
             this.block = block;
             this.index = index;
         }
 
-        boolean promote() {
-            if (!waiting() || lane() != Lane.CATCH_UP) return false;
-            promoted = true;
-            return true;
-        }
+
 
         @Override
         protected int size() {
@@ -143,29 +132,46 @@ final class Transfer {
                     .varint(block)
                     .u8(index);
             frame.writeSymbol(out, block, index);
-            if (lane() == Lane.CATCH_UP) subscriber.ration.sentAsCatchUp(size());
+
         }
 
         @Override
         protected Lane lane() {
-            return !needed() && !promoted ? Lane.CATCH_UP : frame.small() ? Lane.URGENT : Lane.BULK;
-        }
+            if (!needed()) return Lane.CATCH_UP;
+ return frame.small() ? Lane.URGENT : inShare() ? Lane.BULK : Lane.SPARE;
+ }
 
-        /** The oldest window first, and within it the smaller frame. */
+ private boolean inShare() {
+    Share share = subscriber.demand().terms().share();
+    int sources = frame.layout().sources(block);
+    if (index >= sources) return share != Share.NONE;
+    boolean fromFront = subscriber.demand().strand() % 2 == 0;
+    return (fromFront ? index : sources - 1 - index) < share.sources(sources, fromFront);
+ }
+
+
+
+ @Override
+ protected boolean isProtected() {
+    return isProtected;
+ }
+
+        /** Protected queries first, then the oldest window, and within it the smaller frame. */
         @Override
         protected long rank() {
-            return frame.window() * 32 + 32 - Integer.numberOfLeadingZeros(frame.bytes().length);
+            return (isProtected ? Long.MIN_VALUE / 2 : 0) + frame.window() * 32 + 32 - Integer.numberOfLeadingZeros(frame.bytes().length);
         }
 
         @Override
         protected long window() {
-            return promoted ? Long.MAX_VALUE : frame.window();
+            return frame.window();
         }
 
         /** Of two far senders, one copy on a detour is enough. */
         @Override
         protected Guard guard() {
-            return switch (subscriber.demand().share()) {
+            Demand.Terms terms = subscriber.demand().terms();
+ return switch (terms.hedged() ? Share.WHOLE : terms.share()) {
                 case NONE -> Guard.NONE;
                 case HALF -> subscriber.demand().strand() % 2 == 0 ? Guard.CUTS : Guard.LOSS;
                 case WHOLE -> Guard.CUTS;
