@@ -36,7 +36,9 @@ final class ClusterFileReader {
                         "tls",
                         "sql",
                         "retention",
-                        "retention_size", "relay_mbit", "alertmanager",
+                        "retention_size",
+                        "relay_mbit",
+                        "alertmanager",
                         "sites");
         Topology topology = topology(root.get("sites"));
         Setting tls = root.find("tls");
@@ -44,7 +46,7 @@ final class ClusterFileReader {
             throw tls.mistake("plaintext_http is set too; keep one of them");
         Path secretFile = existing(root.get("secret_file"), "make it with `braid keygen`");
         Setting relay = root.find("relay_mbit");
- var scripts = new ArrayList<ClusterFile.Script>();
+        var scripts = new ArrayList<ClusterFile.Script>();
         for (Setting script : root.items("sql"))
             scripts.add(new ClusterFile.Script(
                     script.text(), Setting.textOf(existing(script, "paths are relative to the cluster file"))));
@@ -54,7 +56,7 @@ final class ClusterFileReader {
                 List.copyOf(scripts),
                 keepWindows(root.find("retention")),
                 retentionBytes(root.find("retention_size")),
- relay == null ? Long.MAX_VALUE : (long) (relay.number(1, 100_000) * 125_000),
+                relay == null ? Long.MAX_VALUE : (long) (relay.number(1, 100_000) * 125_000),
                 root.flag("plaintext_http"),
                 tls == null ? null : tls(tls),
                 Collections.unmodifiableMap(binds),

@@ -40,13 +40,13 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
      * @param relayBytesPerSecond the most that this node passes on for others
      */
     public Overlay(Platform platform, NodeId self, Topology topology, List<byte[]> secrets, long relayBytesPerSecond) {
- loop = platform.loop();
+        loop = platform.loop();
         geography = new Geography(self, topology);
         keyring = new Keyring(secrets);
         picker = new RelayPicker(loop, geography);
         links = new Links(platform, geography, keyring, picker);
         survey = new Survey(platform, links, geography, picker, relayBytesPerSecond);
- messages = new Messages(platform, links, geography);
+        messages = new Messages(platform, links, geography);
         publications = new Publications(platform, links, geography);
         subscriptions = new Subscriptions(platform, links);
         links.listen(survey.relay());

@@ -88,8 +88,8 @@ class CatchUpTest {
         laggard.end = Long.MAX_VALUE;
         globe.on(laggard.node, _ -> {
             laggard.subscription.neededFrom(Long.MAX_VALUE);
- laggard.subscription.insist(true);
-            
+            laggard.subscription.insist(true);
+
             laggard.subscription.allowBefore(laggard.next + laggard.ahead);
         });
         from = job.traffic.window();

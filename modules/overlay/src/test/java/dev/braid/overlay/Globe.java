@@ -65,13 +65,17 @@ final class Globe {
         for (Node node : topology.nodes())
             world.add(node.id().name(), node.peer(), platform -> boot(node.id(), platform));
         delays(10, 150);
- world.machines().forEach(Machine::start);
+        world.machines().forEach(Machine::start);
         run(0.001);
     }
 
     private void boot(NodeId id, Platform real) {
         var overlay = new Overlay(
-                new Platform(real.loop(), real.network(), real.disk(), new Counting()), id, topology, List.of(SECRET), RELAY_BYTES_PER_SECOND);
+                new Platform(real.loop(), real.network(), real.disk(), new Counting()),
+                id,
+                topology,
+                List.of(SECRET),
+                RELAY_BYTES_PER_SECOND);
         overlays.put(id.name(), overlay);
         programs.getOrDefault(id.name(), List.of()).forEach(program -> program.accept(overlay));
     }

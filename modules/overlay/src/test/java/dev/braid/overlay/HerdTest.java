@@ -35,7 +35,7 @@ class HerdTest {
     @Test
     void flowsWithSmallFramesDoNotCrowdTheQuickestRelays() {
         cutUnderAHerd(true);
-        
+
         assertThat(globe.count("refused_bytes")).isZero();
     }
 

@@ -21,7 +21,11 @@ class NarrowCableTest {
 
     @Test
     void andThatIsNoLuckOfTheSeed() {
-        assertThat(LongStream.rangeClosed(2, 16).map(this::riseOfTheWorstDelay).boxed().toList()).allMatch(rise -> rise <= 25);
+        assertThat(LongStream.rangeClosed(2, 16)
+                        .map(this::riseOfTheWorstDelay)
+                        .boxed()
+                        .toList())
+                .allMatch(rise -> rise <= 25);
     }
 
     private long riseOfTheWorstDelay(long seed) {

@@ -17,13 +17,13 @@ final class BurstRate implements RateController {
     private static final long HEAD_START_NANOS = 200 * Nanos.MILLI;
     private static final long LEAST_TARGET_NANOS = 20 * Nanos.MILLI;
     private static final long SHORT_QUEUE_NANOS = 90 * Nanos.MILLI;
- private static final long OUTDATED_NANOS = 3 * Nanos.SECOND;
+    private static final long OUTDATED_NANOS = 3 * Nanos.SECOND;
     private static final long DEMAND_STEP_BYTES = 16_000;
     private static final double LEAST_BYTES_PER_SECOND = 2_000;
 
     private final Congestion congestion;
- private final LongUnaryOperator headStartLimit;
- private final boolean detour;
+    private final LongUnaryOperator headStartLimit;
+    private final boolean detour;
     /** On a narrow link, one packet of each node at the same moment would fill the queue. */
     private final double phase;
 
@@ -31,47 +31,56 @@ final class BurstRate implements RateController {
     private long window = Long.MIN_VALUE;
     private long burstAt;
     private long opensAt;
- private long sentAt;
+    private long sentAt;
     /** The spread that this burst began with, and the one before it. */
     private long spreadNanos, lastSpreadNanos;
     /** The longest spread that feedback has called for since this burst began, or -1. */
     private long neededNanos = -1;
 
     private long tailNanos = -1, leastNanos = -1;
- private long lastDemandBytes;
+    private long lastDemandBytes;
     private long deliveredBytes;
     private long droppedBytes;
 
-
- private int calmBursts;
+    private int calmBursts;
     private boolean sawQueue;
- private long recentQueueNanos;
- private boolean limited;
- private boolean fillsSecond;
- /** Whether packets were last dropped with no long queue before. */
- private boolean shortQueue;
+    private long recentQueueNanos;
+    private boolean limited;
+    private boolean fillsSecond;
+    /** Whether packets were last dropped with no long queue before. */
+    private boolean shortQueue;
 
-
-    BurstRate(long initialNanos, boolean detour, Congestion congestion, LongUnaryOperator headStartLimit, RandomGenerator random, long now) {
+    BurstRate(
+            long initialNanos,
+            boolean detour,
+            Congestion congestion,
+            LongUnaryOperator headStartLimit,
+            RandomGenerator random,
+            long now) {
         this.congestion = congestion;
- this.headStartLimit = headStartLimit;
- this.detour = detour;
+        this.headStartLimit = headStartLimit;
+        this.detour = detour;
         phase = random.nextDouble();
         spreadNanos = initialNanos;
         demand = new RecentPeak(Nanos.SECOND, now);
         burstAt = opensAt = sentAt = now - Nanos.AGES;
     }
 
-    
     /** Catch-up makes bursts last until the next small frames, so they must leave no long queue behind. */
- void fillsSecond(boolean fills) { fillsSecond = fills; }
+    void fillsSecond(boolean fills) {
+        fillsSecond = fills;
+    }
 
- long recentQueueNanos() { return recentQueueNanos; }
+    long recentQueueNanos() {
+        return recentQueueNanos;
+    }
 
- boolean metQueue() { return sawQueue; }
+    boolean metQueue() {
+        return sawQueue;
+    }
 
-/** How long the link needs for a second's traffic, as far as is known. */
- long spreadNanos() {
+    /** How long the link needs for a second's traffic, as far as is known. */
+    long spreadNanos() {
         return Math.max(spreadNanos, neededNanos);
     }
 
@@ -81,20 +90,24 @@ final class BurstRate implements RateController {
         boolean newWindow = newestWindow > window;
         window = Math.max(window, newestWindow);
 
- if (now - burstAt > (newWindow ? 300 : 1300) * Nanos.MILLI) {
+        if (now - burstAt > (newWindow ? 300 : 1300) * Nanos.MILLI) {
             beginBurst(now);
-            if (newWindow && (sawQueue || detour) && (now - sentAt > 100 * Nanos.MILLI || congestion.present(now))) opensAt = now + headStartNanos(now);
+            if (newWindow && (sawQueue || detour) && (now - sentAt > 100 * Nanos.MILLI || congestion.present(now)))
+                opensAt = now + headStartNanos(now);
         }
-        
- return opensAt;
+
+        return opensAt;
     }
 
     /** Small frames are ready at about the same moment as the bulk, at other nodes too, and go first. */
     private long headStartNanos(long now) {
         long packetGap = (long) (Chunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond()));
         if (fillsSecond) return Math.min(spreadNanos, HEAD_START_NANOS / 8);
- long spare = congestion.present(now) ? HEAD_START_NANOS * 3 / 4 : Math.clamp(FULL_NANOS - spreadNanos, HEAD_START_NANOS / 4, HEAD_START_NANOS);
- return Math.min(Math.min(4 * spreadNanos, headStartLimit.applyAsLong(now)), spare) + (long) (phase * Math.min(packetGap, spreadNanos / 5));
+        long spare = congestion.present(now)
+                ? HEAD_START_NANOS * 3 / 4
+                : Math.clamp(FULL_NANOS - spreadNanos, HEAD_START_NANOS / 4, HEAD_START_NANOS);
+        return Math.min(Math.min(4 * spreadNanos, headStartLimit.applyAsLong(now)), spare)
+                + (long) (phase * Math.min(packetGap, spreadNanos / 5));
     }
 
     private void beginBurst(long now) {
@@ -102,22 +115,27 @@ final class BurstRate implements RateController {
         calmBursts = neededNanos >= 0 && neededNanos < spreadNanos - targetNanos(spreadNanos) / 2 ? calmBursts + 1 : 0;
         // The longer no queue shows, the likelier it is that the bottleneck has gone.
         if (neededNanos >= 0) spreadNanos = Math.max(0, neededNanos - calmBursts / 2 * LEAST_TARGET_NANOS);
- // Loss that never came with a queue was probably no overflow.
- if (!detour && !sawQueue && calmBursts > 0 && !congestion.lately(now)) spreadNanos /= 2;
-        if (congestion.state(now) == Congestion.State.OVERFLOWING && lastSpreadNanos < FULL_NANOS / 2 && deliveredBytes == 0) spreadNanos = Math.max(spreadNanos, FULL_NANOS);
- if (now - burstAt > OUTDATED_NANOS) {
+        // Loss that never came with a queue was probably no overflow.
+        if (!detour && !sawQueue && calmBursts > 0 && !congestion.lately(now)) spreadNanos /= 2;
+        if (congestion.state(now) == Congestion.State.OVERFLOWING
+                && lastSpreadNanos < FULL_NANOS / 2
+                && deliveredBytes == 0) spreadNanos = Math.max(spreadNanos, FULL_NANOS);
+        if (now - burstAt > OUTDATED_NANOS) {
             spreadNanos = congestion.present(now) ? FULL_NANOS : Math.min(spreadNanos, FULL_NANOS);
         }
         // While a backlog drains, the rate that the link has shown stays.
-        limited = spreadNanos > FULL_NANOS * 3 / 4 || (sawQueue && spreadNanos > FULL_NANOS / 4 && congestion.lately(now));
- long demanded = demandBytes();
+        limited = spreadNanos > FULL_NANOS * 3 / 4
+                || (sawQueue && spreadNanos > FULL_NANOS / 4 && congestion.lately(now));
+        long demanded = demandBytes();
         if (spreadNanos > FULL_NANOS && demanded < lastDemandBytes)
             spreadNanos = Math.max(FULL_NANOS, (long) ((double) spreadNanos * demanded / lastDemandBytes));
-        if (limited && demanded > lastDemandBytes * 5 / 4 && lastDemandBytes > 0) spreadNanos = Math.max(spreadNanos, Math.min(FULL_NANOS, spreadNanos * demanded / lastDemandBytes));
- lastDemandBytes = demanded;
+        if (limited && demanded > lastDemandBytes * 5 / 4 && lastDemandBytes > 0)
+            spreadNanos = Math.max(spreadNanos, Math.min(FULL_NANOS, spreadNanos * demanded / lastDemandBytes));
+        lastDemandBytes = demanded;
         sawQueue = spreadNanos > 0 && (sawQueue || congestion.present(now));
 
-neededNanos = tailNanos = leastNanos = -1; deliveredBytes = droppedBytes = 0;
+        neededNanos = tailNanos = leastNanos = -1;
+        deliveredBytes = droppedBytes = 0;
         burstAt = now;
     }
 
@@ -125,7 +143,8 @@ neededNanos = tailNanos = leastNanos = -1; deliveredBytes = droppedBytes = 0;
     private double bytesPerSecond() {
         double perSecond = (double) Nanos.SECOND / Math.max(1, spreadNanos());
         long usualBytes = lastDemandBytes * 5 / 4;
-        if (!limited || demand.value() <= usualBytes) return Math.max(LEAST_BYTES_PER_SECOND, demand.value() * perSecond);
+        if (!limited || demand.value() <= usualBytes)
+            return Math.max(LEAST_BYTES_PER_SECOND, demand.value() * perSecond);
         double stretched = (double) demandBytes() * Nanos.SECOND / Math.max(FULL_NANOS, spreadNanos());
         return Math.max(usualBytes * perSecond, stretched);
     }
@@ -134,11 +153,9 @@ neededNanos = tailNanos = leastNanos = -1; deliveredBytes = droppedBytes = 0;
         return limited ? Math.min(demand.value(), lastDemandBytes * 5 / 4 + DEMAND_STEP_BYTES) : demand.value();
     }
 
-
-
     @Override
     public double sent(Packet packet) {
- sentAt = packet.sentAt;
+        sentAt = packet.sentAt;
         return bytesPerSecond();
     }
 
@@ -146,36 +163,39 @@ neededNanos = tailNanos = leastNanos = -1; deliveredBytes = droppedBytes = 0;
     public void delivered(Packet packet, long queueNanos, long hiddenNanos, long now) {
 
         deliveredBytes += packet.bytes;
- recentQueueNanos = queueNanos + Math.min(hiddenNanos, LEAST_TARGET_NANOS);
+        recentQueueNanos = queueNanos + Math.min(hiddenNanos, LEAST_TARGET_NANOS);
         sawQueue |= queueNanos > LEAST_TARGET_NANOS;
- shortQueue &= queueNanos < SHORT_QUEUE_NANOS && !congestion.lately(now);
+        shortQueue &= queueNanos < SHORT_QUEUE_NANOS && !congestion.lately(now);
         long spread = spreadOf(packet);
         double stretch = Math.max(1, (double) spread / Nanos.SECOND);
         long needed = Math.max(0, spread + (long) (stretch * (queueNanos - targetNanos(spread))));
- // The end of a burst counts most. If its queue has drained by then, other nodes were quicker, and this one can be too.
- tailNanos = tailNanos < 0 ? needed : tailNanos + (needed - tailNanos) / 3;
- need(needed - (shortQueue ? 0 : Math.min(spread / 8, 50 * Nanos.MILLI)));
- neededNanos = Math.max(tailNanos, leastNanos);
+        // The end of a burst counts most. If its queue has drained by then, other nodes were quicker, and this one can
+        // be too.
+        tailNanos = tailNanos < 0 ? needed : tailNanos + (needed - tailNanos) / 3;
+        need(needed - (shortQueue ? 0 : Math.min(spread / 8, 50 * Nanos.MILLI)));
+        neededNanos = Math.max(tailNanos, leastNanos);
     }
 
     @Override
     public void dropped(Packet packet, long queueNanos, long now) {
         droppedBytes += packet.bytes;
         sawQueue |= queueNanos > 0;
- shortQueue = !congestion.lately(now) && queueNanos < SHORT_QUEUE_NANOS;
+        shortQueue = !congestion.lately(now) && queueNanos < SHORT_QUEUE_NANOS;
 
         double passed = Math.max(0.6, 1 - droppedBytes / (droppedBytes + deliveredBytes + 4.0 * Chunk.MAX_BYTES));
         long spread = spreadOf(packet);
         // The queue would have grown longer than it could show.
         long cautious = (long) (Math.max(spread + queueNanos + 100 * Nanos.MILLI, FULL_NANOS / 2) / passed);
         need(Math.min(cautious, FULL_NANOS));
-        // Frames are made late only by as much as the losses prove, so that random loss beside a queue can't stall them.
-        if (spread >= FULL_NANOS * 9 / 10 && queueNanos > 0) need((long) ((spread + queueNanos - targetNanos(spread)) / passed));
+        // Frames are made late only by as much as the losses prove, so that random loss beside a queue can't stall
+        // them.
+        if (spread >= FULL_NANOS * 9 / 10 && queueNanos > 0)
+            need((long) ((spread + queueNanos - targetNanos(spread)) / passed));
     }
 
     private void need(long nanos) {
         leastNanos = Math.max(leastNanos, nanos);
- neededNanos = Math.max(neededNanos, nanos);
+        neededNanos = Math.max(neededNanos, nanos);
     }
 
     private long spreadOf(Packet packet) {
@@ -184,7 +204,9 @@ neededNanos = tailNanos = leastNanos = -1; deliveredBytes = droppedBytes = 0;
 
     /** The queue to aim at. It rises with the spread, so nodes that see the same queue come to the same spread. */
     long targetNanos(long spreadNanos) {
-        long beyond = Math.clamp(spreadNanos - (fillsSecond ? FULL_NANOS * 9 / 8 : FULL_NANOS * 7 / 8), 0, 300 * Nanos.MILLI);
-        return (shortQueue ? LEAST_TARGET_NANOS : LEAST_TARGET_NANOS + Math.min(spreadNanos, FULL_NANOS) / 32) + beyond / 2;
+        long beyond =
+                Math.clamp(spreadNanos - (fillsSecond ? FULL_NANOS * 9 / 8 : FULL_NANOS * 7 / 8), 0, 300 * Nanos.MILLI);
+        return (shortQueue ? LEAST_TARGET_NANOS : LEAST_TARGET_NANOS + Math.min(spreadNanos, FULL_NANOS) / 32)
+                + beyond / 2;
     }
 }

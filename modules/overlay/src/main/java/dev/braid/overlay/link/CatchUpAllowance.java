@@ -31,7 +31,9 @@ final class CatchUpAllowance {
     long renew(long bytesPerWindow, long spreadNanos, boolean narrow) {
         long present = Windows.of(loop.wallMillis() - BEGINS_MILLIS);
         if (present == second) return second;
-        windows = present > second + FORGET_SECONDS ? FIRST_WINDOWS : next(bytesPerWindow, spreadNanos / AIM_NANOS, narrow);
+        windows = present > second + FORGET_SECONDS
+                ? FIRST_WINDOWS
+                : next(bytesPerWindow, spreadNanos / AIM_NANOS, narrow);
         bytes = (long) (windows * bytesPerWindow);
         leftBytes = Math.min(leftBytes, 0) + bytes;
         second = present;
@@ -45,7 +47,10 @@ final class CatchUpAllowance {
                 ? windows * Math.clamp(1 / fullness, 0.7, cutShort ? 0.97 : 1)
                 : windows + STEP_WINDOWS * (1.05 - fullness);
         // A flow that loses one of its paths must not bring that path's part here at once.
-        return Math.clamp(Math.min(next, (1.08 * bytes + Chunk.MAX_BYTES / 2.0) / bytesPerWindow), LEAST_WINDOWS, narrow ? 2 : 64);
+        return Math.clamp(
+                Math.min(next, (1.08 * bytes + Chunk.MAX_BYTES / 2.0) / bytesPerWindow),
+                LEAST_WINDOWS,
+                narrow ? 2 : 64);
     }
 
     boolean active() {

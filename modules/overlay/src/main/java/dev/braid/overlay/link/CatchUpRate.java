@@ -16,10 +16,9 @@ final class CatchUpRate implements RateController {
     private static final long LONGEST_BASE_NANOS = 80 * Nanos.MILLI;
     private static final long FORGET_NANOS = 10 * Nanos.SECOND;
 
-
     private static final int BASE_SAMPLES = 2;
     private static final int MOST_CALM_TRAINS = 4;
- private static final int PACKETS_TO_DOUBLE = 8;
+    private static final int PACKETS_TO_DOUBLE = 8;
     private static final double LEAST_BYTES_PER_SECOND = 4_000;
     private static final double SAFE_BYTES_PER_SECOND = 16_000;
 
@@ -48,7 +47,7 @@ final class CatchUpRate implements RateController {
 
         /** A slow sender may add more to the queue than a fast one, which evens out their shares. */
         double targetNanos() {
-            return TARGET_GROWTH_NANOS +  Chunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond) / 2;
+            return TARGET_GROWTH_NANOS + Chunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond) / 2;
         }
 
         boolean calm() {
@@ -69,13 +68,12 @@ final class CatchUpRate implements RateController {
     /** From the start until a queue shows, the rate doubles with each round trip. */
     private boolean slowStart;
 
-
- private int calmTrains;
+    private int calmTrains;
     private long second;
     private long sentBytes;
- private final RecentPeak usedBytes;
- private long secondBeganBytes;
- private long budgetEnd;
+    private final RecentPeak usedBytes;
+    private long secondBeganBytes;
+    private long budgetEnd;
     private long sentAt;
     private long drainedAt;
 
@@ -84,40 +82,36 @@ final class CatchUpRate implements RateController {
         this.reach = reach;
         this.narrow = narrow;
         this.quiet = quiet;
- usedBytes = new RecentPeak(Nanos.SECOND, loop.nanos());
- errorNanos = new RecentPeak(2 * Nanos.SECOND, loop.nanos());
+        usedBytes = new RecentPeak(Nanos.SECOND, loop.nanos());
+        errorNanos = new RecentPeak(2 * Nanos.SECOND, loop.nanos());
         sentAt = loop.nanos() - Nanos.AGES;
         train = lastTrain = new Train(SAFE_BYTES_PER_SECOND, sentAt);
     }
-
-
 
     @Override
     public long opensAt(long waitingBytes, long window, long now) {
         if (now - sentAt > FORGET_NANOS) restart(now);
         if (Windows.of(loop.wallMillis()) != second && quiet.remainingNanos(now) == 0) beginSecond(now);
- if (reach != Reach.WORLD) return now;
-
+        if (reach != Reach.WORLD) return now;
 
         if (quiet.remainingNanos(now) > 0) return now + quiet.remainingNanos(now);
         long endsAt = now + quiet.untilNextNanos();
-        boolean fits = Nanos.later(drainedAt, now) + nanosFor(Chunk.MAX_BYTES) + Math.max(0, errorNanos.value()) - endsAt < 0;
+        boolean fits =
+                Nanos.later(drainedAt, now) + nanosFor(Chunk.MAX_BYTES) + Math.max(0, errorNanos.value()) - endsAt < 0;
         // However full the link looks, a packet leaves now and then, so that catch-up always ends.
         fits &= slowStart || sentBytes < budgetEnd;
- return fits || now - sentAt > 2 * Nanos.SECOND ? now : endsAt;
+        return fits || now - sentAt > 2 * Nanos.SECOND ? now : endsAt;
     }
 
+    boolean active(long now) {
+        return now - sentAt < 3 * Nanos.SECOND;
+    }
 
-
-
-
- boolean active(long now) { return now - sentAt < 3 * Nanos.SECOND; }
-
- private void restart(long now) {
+    private void restart(long now) {
         slowStart = !narrow.test(now);
         calmTrains = 2;
- secondBeganBytes = sentBytes;
- budgetEnd = sentBytes + (long) SAFE_BYTES_PER_SECOND;
+        secondBeganBytes = sentBytes;
+        budgetEnd = sentBytes + (long) SAFE_BYTES_PER_SECOND;
         provenBytesPerSecond = SAFE_BYTES_PER_SECOND;
         begin(SAFE_BYTES_PER_SECOND * (!slowStart ? 1 : reach == Reach.WORLD ? 6 : 64), now);
         drainedAt = now;
@@ -131,47 +125,54 @@ final class CatchUpRate implements RateController {
 
     @Override
     public double sent(Packet packet) {
-        
+
         sentAt = packet.sentAt;
         sentBytes += packet.bytes;
         packet.sentBytes = sentBytes;
         drainedAt = Nanos.later(drainedAt, sentAt) + nanosFor(packet.bytes);
         packet.drainedAt = drainedAt;
- return train.bytesPerSecond; }
+        return train.bytesPerSecond;
+    }
 
     /** A rate that only short trains have tried is no proof of room, so the bytes of a second grow no faster than it. */
- private void beginSecond(long now) {
-   double rate = nextRate();
-   usedBytes.add(sentBytes - secondBeganBytes, now);
-   secondBeganBytes = sentBytes;
-   budgetEnd = sentBytes + 2 * Chunk.MAX_BYTES + (long) (usedBytes.value() * Math.max(1.05, rate / train.bytesPerSecond));
+    private void beginSecond(long now) {
+        double rate = nextRate();
+        usedBytes.add(sentBytes - secondBeganBytes, now);
+        secondBeganBytes = sentBytes;
+        budgetEnd = sentBytes
+                + 2 * Chunk.MAX_BYTES
+                + (long) (usedBytes.value() * Math.max(1.05, rate / train.bytesPerSecond));
 
- begin(rate, now); }
+        begin(rate, now);
+    }
 
- private double nextRate() {
+    private double nextRate() {
         if (train.samples == 0) return train.bytesPerSecond;
-        calmTrains = train.calm() ? Math.min(calmTrains + 1, train.nanos() < 150 * Nanos.MILLI ? 2 : MOST_CALM_TRAINS) : 0;
+        calmTrains =
+                train.calm() ? Math.min(calmTrains + 1, train.nanos() < 150 * Nanos.MILLI ? 2 : MOST_CALM_TRAINS) : 0;
         provenBytesPerSecond = train.deliveredPerSecond();
         double aimed = Math.min(1.3, 1 + train.targetNanos() / train.nanos());
         // The longer no queue shows, the likelier it is that the link has more room.
         boolean tested = train.nanos() > 100 * Nanos.MILLI || train.bytesPerSecond < 8 * SAFE_BYTES_PER_SECOND;
-        double rate = provenBytesPerSecond * Math.max(tested || !train.calm() ? aimed : 1, tested ? 1 + 0.02 * (1 << calmTrains) : 1);
-        
- return rate;
+        double rate = provenBytesPerSecond
+                * Math.max(tested || !train.calm() ? aimed : 1, tested ? 1 + 0.02 * (1 << calmTrains) : 1);
+
+        return rate;
     }
 
     @Override
     public void delivered(Packet packet, long recentNanos, long hiddenNanos, long now) {
- long queueNanos = recentNanos + Math.min(hiddenNanos, 60*Nanos.MILLI);
+        long queueNanos = recentNanos + Math.min(hiddenNanos, 60 * Nanos.MILLI);
         Train own = trainOf(packet);
         own.answeredBytes += packet.bytes;
-        if (own.samples++ < (lastTrain.samples > 8 ? BASE_SAMPLES : 1)) own.baseNanos = Math.clamp(queueNanos, own.baseNanos, LONGEST_BASE_NANOS);
+        if (own.samples++ < (lastTrain.samples > 8 ? BASE_SAMPLES : 1))
+            own.baseNanos = Math.clamp(queueNanos, own.baseNanos, LONGEST_BASE_NANOS);
         // The end of a train counts most, so that a slow sender is not held down by the brief queue of a fast one.
- long growth = Math.max(0, queueNanos - own.baseNanos);
- own.growthNanos = Math.max(growth, own.growthNanos - (own.growthNanos - growth) / 3);
+        long growth = Math.max(0, queueNanos - own.baseNanos);
+        own.growthNanos = Math.max(growth, own.growthNanos - (own.growthNanos - growth) / 3);
         review(own, now);
-errorNanos.add(packet.sentAt + queueNanos - packet.drainedAt, now);
- drainedAt = packet.sentAt + queueNanos + nanosFor(sentBytes - packet.sentBytes);
+        errorNanos.add(packet.sentAt + queueNanos - packet.drainedAt, now);
+        drainedAt = packet.sentAt + queueNanos + nanosFor(sentBytes - packet.sentBytes);
     }
 
     @Override
@@ -189,7 +190,10 @@ errorNanos.add(packet.sentAt + queueNanos - packet.drainedAt, now);
         if (own.dropped || own.growthNanos > 2 * own.targetNanos()) {
             provenBytesPerSecond = Math.min(provenBytesPerSecond, Math.max(LEAST_BYTES_PER_SECOND, delivered));
             calmTrains = 0;
-        } else if (slowStart && own == train && own.samples >= PACKETS_TO_DOUBLE && own.nanos() > 2 * TARGET_GROWTH_NANOS) {
+        } else if (slowStart
+                && own == train
+                && own.samples >= PACKETS_TO_DOUBLE
+                && own.nanos() > 2 * TARGET_GROWTH_NANOS) {
             provenBytesPerSecond = delivered;
             begin(2 * delivered, now);
         }
@@ -202,6 +206,4 @@ errorNanos.add(packet.sentAt + queueNanos - packet.drainedAt, now);
     private long nanosFor(long bytes) {
         return (long) (bytes * (Nanos.SECOND / provenBytesPerSecond));
     }
-
-
 }

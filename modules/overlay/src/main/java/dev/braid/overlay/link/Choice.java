@@ -23,12 +23,12 @@ final class Choice {
     private long bulkAt;
 
     /** @param all the paths as they come and go, the direct one first */
-    Choice(Reach reach, List<Path> all, Primary primary, Sluggishness sluggishness,  long now) {
+    Choice(Reach reach, List<Path> all, Primary primary, Sluggishness sluggishness, long now) {
         this.reach = reach;
         this.all = all;
         this.primary = primary;
         this.sluggishness = sluggishness;
-        
+
         direct = all.getFirst();
         justDirect = List.of(direct);
         racedAt = guardedAt = bulkAt = now - Nanos.AGES;
@@ -59,8 +59,6 @@ final class Choice {
         return path != direct && direct.overrun(now) && path.full(now);
     }
 
-
-
     /** The path for an urgent packet: the best that works, or else one that has not yet fallen. */
     @Nullable
     Path lead(long now) {
@@ -87,7 +85,7 @@ final class Choice {
     /** The paths that take a copy of a packet with small frames. */
     List<Path> copies(Path lead, Chunk.Guard guard, long now) {
         racedAt = now;
-        
+
         var copies = new ArrayList<Path>();
         // The twin and the standby are farther, so a lost packet would cost the difference.
         if (lead.feedback.wantsDoubles(now)) copies.add(lead);
@@ -137,8 +135,8 @@ final class Choice {
         var carriers = new ArrayList<Path>();
         if (straight || !lead.forward.isDirect()) carriers.add(lead);
         boolean rationed = false;
- for (Path path : all) rationed |= path.bottleneck.rationed(now);
- long shortest = Nanos.AGES;
+        for (Path path : all) rationed |= path.bottleneck.rationed(now);
+        long shortest = Nanos.AGES;
         for (Path path : all) if (path.sound() && !path.forward.isDirect()) shortest = Math.min(shortest, path.cost());
         // A shorter detour that comes back must not push out those that carry the load.
         if (!lead.forward.isDirect()) shortest = Math.max(shortest, lead.cost());

@@ -23,8 +23,6 @@ public abstract class Chunk {
         REFUSAL
     }
 
-
-
     /** What an urgent chunk is sent twice for, ahead of any timeout. Each includes those before it. */
     public enum Guard {
         NONE,
@@ -78,9 +76,7 @@ public abstract class Chunk {
 
     protected void delivered() {}
 
-
-
- /** Whether it belongs to a protected query, which a full relay passes on before other bulk. */
+    /** Whether it belongs to a protected query, which a full relay passes on before other bulk. */
     protected boolean isProtected() {
         return false;
     }

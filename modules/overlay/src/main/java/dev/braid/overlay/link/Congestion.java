@@ -19,7 +19,7 @@ final class Congestion {
     static final long REMEMBERED_NANOS = 300 * Nanos.SECOND;
 
     private long beganAt;
- private long seenAt;
+    private long seenAt;
     private long longestNanos;
     private boolean overflowed;
 
@@ -30,7 +30,7 @@ final class Congestion {
     void sawQueue(long nanos, long now) {
         if (!present(now)) {
             beganAt = now;
- longestNanos = 0;
+            longestNanos = 0;
             overflowed = false;
         }
         if (nanos < (overflowed ? LINGERS_NANOS : BEGINS_NANOS)) return;
@@ -58,9 +58,11 @@ final class Congestion {
     }
 
     /** Whether senders are still finding their rates. */
- boolean isNew(long now) { return present(now) && now - beganAt < LASTS_NANOS / 2; }
+    boolean isNew(long now) {
+        return present(now) && now - beganAt < LASTS_NANOS / 2;
+    }
 
- boolean lately(long now) {
+    boolean lately(long now) {
         return now - seenAt < REMEMBERED_NANOS;
     }
 

@@ -16,7 +16,7 @@ final class Delays {
     private RecentPeak recentBase;
     private RecentPeak lastingBase;
     private RecentPeak oldestBase;
- private final RecentPeak fullPacketBase;
+    private final RecentPeak fullPacketBase;
     private boolean hasOrigin;
     private int originMicros;
     private long newestOneWay;
@@ -29,7 +29,7 @@ final class Delays {
         recentBest = new RecentPeak(2 * Nanos.SECOND, now);
         recentBase = new RecentPeak(2 * Nanos.SECOND, now);
         lastingBase = new RecentPeak(15 * Nanos.SECOND, now);
- oldestBase = new RecentPeak(90 * Nanos.SECOND, now);
+        oldestBase = new RecentPeak(90 * Nanos.SECOND, now);
         fullPacketBase = new RecentPeak(15 * Nanos.SECOND, now);
     }
 
@@ -55,7 +55,7 @@ final class Delays {
         peerStall = ack.stallMillis() * Nanos.MILLI;
         recentBase.add(-oneWay, now);
         lastingBase.add(-oneWay, now);
- oldestBase.add(-oneWay, now);
+        oldestBase.add(-oneWay, now);
     }
 
     /** The newest packet was a large one. */
@@ -73,7 +73,7 @@ final class Delays {
         hasOrigin = false;
         recentBase = new RecentPeak(2 * Nanos.SECOND, now);
         lastingBase = new RecentPeak(15 * Nanos.SECOND, now);
- oldestBase = new RecentPeak(90 * Nanos.SECOND, now);
+        oldestBase = new RecentPeak(90 * Nanos.SECOND, now);
     }
 
     boolean measured() {
@@ -118,12 +118,16 @@ final class Delays {
     }
 
     /** The same, of the last few seconds only. */
- long newestBurstQueueNanos() { return hasOrigin ? Math.max(0, newestOneWay + recentBase.value()) : 0; }
+    long newestBurstQueueNanos() {
+        return hasOrigin ? Math.max(0, newestOneWay + recentBase.value()) : 0;
+    }
 
- /** The queue, counting one that has stood through a whole catch-up. */
- long lastingQueueNanos() { return hasOrigin ? Math.max(0, steadyOneWay + oldestBase.value()) : 0; }
+    /** The queue, counting one that has stood through a whole catch-up. */
+    long lastingQueueNanos() {
+        return hasOrigin ? Math.max(0, steadyOneWay + oldestBase.value()) : 0;
+    }
 
- /** The queue, counting one that never drains. */
+    /** The queue, counting one that never drains. */
     long standingQueueNanos() {
         return hasOrigin ? Math.max(0, steadyOneWay + lastingBase.value()) : 0;
     }

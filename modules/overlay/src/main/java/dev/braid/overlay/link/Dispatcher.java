@@ -15,11 +15,12 @@ final class Dispatcher {
     private final Runnable afterPacedSend;
     private List<Path> stripes = List.of();
     /** What a window of the streams that insist on catching up comes to. */
- long insistedBytes;
+    long insistedBytes;
 
- private long sentBytes;
+    private long sentBytes;
 
-    Dispatcher(Pacer pacer, Reach reach, Outbox outbox, Paths paths, Packets packets, Runnable afterPacedSend, long now) {
+    Dispatcher(
+            Pacer pacer, Reach reach, Outbox outbox, Paths paths, Packets packets, Runnable afterPacedSend, long now) {
         this.pacer = pacer;
         this.reach = reach;
         this.outbox = outbox;
@@ -59,7 +60,8 @@ final class Dispatcher {
             List<Chunk> chunks = outbox.take(Lane.URGENT);
             Guard guard = Guard.NONE;
             for (int i = 0; i < chunks.size(); i++)
-                if (chunks.get(i).guard().compareTo(guard) > 0) guard = chunks.get(i).guard();
+                if (chunks.get(i).guard().compareTo(guard) > 0)
+                    guard = chunks.get(i).guard();
             boolean raced = guard != Guard.NONE;
             write(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
             if (!raced) continue;
@@ -95,10 +97,12 @@ final class Dispatcher {
         }
 
         @Override
- public long insistedBytes() { return owner.insistedBytes / Math.max(1, owner.stripes.size()); }
+        public long insistedBytes() {
+            return owner.insistedBytes / Math.max(1, owner.stripes.size());
+        }
 
- @Override
- public long newestWindow() {
+        @Override
+        public long newestWindow() {
             return owner.outbox.newestWindow();
         }
 

@@ -22,21 +22,21 @@ final class Feedback {
     private final NodeConditions node;
     private final Loss loss = new Loss();
 
-
     Feedback(Reach reach, Delays delays, Bottleneck bottleneck, NodeConditions node) {
         this.reach = reach;
         this.delays = delays;
         this.bottleneck = bottleneck;
         this.node = node;
-        
     }
 
     /** An acknowledgement has come, and the delays know it. */
     void answered(long now) {
         bottleneck.answered(now);
         if (reach != Reach.WORLD) return;
- long newest = believesDelay(now) ? delays.newestBurstQueueNanos() - delays.peerStallNanos() : 0;
- long queue = Math.max(node.confirmedQueueNanos(delays, newest, now), queueInSight() ? delays.standingQueueNanos() - delays.peerStallNanos() : 0);
+        long newest = believesDelay(now) ? delays.newestBurstQueueNanos() - delays.peerStallNanos() : 0;
+        long queue = Math.max(
+                node.confirmedQueueNanos(delays, newest, now),
+                queueInSight() ? delays.standingQueueNanos() - delays.peerStallNanos() : 0);
         node.congestion.sawQueue(queue, now);
         bottleneck.congestion.sawQueue(queue, now);
     }
@@ -49,13 +49,19 @@ final class Feedback {
         if (packet.controller == null) return;
         long queue = queueInSight() && overflowedLately(now) ? delays.standingQueueNanos() : delays.burstQueueNanos();
         if (!believesDelay(now)) packet.controller.delivered(packet, 0, 0, now);
- else packet.controller.delivered(packet, Math.max(0, queue - delays.peerStallNanos()), Math.max(0, delays.lastingQueueNanos() - queue), now);
+        else
+            packet.controller.delivered(
+                    packet,
+                    Math.max(0, queue - delays.peerStallNanos()),
+                    Math.max(0, delays.lastingQueueNanos() - queue),
+                    now);
     }
 
     /** Inside a region, and between machines that stall, a busy process is the likelier cause until packets are dropped. */
     private boolean believesDelay(long now) {
         long stall = Math.max(delays.peerStallNanos(), node.stallMillis() * Nanos.MILLI);
-        return (reach == Reach.WORLD && stall < STALLING_NANOS) || bottleneck.sinceOverflowNanos(now) < 30 * Nanos.SECOND;
+        return (reach == Reach.WORLD && stall < STALLING_NANOS)
+                || bottleneck.sinceOverflowNanos(now) < 30 * Nanos.SECOND;
     }
 
     /**
@@ -85,25 +91,33 @@ final class Feedback {
      * sign alone has other causes, but the two together are overflow.
      */
     void timedOut(Queue<Packet> flight, boolean headPassed, long now) {
- if (reach == Reach.WORLD && believesDelay(now)) { node.congestion.sawLoss(); bottleneck.congestion.sawLoss(); }
+        if (reach == Reach.WORLD && believesDelay(now)) {
+            node.congestion.sawLoss();
+            bottleneck.congestion.sawLoss();
+        }
         long queue = delays.newestQueueNanos() - delays.peerStallNanos();
-        boolean tail = flight.size() >= LEAST_TAIL_PACKETS && ((headPassed && !lossy()) || queue > QUEUE_IN_SIGHT_NANOS);
- if (reach != Reach.WORLD || !(tail || nodeState(now) == Congestion.State.OVERFLOWING)) return;
+        boolean tail =
+                flight.size() >= LEAST_TAIL_PACKETS && ((headPassed && !lossy()) || queue > QUEUE_IN_SIGHT_NANOS);
+        if (reach != Reach.WORLD || !(tail || nodeState(now) == Congestion.State.OVERFLOWING)) return;
         for (Packet packet : flight) {
             if (packet.controller == null) continue;
- if (queue > QUEUE_IN_SIGHT_NANOS) bottleneck.overflowed(now);
+            if (queue > QUEUE_IN_SIGHT_NANOS) bottleneck.overflowed(now);
             packet.controller.dropped(packet, 0, now);
         }
     }
 
     /** Several paced packets in a row were lost, in a silence too brief for a cut. */
- void lostTail(Packet packet, long now) {
-   if (reach == Reach.WORLD && packet.controller != null && !bottleneck.rationed(now) && !lossy()) packet.controller.dropped(packet, 0, now); }
+    void lostTail(Packet packet, long now) {
+        if (reach == Reach.WORLD && packet.controller != null && !bottleneck.rationed(now) && !lossy())
+            packet.controller.dropped(packet, 0, now);
+    }
 
- /** Whether random loss is a ready explanation for a gap. */
- private boolean lossy() { return node.lossy() || loss.randomShare() > 0.005; }
+    /** Whether random loss is a ready explanation for a gap. */
+    private boolean lossy() {
+        return node.lossy() || loss.randomShare() > 0.005;
+    }
 
- /** A delay that never drains may just be a longer path, unless it comes with heavy loss. */
+    /** A delay that never drains may just be a longer path, unless it comes with heavy loss. */
     private boolean queueInSight() {
         return (loss.share() > HEAVY_LOSS ? delays.standingQueueNanos() : delays.burstQueueNanos())
                 > QUEUE_IN_SIGHT_NANOS;
@@ -118,9 +132,11 @@ final class Feedback {
         return nodeState(now) != Congestion.State.CLEAR;
     }
 
-    boolean congestionIsNew(long now) { return reach == Reach.WORLD && node.congestion.isNew(now); }
+    boolean congestionIsNew(long now) {
+        return reach == Reach.WORLD && node.congestion.isNew(now);
+    }
 
- Congestion.State nodeState(long now) {
+    Congestion.State nodeState(long now) {
         return reach == Reach.WORLD ? node.congestion.state(now) : Congestion.State.CLEAR;
     }
 
@@ -144,6 +160,8 @@ final class Feedback {
 
     /** Zero while queues overflow, when more redundancy would make things worse. */
     double randomLoss(long now) {
-        return overflowedLately(now) || nodeCongested(now) || !bottleneck.hasRoom(now) || bottleneck.rationed(now) ? 0 : loss.randomShare();
+        return overflowedLately(now) || nodeCongested(now) || !bottleneck.hasRoom(now) || bottleneck.rationed(now)
+                ? 0
+                : loss.randomShare();
     }
 }

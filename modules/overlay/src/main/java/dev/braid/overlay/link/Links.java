@@ -77,7 +77,7 @@ public final class Links {
         tickedAt = loop.nanos();
         wokeAt = tickedAt - Nanos.AGES;
         conditions = new NodeConditions(loop.nanos());
- pacer = new Pacer(loop);
+        pacer = new Pacer(loop);
         loopback = new Loopback(this);
 
         Metrics metrics = platform.metrics();
@@ -164,8 +164,8 @@ public final class Links {
         tickedAt = now;
         for (Peer peer : peers()) if (!peer.tick(now)) forget(peer);
         if (++ticks % TICKS_PER_SWEEP != 0) return;
- keyring.forgetKeys();
- pacer.forgetUnused(now);
+        keyring.forgetKeys();
+        pacer.forgetUnused(now);
     }
 
     /** Forgets the peers that have left or moved. */
@@ -198,7 +198,6 @@ public final class Links {
                     header.version());
         else if (header.to() != self) {
 
-
             if (relay.admits(header, length)) sendTo(header.hopAfter(self), buffer, offset, length);
         } else {
             Peer peer = Objects.requireNonNull(peer(header.from()));
@@ -216,16 +215,13 @@ public final class Links {
     /** Paths to the same region, by the same relays, are taken to share their narrowest link. */
     Bottleneck bottleneck(Route route, Node peer) {
         Reach reach = geography.reach(peer);
-        String place =
-                switch (reach) {
-                    case SITE -> peer.id().name();
-                    case REGION -> peer.site();
-                    case WORLD -> geography.region(peer);
-                };
- return pacer.bottleneck(route, reach, place);
+        String place = switch (reach) {
+            case SITE -> peer.id().name();
+            case REGION -> peer.site();
+            case WORLD -> geography.region(peer);
+        };
+        return pacer.bottleneck(route, reach, place);
     }
-
-
 
     void dispatch(Link from, Chunk.Type type, WireReader in) {
         Objects.requireNonNull(readers.get(type)).read(from, in);

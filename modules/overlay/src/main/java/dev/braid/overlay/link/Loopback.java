@@ -48,19 +48,11 @@ final class Loopback implements Link {
     @Override
     public void sortAgain() {}
 
-
-
-
-
-
-
-
+    @Override
+    public void insist(long bytesPerWindow) {}
 
     @Override
- public void insist(long bytesPerWindow) {}
-
- @Override
- public long unreachableNanos() {
+    public long unreachableNanos() {
         return 0;
     }
 

@@ -16,13 +16,13 @@ final class NodeConditions {
 
     private final RecentPeak stalls;
     private double loss;
- private @Nullable Delays witness;
- private long witnessedNanos;
- private long witnessedAt;
+    private @Nullable Delays witness;
+    private long witnessedNanos;
+    private long witnessedAt;
 
     NodeConditions(long now) {
         congestion = new Congestion(now);
- witnessedAt = now - Nanos.AGES;
+        witnessedAt = now - Nanos.AGES;
         stalls = new RecentPeak(5 * Nanos.SECOND, now);
     }
 
@@ -31,14 +31,18 @@ final class NodeConditions {
     }
 
     /** One late packet may have met a pause of its receiver, so a queue counts only as far as another path has just met one too. */
- long confirmedQueueNanos(Delays path, long queueNanos, long now) {
-   boolean recent = now - witnessedAt < Nanos.SECOND;
-   long confirmed = recent && path != witness ? Math.min(queueNanos, witnessedNanos) : 0;
-   if (!recent || queueNanos > witnessedNanos) { witness = path; witnessedNanos = queueNanos; witnessedAt = now; }
-   return confirmed;
- }
+    long confirmedQueueNanos(Delays path, long queueNanos, long now) {
+        boolean recent = now - witnessedAt < Nanos.SECOND;
+        long confirmed = recent && path != witness ? Math.min(queueNanos, witnessedNanos) : 0;
+        if (!recent || queueNanos > witnessedNanos) {
+            witness = path;
+            witnessedNanos = queueNanos;
+            witnessedAt = now;
+        }
+        return confirmed;
+    }
 
- boolean lossy() {
+    boolean lossy() {
         return loss > NOTICEABLE_LOSS;
     }
 

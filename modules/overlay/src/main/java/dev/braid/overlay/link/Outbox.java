@@ -19,7 +19,7 @@ final class Outbox {
     private final long[] bytes = new long[Lane.values().length];
     private long newestWindow = Long.MIN_VALUE;
 
- private int pressing;
+    private int pressing;
     private long nextOrder;
 
     void add(Chunk chunk) {
@@ -49,9 +49,7 @@ final class Outbox {
         return bytes[lane.ordinal()];
     }
 
-
-
- /** The newest window of any frame that was queued as bulk. */
+    /** The newest window of any frame that was queued as bulk. */
     long newestWindow() {
         return newestWindow;
     }
@@ -66,7 +64,9 @@ final class Outbox {
         Queue<Chunk> queue = lane == Lane.URGENT ? urgent : paced;
         var chunks = new ArrayList<Chunk>(2);
         int room = Chunk.MAX_BYTES;
-        for (Chunk next = head(queue); next != null && next.queuedIn == lane && next.size() <= room; next = head(queue)) {
+        for (Chunk next = head(queue);
+                next != null && next.queuedIn == lane && next.size() <= room;
+                next = head(queue)) {
             room -= next.size();
             chunks.add(remove(queue));
         }
@@ -91,7 +91,7 @@ final class Outbox {
         chunk.queued = true;
         (chunk.queuedIn == Lane.URGENT ? urgent : paced).add(chunk);
 
- count(chunk, 1);
+        count(chunk, 1);
     }
 
     private Chunk remove(Queue<Chunk> queue) {

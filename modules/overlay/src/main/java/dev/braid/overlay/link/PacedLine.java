@@ -16,7 +16,7 @@ final class PacedLine {
     private @Nullable Chunk head;
     private long waitingBytes;
     private long window;
- private int lastBytes;
+    private int lastBytes;
     private long freeAt;
     private long groupAt;
     /** When the pacer was told to come back. */
@@ -55,16 +55,17 @@ final class PacedLine {
         return head == null;
     }
 
+    void takeFirstOf(PacedLine other) {
+        first = other.first;
+        head = other.head;
+    }
 
+    /** The size of the last packet. */
+    int lastBytes() {
+        return lastBytes;
+    }
 
-
-
- void takeFirstOf(PacedLine other) { first = other.first; head = other.head; }
-
- /** The size of the last packet. */
- int lastBytes() { return lastBytes; }
-
- long freeAt() {
+    long freeAt() {
         return freeAt;
     }
 
@@ -72,7 +73,8 @@ final class PacedLine {
     long send(long notBefore, long now) {
         if (first == null || head == null) return now + Nanos.AGES;
         long readyAt = Nanos.later(notBefore, now == groupAt ? freeAt - GROUP_NANOS : freeAt);
-        if (controller != null && notBefore - now <= 0) readyAt = Nanos.later(readyAt, controller.opensAt(waitingBytes, window, now));
+        if (controller != null && notBefore - now <= 0)
+            readyAt = Nanos.later(readyAt, controller.opensAt(waitingBytes, window, now));
         if (!head.isProtected()) for (RelayShare relay : relays) readyAt = Nanos.later(readyAt, relay.readyAt(now));
         if (readyAt - now > 0) {
             dueAt = readyAt;
@@ -80,7 +82,7 @@ final class PacedLine {
         }
         Packet packet = first.send(head.queuedIn, now);
         lastBytes = packet.bytes;
- for (RelayShare relay : relays) relay.spend(packet.bytes, now);
+        for (RelayShare relay : relays) relay.spend(packet.bytes, now);
         if (controller == null) return now;
         packet.controller = controller;
         // A timer that rang late must not stretch the burst, so the packet counts from when it was due.

@@ -27,8 +27,8 @@ final class Pacer {
 
         long newestWindow();
 
- /** This path's part of one window of the streams that insist on catching up. */
- long insistedBytes();
+        /** This path's part of one window of the streams that insist on catching up. */
+        long insistedBytes();
 
         Packet send(Lane lane, long now);
     }
@@ -37,7 +37,7 @@ final class Pacer {
     private record Key(Route route, Reach reach, String place) {}
 
     final QuietTime quiet;
- private final Loop loop;
+    private final Loop loop;
     private final Alarm alarm;
     private final Runnable runTask = this::run;
     private final Map<Key, Bottleneck> bottlenecks = new HashMap<>();
@@ -47,7 +47,7 @@ final class Pacer {
 
     Pacer(Loop loop) {
         this.loop = loop;
- quiet = new QuietTime(loop);
+        quiet = new QuietTime(loop);
         alarm = new Alarm(loop, runTask);
     }
 
@@ -81,7 +81,8 @@ final class Pacer {
         long wakeAt;
         do {
             wakeAt = now + Nanos.AGES;
-            for (int i = 0; i < busy.size(); i++) wakeAt = Nanos.earlier(wakeAt, busy.get(i).sendNext(now));
+            for (int i = 0; i < busy.size(); i++)
+                wakeAt = Nanos.earlier(wakeAt, busy.get(i).sendNext(now));
         } while (wakeAt == now);
         busy.removeIf(bottleneck -> bottleneck.flows.isEmpty());
         if (!busy.isEmpty()) alarm.noLaterThan(wakeAt);

@@ -8,7 +8,6 @@ final class Packet {
     final long sequence;
     final long sentAt;
     final int bytes;
-    
 
     /** When the receiver answers at the latest, if the packet took no time. */
     final long answerAt;
@@ -17,17 +16,18 @@ final class Packet {
 
     List<Chunk> chunks;
     /** The controller that paced it, if any, and how much that had sent by then. */
-    @Nullable RateController controller;
+    @Nullable
+    RateController controller;
 
     long sentBytes;
- long drainedAt;
+    long drainedAt;
 
-    Packet(PathHeader header, long sentAt, int bytes,  List<Chunk> chunks, boolean copy) {
+    Packet(PathHeader header, long sentAt, int bytes, List<Chunk> chunks, boolean copy) {
         this.sequence = header.sequence();
         this.answerAt = sentAt + header.answer().holdNanos;
         this.sentAt = sentAt;
         this.bytes = bytes;
-        
+
         this.chunks = chunks;
         this.copy = copy;
     }

@@ -38,13 +38,15 @@ final class Packets {
         addAcks(path.forward, now);
         var packet = new Packet(header, now, body.size(), chunks, copy);
         path.sent(packet);
-        boolean urgent = lane == Lane.URGENT || (lane == Lane.BULK && chunks.getFirst().isProtected());
+        boolean urgent =
+                lane == Lane.URGENT || (lane == Lane.BULK && chunks.getFirst().isProtected());
         links.transmit(session.header(urgent ? Kind.URGENT : Kind.BULK, path.forward), body);
         return packet;
     }
 
     void probe(Path path, boolean primary, long now) {
-        for (int left = path.probes(primary, now); left > 0; left--) sendProbe(path, left <= 2 ? path.probeBytes(now) : 0, now);
+        for (int left = path.probes(primary, now); left > 0; left--)
+            sendProbe(path, left <= 2 ? path.probeBytes(now) : 0, now);
     }
 
     private void sendProbe(Path path, int bytes, long now) {

@@ -1,7 +1,6 @@
 package dev.braid.overlay.link;
 
 import dev.braid.overlay.datagram.Route;
-import dev.braid.overlay.link.Detours.Purpose;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +20,9 @@ final class Path {
     private static final int MAX_OVERDUE = 1024;
     private static final long BACKOFF_NANOS = 50 * Nanos.MILLI;
     private static final long BRIEF_SILENCE_NANOS = 900 * Nanos.MILLI;
- private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
+    private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
     private static final long CUT_SILENCE_NANOS = 2500 * Nanos.MILLI;
     private static final long QUEUE_MEMORY_NANOS = 10 * Nanos.SECOND;
-
 
     final int id;
     final Route forward;
@@ -37,8 +35,6 @@ final class Path {
 
     /** Null unless it was chosen from route reports, to fail apart from the direct path. */
     Detours.@Nullable Purpose nominatedFor;
-
-
 
     private final Sluggishness sluggishness;
     private final Outbox outbox;
@@ -53,7 +49,6 @@ final class Path {
     private int strikes;
     private int doubtedBytes;
     private boolean proven;
-
 
     private long struckAt;
     // These three are times of sending.
@@ -71,7 +66,11 @@ final class Path {
             Route forward,
             Route back,
             Delays delays,
-            Reach reach, Bottleneck bottleneck, Bottleneck firstHop, NodeConditions conditions, Sluggishness sluggishness,
+            Reach reach,
+            Bottleneck bottleneck,
+            Bottleneck firstHop,
+            NodeConditions conditions,
+            Sluggishness sluggishness,
             Outbox outbox,
             long now) {
         this.id = id;
@@ -81,8 +80,9 @@ final class Path {
         this.sluggishness = sluggishness;
         this.delays = delays;
         this.bottleneck = bottleneck;
- this.firstHop = firstHop;
- feedback = new Feedback(reach, delays, bottleneck, conditions); window = new SendWindow(reach);
+        this.firstHop = firstHop;
+        feedback = new Feedback(reach, delays, bottleneck, conditions);
+        window = new SendWindow(reach);
         struckAt = answeredSendAt =
                 firstMissAt = lastMissAt = answeredAt = queuedAt = lostInJamAt = sentAt = now - Nanos.AGES;
     }
@@ -94,7 +94,7 @@ final class Path {
     void sent(Packet packet) {
         flight.add(packet);
         flightBytes += packet.bytes;
-        
+
         sentAt = packet.sentAt;
     }
 
@@ -110,18 +110,18 @@ final class Path {
         boolean steady = wasMeasured && strikes < 2;
         if (doubtedBytes == 0 || (overrun(now) && excuse.cover(doubtedBytes, now))) prove(now);
         int tail = 0;
- while (!overdue.isEmpty() && overdue.element().sequence <= ack.newest()) {
+        while (!overdue.isEmpty() && overdue.element().sequence <= ack.newest()) {
             Packet packet = overdue.remove();
             if (!ack.covers(packet.sequence)) {
- if (packet.controller != null && now - packet.sentAt < BRIEF_SILENCE_NANOS + expected && ++tail >= 3) feedback.lostTail(packet, now);
- feedback.lost(packet, steady && ack.lacksOnly(packet.sequence), true, now);
- continue;
- }
- feedback.arrived(packet, packet.sequence == ack.newest(), now);
+                if (packet.controller != null && now - packet.sentAt < BRIEF_SILENCE_NANOS + expected && ++tail >= 3)
+                    feedback.lostTail(packet, now);
+                feedback.lost(packet, steady && ack.lacksOnly(packet.sequence), true, now);
+                continue;
+            }
+            feedback.arrived(packet, packet.sequence == ack.newest(), now);
             // A jam, there and back, explains some lateness without a busy peer.
             if (wasMeasured && packet.sequence == ack.newest())
-                sluggishness.answeredLate(
-                        2 * (now - packet.sentAt - expected - 2 * feedback.allowanceNanos(now)), now);
+                sluggishness.answeredLate(2 * (now - packet.sentAt - expected - 2 * feedback.allowanceNanos(now)), now);
             arrived(packet, now);
         }
         Packet unexplained = null;
@@ -131,7 +131,7 @@ final class Path {
             flightBytes -= packet.bytes;
             if (ack.covers(packet.sequence)) {
                 feedback.arrived(packet, packet.sequence == ack.newest(), now);
- window.arrived(packet.bytes, before);
+                window.arrived(packet.bytes, before);
                 arrived(packet, now);
                 if (unexplained != null && packet.bytes >= unexplained.bytes - SIZE_TOLERANCE_BYTES) unexplained = null;
             } else {
@@ -152,7 +152,8 @@ final class Path {
 
     private void prove(long now) {
         if (strikes > 1 || !proven) upSince = now;
-        proven = true;  strikes = 0;
+        proven = true;
+        strikes = 0;
         doubtedBytes = 0;
     }
 
@@ -168,7 +169,9 @@ final class Path {
     }
 
     private boolean congested(long now) {
-        return bottleneck.congestion.present(now) || firstHop.congestion.present(now) || (feedback.nodeCongested(now) && queuedLately(now));
+        return bottleneck.congestion.present(now)
+                || firstHop.congestion.present(now)
+                || (feedback.nodeCongested(now) && queuedLately(now));
     }
 
     /** Whether it offers no way out of a jam. */
@@ -221,9 +224,11 @@ final class Path {
         Packet largest = flight.element();
         for (Packet packet : flight) if (packet.bytes > largest.bytes) largest = packet;
         // A cut seldom comes in the middle of a burst.
- boolean headPassed = strikes == 0 && flight.element().sentAt - answeredSendAt < 10 * Nanos.MILLI && flight.element().controller != null;
- feedback.timedOut(flight, headPassed, now);
- strike(largest, now);
+        boolean headPassed = strikes == 0
+                && flight.element().sentAt - answeredSendAt < 10 * Nanos.MILLI
+                && flight.element().controller != null;
+        feedback.timedOut(flight, headPassed, now);
+        strike(largest, now);
         abandon();
     }
 
@@ -274,7 +279,8 @@ final class Path {
 
     boolean hasRoom(Lane lane) {
         return window.hasRoom(lane, flightBytes)
-                && (!suspect() || flightBytes < (lane == Lane.URGENT ? 16 : bottleneck.paced() ? 4 : 1) * Chunk.MAX_BYTES);
+                && (!suspect()
+                        || flightBytes < (lane == Lane.URGENT ? 16 : bottleneck.paced() ? 4 : 1) * Chunk.MAX_BYTES);
     }
 
     /** Whether the sender will soon need an acknowledgement to go on. */
@@ -289,10 +295,13 @@ final class Path {
 
     /** Probes are small until one gets through, because a dead path needs no more. */
     int probeBytes(long now) {
- if (feedback.nodeCongested(now)) return 0;
-        return answeredSinceStrike() ? doubtedBytes : 0; }
+        if (feedback.nodeCongested(now)) return 0;
+        return answeredSinceStrike() ? doubtedBytes : 0;
+    }
 
- private boolean answeredSinceStrike() { return answeredAt - struckAt > 0; }
+    private boolean answeredSinceStrike() {
+        return answeredAt - struckAt > 0;
+    }
 
     /** The last chance of a path that has worked is a train, so that a short run of loss seldom takes it down. */
     int probes(boolean primary, long now) {
@@ -309,11 +318,15 @@ final class Path {
     }
 
     /** Whether it has missed only one answer, at a time when a full queue is a likelier cause than a cut. */
- boolean probablyQueued(long now) { return strikes == 1 && (feedback.congestionIsNew(now) ); }
+    boolean probablyQueued(long now) {
+        return strikes == 1 && (feedback.congestionIsNew(now));
+    }
 
- boolean missedOnce() { return strikes == 1; }
+    boolean missedOnce() {
+        return strikes == 1;
+    }
 
- boolean down() {
+    boolean down() {
         return strikes >= STRIKES_TO_FALL;
     }
 

@@ -13,8 +13,9 @@ final class Paths {
     private static final int MAX_PATHS = 10;
     private static final int MAX_OCEAN_DETOURS = 4;
     /** Flows of this rate would fill the few quickest relays together, so they draw theirs by capacity. */
- private static final int HEAVY_BYTES_PER_SECOND = 60_000;
- private static final int BULK_STANDBYS = 2;
+    private static final int HEAVY_BYTES_PER_SECOND = 60_000;
+
+    private static final int BULK_STANDBYS = 2;
     private static final long CALM_AFTER_NANOS = 10 * Nanos.SECOND;
     private static final long RENOMINATE_NANOS = 3 * Nanos.SECOND;
     private static final long ADD_RELAY_NANOS = 400 * Nanos.MILLI;
@@ -30,10 +31,9 @@ final class Paths {
     private final List<Path> all = new ArrayList<>();
     private final Sluggishness sluggishness = new Sluggishness();
 
-
     private final RecentPeak failingStandbys;
     private int nextId;
- private boolean heavy;
+    private boolean heavy;
     private long troubledAt;
     private long nominatedAt;
     private long addedRelayAt;
@@ -44,7 +44,7 @@ final class Paths {
         this.peer = peer;
         this.reach = reach;
         this.outbox = outbox;
-        
+
         direct = create(Route.DIRECT, Route.DIRECT, now);
         primary = new Primary(direct, now);
         choice = new Choice(reach, all, primary, sluggishness, now);
@@ -97,7 +97,7 @@ final class Paths {
 
     /** The slow upkeep of a flow that is in use. */
     void tick(double bytesPerSecond, long now) {
- heavy = bytesPerSecond > (heavy ? 0.5 : 1) * HEAVY_BYTES_PER_SECOND;
+        heavy = bytesPerSecond > (heavy ? 0.5 : 1) * HEAVY_BYTES_PER_SECOND;
         if (choice.lead(now) != null) workedAt = now;
         primary.review(all, now);
         int failing = 0;
@@ -114,8 +114,6 @@ final class Paths {
         else keepStandbys(now);
     }
 
-
-
     boolean needsProof(Path path, long now) {
         if (choice.pointless(path, now)) return false;
         return path.needsProof() || (path.sound() && path.untestedSinceFailureOf(primary.path()));
@@ -126,18 +124,21 @@ final class Paths {
         if (!path.idle() || (path == primary.path() && path.sound())) return false;
         if (choice.pointless(path, now)) return false;
         long gap = path == direct ? Nanos.SECOND / 3 : 2 * Nanos.SECOND;
-        return path.feedback.nodeCongested(now) ? path.quietNanos(now) > 2 * gap : path.down() || path.quietNanos(now) > gap;
+        return path.feedback.nodeCongested(now)
+                ? path.quietNanos(now) > 2 * gap
+                : path.down() || path.quietNanos(now) > gap;
     }
 
     private void widen(long now) {
         troubledAt = now;
-        if (now - nominatedAt < RENOMINATE_NANOS || (primary.isDirect() && (direct.overrun(now) || direct.probablyQueued(now)))) return;
+        if (now - nominatedAt < RENOMINATE_NANOS
+                || (primary.isDirect() && (direct.overrun(now) || direct.probablyQueued(now)))) return;
         // One silence is more often loss than a cut, and one detour will tell which.
- if (reach == Reach.WORLD && primary.isDirect() && direct.missedOnce() && !choice.carriesBulk(now)) {
-   if (all.size() == 1) nominate(1, purpose(now), now);
-   return;
- }
- nominate(reach == Reach.SITE ? 1 : reach == Reach.REGION ? 2 : MAX_OCEAN_DETOURS, purpose(now), now);
+        if (reach == Reach.WORLD && primary.isDirect() && direct.missedOnce() && !choice.carriesBulk(now)) {
+            if (all.size() == 1) nominate(1, purpose(now), now);
+            return;
+        }
+        nominate(reach == Reach.SITE ? 1 : reach == Reach.REGION ? 2 : MAX_OCEAN_DETOURS, purpose(now), now);
         nominatedAt = now;
         // If only the way back is cut, the data can still go straight.
         Path detour = primary.path();
@@ -184,7 +185,8 @@ final class Paths {
 
     private void nominate(int total, Purpose purpose, long now) {
         int known = all.size();
-        for (Route route : links.detours.nominate(peer, detoursInUse(), total, purpose)) add(route, route.reversed(), now);
+        for (Route route : links.detours.nominate(peer, detoursInUse(), total, purpose))
+            add(route, route.reversed(), now);
         for (Path path : all.subList(known, all.size())) path.nominatedFor = purpose;
     }
 
@@ -229,7 +231,17 @@ final class Paths {
         Bottleneck firstHop = links.bottleneck(Route.DIRECT, relays.isEmpty() ? peer : relays.getFirst());
 
         var path = new Path(
-                nextId++ & 0xfffff, forward, back, new Delays(guess, now), reach, links.bottleneck(forward, peer), firstHop, links.conditions, sluggishness, outbox, now);
+                nextId++ & 0xfffff,
+                forward,
+                back,
+                new Delays(guess, now),
+                reach,
+                links.bottleneck(forward, peer),
+                firstHop,
+                links.conditions,
+                sluggishness,
+                outbox,
+                now);
         if (forward.isDirect() && !all.isEmpty()) path.shareDoubt(all.getFirst());
         all.add(path);
         return path;

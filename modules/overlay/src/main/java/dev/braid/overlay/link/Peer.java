@@ -20,7 +20,8 @@ public final class Peer implements Link {
     private static final long FORGET_NANOS = SESSION_SILENCE_NANOS + 10 * Nanos.SECOND;
 
     /** What is known of the direct path. */
-    public record Direct(boolean measured, boolean up, long roundTripNanos, double loss, boolean congested, long unansweredNanos) {}
+    public record Direct(
+            boolean measured, boolean up, long roundTripNanos, double loss, boolean congested, long unansweredNanos) {}
 
     private final Links links;
     private final Node node;
@@ -35,7 +36,7 @@ public final class Peer implements Link {
     private boolean flushDue;
     private boolean closed;
     private long insistedBytes;
- private long usedAt;
+    private long usedAt;
     private long heardAt;
     private double bytesPerSecond;
 
@@ -90,8 +91,6 @@ public final class Peer implements Link {
         flushSoon();
     }
 
-
-
     /** Whether the way has lately been shown to have little room. */
     public boolean narrow() {
 
@@ -99,10 +98,12 @@ public final class Peer implements Link {
     }
 
     @Override
- public void insist(long bytesPerWindow) { insistedBytes += bytesPerWindow; }
+    public void insist(long bytesPerWindow) {
+        insistedBytes += bytesPerWindow;
+    }
 
- @Override
- public long unreachableNanos() {
+    @Override
+    public long unreachableNanos() {
         long now = links.loop.nanos();
         return inUse(now) ? paths.unreachableNanos(now) : 0;
     }
@@ -117,8 +118,6 @@ public final class Peer implements Link {
         return paths.choice.randomLoss(links.loop.nanos());
     }
 
-
-
     /** Whether packets wait in a full queue on the way there or back. */
     public boolean jammed() {
         return paths.primary.path().jammed(links.loop.nanos());
@@ -131,7 +130,7 @@ public final class Peer implements Link {
                 path.delays.measured() && !path.down(),
                 path.delays.recentRoundTripNanos(),
                 path.feedback.loss(),
- path.bottleneck.congestion.present(links.loop.nanos()),
+                path.bottleneck.congestion.present(links.loop.nanos()),
                 path.unansweredNanos(links.loop.nanos()));
     }
 
@@ -191,15 +190,16 @@ public final class Peer implements Link {
     /** Returns false once the link has been idle for long enough to forget it. */
     boolean tick(long now) {
         packets.tick();
- dispatcher.insistedBytes = insistedBytes;
- insistedBytes = 0;
+        dispatcher.insistedBytes = insistedBytes;
+        insistedBytes = 0;
         bytesPerSecond +=
                 (dispatcher.takeSentBytes() * ((double) Nanos.SECOND / Links.TICK_NANOS) - bytesPerSecond) / 8;
         if (inUse(now)) {
             paths.tick(bytesPerSecond, now);
-            
+
             if (paths.choice.lead(now) == null) outbox.sortAgain();
-            for (Path path : paths.all()) if (paths.dueForProbe(path, now)) packets.probe(path, path == paths.primary.path(), now);
+            for (Path path : paths.all())
+                if (paths.dueForProbe(path, now)) packets.probe(path, path == paths.primary.path(), now);
             flushSoon();
         }
         return now - heardAt < FORGET_NANOS || inUse(now);
@@ -207,7 +207,7 @@ public final class Peer implements Link {
 
     void close() {
         closed = true;
- dispatcher.hold();
+        dispatcher.hold();
         alarm.cancel();
     }
 
@@ -231,7 +231,7 @@ public final class Peer implements Link {
         boolean inUse = inUse(now);
         if (inUse) paths.review(now);
         dispatcher.hold();
- long wakeAt = session.paired() ? dispatcher.send(now) : now + Nanos.AGES;
+        long wakeAt = session.paired() ? dispatcher.send(now) : now + Nanos.AGES;
         for (int i = 0; i < all.size(); i++) {
             Path path = all.get(i);
             if (inUse && (paths.needsProof(path, now) || (!session.paired() && path.idle() && !path.down())))

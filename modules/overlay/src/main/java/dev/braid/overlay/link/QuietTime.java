@@ -10,7 +10,7 @@ import dev.braid.wire.Windows;
 final class QuietTime {
     private static final long MARGIN_MILLIS = 50;
     private static final long EARLY_MILLIS = 30;
- private static final long UNKNOWN_MILLIS = 200;
+    private static final long UNKNOWN_MILLIS = 200;
     private static final long LONGEST_MILLIS = 300;
 
     private final Loop loop;
@@ -35,18 +35,20 @@ final class QuietTime {
         return until(now - sentAt < 3 * Nanos.SECOND ? latestMillis.value() + MARGIN_MILLIS : UNKNOWN_MILLIS);
     }
 
-
-
     private long until(long endMillis) {
         long millis = Math.floorMod(loop.wallMillis() + EARLY_MILLIS, Windows.LENGTH_MILLIS) - EARLY_MILLIS;
         return Math.max(0, Math.min(endMillis, LONGEST_MILLIS) - millis) * Nanos.MILLI;
     }
 
     /** The same, if it is as long as it can be. */
- long mostRemainingNanos() { return Math.max(0, LONGEST_MILLIS - millisIntoSecond()) * Nanos.MILLI; }
+    long mostRemainingNanos() {
+        return Math.max(0, LONGEST_MILLIS - millisIntoSecond()) * Nanos.MILLI;
+    }
 
- /** Until it next begins, a little before the window ends.  */
-    long untilNextNanos() { return (Windows.LENGTH_MILLIS - EARLY_MILLIS - millisIntoSecond()) * Nanos.MILLI; }
+    /** Until it next begins, a little before the window ends.  */
+    long untilNextNanos() {
+        return (Windows.LENGTH_MILLIS - EARLY_MILLIS - millisIntoSecond()) * Nanos.MILLI;
+    }
 
     private long millisIntoSecond() {
         return Math.floorMod(loop.wallMillis(), Windows.LENGTH_MILLIS);

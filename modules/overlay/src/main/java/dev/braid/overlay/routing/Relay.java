@@ -65,7 +65,8 @@ public final class Relay implements Links.Gate {
         Metrics metrics = platform.metrics();
         relayed = metrics.counter("braid_overlay_relayed_bytes_total", "Bytes passed on for other nodes");
         refused = metrics.counter("braid_overlay_refused_bytes_total", "Bytes that a full relay turned away");
-        shares = metrics.counter("braid_overlay_refused_claims_total", "Times that a full relay held a sender to a share");
+        shares = metrics.counter(
+                "braid_overlay_refused_claims_total", "Times that a full relay held a sender to a share");
         metrics.gauge("braid_overlay_relay_capacity_bytes", "What this node can relay in a second", () -> capacity);
     }
 
@@ -120,7 +121,10 @@ public final class Relay implements Links.Gate {
 
     /** Max-min fairness: senders that want less than the share keep what they have, and the others divide the rest. */
     private long fairShare() {
-        long[] demands = senders.values().stream().mapToLong(Sender::bytesPerSecond).sorted().toArray();
+        long[] demands = senders.values().stream()
+                .mapToLong(Sender::bytesPerSecond)
+                .sorted()
+                .toArray();
         long left = (long) (BULK_SHARE * capacity);
         int sharing = demands.length;
         for (int i = 0; sharing > 1 && demands[i] < left / sharing; i++) {

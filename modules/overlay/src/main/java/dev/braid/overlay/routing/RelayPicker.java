@@ -35,7 +35,7 @@ public final class RelayPicker implements Detours {
     private record Heard(Node node, Report report, long roundTripNanos, long at) {}
 
     /** What the relays with most room have reported. One that has not reported lately is taken to have half of it. */
- private long mostSpare = 4_000_000;
+    private long mostSpare = 4_000_000;
 
     private final Loop loop;
     private final Geography geography;
@@ -65,8 +65,9 @@ public final class RelayPicker implements Detours {
         heard.removeIf(old -> old.node.equals(node));
         heard.add(new Heard(node, report, roundTripNanos, loop.nanos()));
         if (heard.size() > REPORTS_PER_REGION) heard.remove();
- mostSpare = 1;
- for (var region : reports.values()) for (Heard any : region) mostSpare = Math.max(mostSpare, any.report.spareBytesPerSecond());
+        mostSpare = 1;
+        for (var region : reports.values())
+            for (Heard any : region) mostSpare = Math.max(mostSpare, any.report.spareBytesPerSecond());
     }
 
     /** Paths between two regions tend to fail together, so each nominee is in a region of its own. */
@@ -74,12 +75,12 @@ public final class RelayPicker implements Detours {
     public List<Route> nominate(Node peer, List<Route> inUse, int total, Purpose purpose) {
         Set<String> regions = promisingRegions(peer);
         var used = new ArrayList<Node>();
- for (Route route : inUse) used.addAll(geography.relays(route));
- if (purpose != Purpose.OVERFLOW) for (Node relay : used) regions.remove(geography.region(relay));
+        for (Route route : inUse) used.addAll(geography.relays(route));
+        if (purpose != Purpose.OVERFLOW) for (Node relay : used) regions.remove(geography.region(relay));
         var weights = new LinkedHashMap<Node, Double>();
         if (inUse.size() < total) for (String region : regions) weigh(region, peer, purpose, weights);
         used.forEach(weights::remove);
- var routes = new ArrayList<Route>();
+        var routes = new ArrayList<Route>();
         while (inUse.size() + routes.size() < total && !weights.isEmpty()) {
             Node relay = draw(weights);
             routes.add(Route.via(relay.id().code()));
@@ -156,7 +157,7 @@ public final class RelayPicker implements Detours {
         long spare = heard.report.spareBytesPerSecond();
         if (age > FRESH_NANOS) spare = Math.max(spare, mostSpare / 2);
         Report.Leg leg = heard.report.to(geography.region(peer));
- if (leg != null && leg.congested() && age < FRESH_NANOS) spare /= 20;
+        if (leg != null && leg.congested() && age < FRESH_NANOS) spare /= 20;
         // A report gives the mean for a region, which says less than the two sites' places do.
         double onward = leg == null || (geography.located(heard.node) && geography.located(peer))
                 ? stretch * geography.guessNanos(heard.node, peer)

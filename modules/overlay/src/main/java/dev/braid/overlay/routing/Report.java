@@ -19,7 +19,8 @@ record Report(long spareBytesPerSecond, List<Report.Leg> legs) {
     static Report read(WireReader in) {
         return new Report(
                 in.bounded(Integer.MAX_VALUE),
-                in.list(r -> new Leg(r.i32(), r.bool(), r.bool(), r.bounded(MAX_VALUE), r.bounded(100), r.bounded(MAX_VALUE))));
+                in.list(r -> new Leg(
+                        r.i32(), r.bool(), r.bool(), r.bounded(MAX_VALUE), r.bounded(100), r.bounded(MAX_VALUE))));
     }
 
     WireWriter write(WireWriter out) {
@@ -27,7 +28,8 @@ record Report(long spareBytesPerSecond, List<Report.Leg> legs) {
                 .list(
                         legs,
                         (w, leg) -> w.i32(leg.region)
-                                .bool(leg.up).bool(leg.congested)
+                                .bool(leg.up)
+                                .bool(leg.congested)
                                 .varint(leg.roundTripMillis)
                                 .varint(leg.lossPercent)
                                 .varint(leg.ageSeconds));

@@ -120,7 +120,8 @@ public final class Survey {
         Finding last = findings.get(site.name());
         if (direct.measured()) findings.put(site.name(), new Finding(direct, now));
         else if (last != null) {
-            var down = new Peer.Direct(true, false, last.direct.roundTripNanos(), last.direct.loss(), false, Nanos.AGES);
+            var down =
+                    new Peer.Direct(true, false, last.direct.roundTripNanos(), last.direct.loss(), false, Nanos.AGES);
             findings.put(site.name(), new Finding(down, now));
         }
         // One silent node says little about its site, so the next visit goes to another.
@@ -154,7 +155,9 @@ public final class Survey {
         }
         return new Report.Leg(
                 region.hashCode(),
-                freshest.up(), freshest.congested(), Math.clamp(roundTrips / paths.size() / Nanos.MILLI, 0, Report.MAX_VALUE),
+                freshest.up(),
+                freshest.congested(),
+                Math.clamp(roundTrips / paths.size() / Nanos.MILLI, 0, Report.MAX_VALUE),
                 (int) (100 * loss / paths.size()),
                 freshest.up() ? Math.clamp(freshest.unansweredNanos() / Nanos.SECOND, 0, Report.MAX_VALUE) : 0);
     }
@@ -171,7 +174,9 @@ public final class Survey {
 
     private void refuse(int sender, long share, boolean exhausted) {
         Peer origin = links.peer(sender);
-        if (origin != null) origin.send(Note.fleeting(Note.begin(Chunk.Type.REFUSAL).varint(share).bool(exhausted), loop));
+        if (origin != null)
+            origin.send(
+                    Note.fleeting(Note.begin(Chunk.Type.REFUSAL).varint(share).bool(exhausted), loop));
     }
 
     private void readRefusal(Link from, WireReader in) {

@@ -88,8 +88,11 @@ final class Feed {
 
     /** Whether the last demand differs from these terms at most by its cursor and limit. */
     boolean wasTold(Demand.Terms terms) {
-        return told != null && told.share() == terms.share() && told.hedged() == terms.hedged()
-                && told.isProtected() == terms.isProtected() && Math.max(told.neededFrom(), terms.cursor()) == terms.neededFrom();
+        return told != null
+                && told.share() == terms.share()
+                && told.hedged() == terms.hedged()
+                && told.isProtected() == terms.isProtected()
+                && Math.max(told.neededFrom(), terms.cursor()) == terms.neededFrom();
     }
 
     /** Sends the demand if it is news, or if the last was sent longer ago than {@code repeatNanos}. */

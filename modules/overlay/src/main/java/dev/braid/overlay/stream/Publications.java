@@ -23,7 +23,6 @@ public final class Publications {
     /** Subscribers repeat their demand every two seconds at most. */
     private static final long LEASE_NANOS = 6 * Nanos.SECOND;
 
-
     private static final long REOPEN_NANOS = 200 * Nanos.MILLI;
 
     private final Loop loop;
@@ -60,7 +59,8 @@ public final class Publications {
     public void tick() {
         long now = loop.nanos();
         removeIf(subscriber -> now - subscriber.heardAt() > LEASE_NANOS);
- for (Subscriber subscriber : subscribers.values()) subscriber.insist(); }
+        for (Subscriber subscriber : subscribers.values()) subscriber.insist();
+    }
 
     private void subscribe(Link from, Demand demand) {
         long index = index(from.id(), demand.feed());
@@ -77,12 +77,7 @@ public final class Publications {
             open(publication);
         }
         subscriber.publication.changed(subscriber);
-
     }
-
-
-
-
 
     private void meterRegionOf(NodeId node) {
         String region = regionOf(node);

@@ -61,7 +61,7 @@ final class Race implements FrameStreams.Subscription {
     private long waitingSince;
     private long symbolAt;
     private boolean insists;
- private boolean isProtected;
+    private boolean isProtected;
     private boolean small;
     private boolean roundDue;
     private boolean settleDue;
@@ -102,10 +102,13 @@ final class Race implements FrameStreams.Subscription {
     }
 
     @Override
- public void insist(boolean insists) { if (insists != this.insists) settleSoon(); this.insists = insists; }
+    public void insist(boolean insists) {
+        if (insists != this.insists) settleSoon();
+        this.insists = insists;
+    }
 
- @Override
- public void protect(boolean isProtected) {
+    @Override
+    public void protect(boolean isProtected) {
         if (isProtected != this.isProtected) settleSoon();
         this.isProtected = isProtected;
     }
@@ -203,18 +206,20 @@ final class Race implements FrameStreams.Subscription {
         long needed = Math.clamp(needed(now), cursor, end);
         for (Feed feed : lineup.feeds()) {
             Share share = lineup.share(feed, cursor);
-            // A near sender that is alive but behind may be waiting for the very link that the far one's copy would load.
+            // A near sender that is alive but behind may be waiting for the very link that the far one's copy would
+            // load.
             boolean standsIn = !small && share != Share.NONE && lineup.hasLiveNearer(feed, cursor, now);
             boolean hedged = standsIn || (share != Share.WHOLE && patience.hedges(cursor));
-            var terms = new Demand.Terms(cursor, end, needed, standsIn ? Share.NONE : share, hedged, insists, isProtected);
+            var terms =
+                    new Demand.Terms(cursor, end, needed, standsIn ? Share.NONE : share, hedged, insists, isProtected);
             boolean doubt = stuck || !feed.keepsUp(cursor);
             boolean routine = small && !doubt && !insists && feed.canWait(cursor, end) && feed.wasTold(terms);
             // Asking again is also what uncovers a sender's restart.
             long repeatNanos = doubt && !subscriptions.jammed() ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
             if (roundDue || !routine) feed.tell(key, terms, repeatNanos, now);
         }
-        
- roundDue = false;
+
+        roundDue = false;
     }
 
     /** After a pause the twin is probably ahead, and the subscription's owner needs a moment to find that out. */

@@ -22,8 +22,8 @@ final class Subscriber {
     private Demand demand;
     private long firstWanted;
     private long heardAt;
- /** The mean of the last few. */
- private long frameBytes;
+    /** The mean of the last few. */
+    private long frameBytes;
 
     private boolean closed;
 
@@ -63,7 +63,9 @@ final class Subscriber {
         for (var transfer : answered.headMap(next.cursor()).values()) transfer.ifPresent(Transfer::cancel);
         answered.headMap(firstWanted).clear();
         boolean shareChanged = next.share() != last.share() || next.hedged() != last.hedged();
-        if (shareChanged) for (var transfer : answered.values()) if (transfer.isPresent()) transfer.get().send(link);
+        if (shareChanged)
+            for (var transfer : answered.values())
+                if (transfer.isPresent()) transfer.get().send(link);
         boolean anyCatchUp = next.neededFrom() > next.cursor() || last.neededFrom() > next.cursor();
         if (shareChanged || (anyCatchUp && next.neededFrom() != last.neededFrom())) link.sortAgain();
     }
@@ -73,21 +75,22 @@ final class Subscriber {
         return window >= demand.terms().neededFrom();
     }
 
-
-
-
-
     void insist() {
-   Link link = demand.terms().insists() ? links.to(node) : null;
-   if (link != null) link.insist(demand.terms().share() == Share.WHOLE || frameBytes <= Chunk.SMALL_BYTES ? frameBytes : frameBytes / 2);
- }
+        Link link = demand.terms().insists() ? links.to(node) : null;
+        if (link != null)
+            link.insist(
+                    demand.terms().share() == Share.WHOLE || frameBytes <= Chunk.SMALL_BYTES
+                            ? frameBytes
+                            : frameBytes / 2);
+    }
 
- void offer(Frame frame) {
+    void offer(Frame frame) {
         Link link = linkToAnswer(frame.window());
         if (link == null) return;
-        long bytes = frame.bytes().length + (long) Transfer.SYMBOL_HEADER_BYTES * frame.layout().symbols();
- frameBytes = frameBytes == 0 ? bytes : (7 * frameBytes + bytes) / 8;
- var transfer = new Transfer(this, frame);
+        long bytes = frame.bytes().length
+                + (long) Transfer.SYMBOL_HEADER_BYTES * frame.layout().symbols();
+        frameBytes = frameBytes == 0 ? bytes : (7 * frameBytes + bytes) / 8;
+        var transfer = new Transfer(this, frame);
         answered.put(frame.window(), Optional.of(transfer));
         transfer.send(link);
     }

@@ -22,7 +22,7 @@ final class Transfer {
     private final Block[] blocks;
 
     private final boolean isProtected;
- private boolean announced;
+    private boolean announced;
     private boolean cancelled;
 
     private static final class Block {
@@ -35,7 +35,7 @@ final class Transfer {
     Transfer(Subscriber subscriber, Frame frame) {
         this.subscriber = subscriber;
         this.frame = frame;
- isProtected = subscriber.demand().terms().isProtected();
+        isProtected = subscriber.demand().terms().isProtected();
         blocks = new Block[frame.layout().blocks()];
         for (int i = 0; i < blocks.length; i++) blocks[i] = new Block();
     }
@@ -44,8 +44,8 @@ final class Transfer {
     void send(Link link) {
         Demand demand = subscriber.demand();
         Demand.Terms terms = demand.terms();
- Share share = frame.small() || terms.hedged() ? Share.WHOLE : terms.share();
- if (frame.window() < terms.cursor()) share = Share.NONE;
+        Share share = frame.small() || terms.hedged() ? Share.WHOLE : terms.share();
+        if (frame.window() < terms.cursor()) share = Share.NONE;
         // Symbols may wait in a queue, and the subscriber needs to know early that this sender has the frame.
         if (!announced && (share == Share.NONE || !frame.small()))
             subscriber.tell(link, heading(Note.begin(Chunk.Type.DIGEST)));
@@ -86,13 +86,9 @@ final class Transfer {
         return (int) Math.ceil(expected + deviations * Math.sqrt(expected));
     }
 
-
-
     private int symbolBytes() {
         return SYMBOL_HEADER_BYTES + frame.layout().symbolBytes();
     }
-
-
 
     void cancel() {
         cancelled = true;
@@ -112,13 +108,10 @@ final class Transfer {
         private final int block;
         private final int index;
 
-
         Symbol(int block, int index) {
             this.block = block;
             this.index = index;
         }
-
-
 
         @Override
         protected int size() {
@@ -132,34 +125,34 @@ final class Transfer {
                     .varint(block)
                     .u8(index);
             frame.writeSymbol(out, block, index);
-
         }
 
         @Override
         protected Lane lane() {
             if (!needed()) return Lane.CATCH_UP;
- return frame.small() ? Lane.URGENT : inShare() ? Lane.BULK : Lane.SPARE;
- }
+            return frame.small() ? Lane.URGENT : inShare() ? Lane.BULK : Lane.SPARE;
+        }
 
- private boolean inShare() {
-    Share share = subscriber.demand().terms().share();
-    int sources = frame.layout().sources(block);
-    if (index >= sources) return share != Share.NONE;
-    boolean fromFront = subscriber.demand().strand() % 2 == 0;
-    return (fromFront ? index : sources - 1 - index) < share.sources(sources, fromFront);
- }
+        private boolean inShare() {
+            Share share = subscriber.demand().terms().share();
+            int sources = frame.layout().sources(block);
+            if (index >= sources) return share != Share.NONE;
+            boolean fromFront = subscriber.demand().strand() % 2 == 0;
+            return (fromFront ? index : sources - 1 - index) < share.sources(sources, fromFront);
+        }
 
-
-
- @Override
- protected boolean isProtected() {
-    return isProtected;
- }
+        @Override
+        protected boolean isProtected() {
+            return isProtected;
+        }
 
         /** Protected queries first, then the oldest window, and within it the smaller frame. */
         @Override
         protected long rank() {
-            return (isProtected ? Long.MIN_VALUE / 2 : 0) + frame.window() * 32 + 32 - Integer.numberOfLeadingZeros(frame.bytes().length);
+            return (isProtected ? Long.MIN_VALUE / 2 : 0)
+                    + frame.window() * 32
+                    + 32
+                    - Integer.numberOfLeadingZeros(frame.bytes().length);
         }
 
         @Override
@@ -171,7 +164,7 @@ final class Transfer {
         @Override
         protected Guard guard() {
             Demand.Terms terms = subscriber.demand().terms();
- return switch (terms.hedged() ? Share.WHOLE : terms.share()) {
+            return switch (terms.hedged() ? Share.WHOLE : terms.share()) {
                 case NONE -> Guard.NONE;
                 case HALF -> subscriber.demand().strand() % 2 == 0 ? Guard.CUTS : Guard.LOSS;
                 case WHOLE -> Guard.CUTS;

@@ -1,5 +1,6 @@
 package dev.braid.replica.run;
 
+import dev.braid.catalog.Priority;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.output.Frame;
@@ -90,7 +91,15 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
             for (String zone : assignment.zonesFeeding(edge)) {
                 long firstFrame = assignment.dataflow().firstFrame(assignment.query(), edge.from(), zone);
                 inputs.add(new ZoneInput(
-                        assignment.context.streams(), assignment.partition, i, edge, zone, firstFrame, next, this));
+                        assignment.context.streams(),
+                        assignment.partition,
+                        () -> assignment.query().priority() == Priority.PROTECTED,
+                        i,
+                        edge,
+                        zone,
+                        firstFrame,
+                        next,
+                        this));
             }
         }
         seeds = origin.bytes() == null ? new TableSeeds(assignment, first, this) : new TableSeeds(assignment);

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a run reads from one zone over one edge. Windows are counted as the consumer's, so with the edge's lag added. A
@@ -35,6 +36,7 @@ final class ZoneInput {
 
     private final FrameStreams streams;
     private final Partition consumer;
+    private final BooleanSupplier isProtected;
     private final Listener listener;
     private final List<Slice> slices = new ArrayList<>();
     private long window;
@@ -44,6 +46,7 @@ final class ZoneInput {
     ZoneInput(
             FrameStreams streams,
             Partition consumer,
+            BooleanSupplier isProtected,
             int edgeIndex,
             Stage.Edge edge,
             String zone,
@@ -52,6 +55,7 @@ final class ZoneInput {
             Listener listener) {
         this.streams = streams;
         this.consumer = consumer;
+        this.isProtected = isProtected;
         this.edgeIndex = edgeIndex;
         this.edge = edge;
         this.zone = zone;
@@ -150,6 +154,7 @@ final class ZoneInput {
         void tellPace() {
             subscription.neededFrom(pace.urgent() ? 0 : Long.MAX_VALUE);
             subscription.insist(pace == Pace.STARVED);
+            subscription.protect(isProtected.getAsBoolean());
         }
 
         void follow(Producer changed) {
