@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Usage: replay.py RUN_DIRECTORY CONSOLES SECONDS FIRST_WINDOW. Each console replays all of anomalies, again and again."""
-import asyncio, json, re, sys
+import asyncio, json, os, re, sys
 from pathlib import Path
 
 run, consoles, seconds = Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])
@@ -23,7 +23,8 @@ async def console(number):
 
 async def main():
     await asyncio.wait([asyncio.create_task(console(number)) for number in range(consoles)], timeout=seconds)
-    print(totals)
+    print(totals, flush=True)
+    os._exit(0)
 
 
 asyncio.run(main())
