@@ -1,0 +1,78 @@
+# Priorities: nothing may hurt the main query
+
+## The problem
+
+Three nodes on two cores ran `anomalies` at 400,000 rows/s, and one neighbour at a time was added.
+
+| Neighbour | Then | Why |
+| --- | --- | --- |
+| `COUNT(DISTINCT target)` by source over an hour | Every node died of a full heap, at each start | Listing a tally copies its entries twice, which no meter saw, and the JVM was told to exit at the first failed allocation |
+| 197 small queries in one script | `anomalies` was stopped for good | The [victim](query-memory.md) was "the newest that matters", and none of them mattered alone |
+| A scan of random addresses, with 4 GiB heaps | `anomalies` was stopped for good | A fixed limit of 128 MiB, with 2 GiB free |
+| 2,000 consoles replaying | Live windows and receipts took 17 s | Each replay got 64 windows of the loop in turn, and so did a live window |
+| A Java function that allocates by a row's value | All nodes died, at each start | The same exit |
+
+The common fault was that a node had no idea which query mattered, and only one answer, which was final.
+
+## Pausing is local
+
+A pause could be a catalog change, obeyed by every node. But memory runs out within one window, and the placer may be away, so the node must be able to act
+alone anyway. And it needed almost no new mechanism: a replica that drops its state and starts again later is a replica that has restarted, and consumers
+already ask for the windows that they lack. So a pause has no gap, and a twin with room hides it altogether. The placer only copies the reason into the catalog,
+for consoles, and turns a pause that lasts an hour into a stop, since it holds every trio's input.
+
+Two things had to change around it. A paused node answers when asked, or its consumers call a stand-in and the same load moves next door. And replacing a paused
+query cuts at the paused window: the usual end, three seconds ahead, would never have been reached.
+
+## A protected query that doesn't fit
+
+| Option | Verdict |
+| --- | --- |
+| Spill operators' tables to disk | Not built. Every operator would need a second form, for a case that should last a minute. |
+| Lift the fixed limits, and split | Built. It is enough for the scan. |
+| More slices than fit, taking turns | Built, as a rule for choosing the victim: among large protected partitions, the one that is furthest ahead. |
+
+The last is spilling by other means: a slice's state is its retained input, and its output waits in the spool. The lowest window always wins, so there is progress.
+It is slow, since every turn replays the history. It has run only in the simulator, with 8 MiB heaps. A first try there with 5 MiB never finished, because one window of
+a site stage filled the node, and site stages can't be split.
+
+## CPU: three tries
+
+The distinct count, at 400,000 rows/s. One run each, on a machine that other work kept busy. No node died in any.
+
+| | `anomalies` on time | Worst window |
+| --- | --- | --- |
+| Alone | 100% | 0.6 s |
+| The scheduler's priorities, and pausing under overload | 90%, 89% | 4.5 s, 3.3 s |
+| Also: a stage that costs over 50 ms a window runs in the metered background | 82%, 50% | 3.8 s, 4.4 s |
+| Also: background threads are 8 steps nicer | DISTINCT |
+
+I expected strict priorities to be enough, and then the background's budget. A profile by thread showed why not. Of the 200% that two cores have, the three loops took 50,
+the compilers 45 for the new query's code, and its workers 70, against a budget of 45. Each node believed that it had both cores to itself, and a task that runs
+for half a second is charged only when it ends. A scheduler inside one process sees neither the compilers nor its neighbours, and the kernel sees both. Niceness is
+inherited by new threads and can't be undone, so background work has its own pool, and a third thread starts whatever follows it. The second step alone gained nothing, but it is what
+sends the work to those threads.
+
+Pausing for CPU needs two signs: a full machine, *and* live work or ingest that is slow. By load alone, a machine that other programs keep busy would pause
+cheap queries and never resume them. For the same reason the old refusal of any query while half of the nodes were 80% busy is gone. A script is now refused only if its
+site stages, at the measured cost of those that run, exceed the time that is left.
+
+## Memory
+
+Exiting at the first failed allocation had turned every large array into a dead node. Now the error is caught where the work runs: an operator's pauses its stage, and a function's stops
+its query. An error on any other thread still ends the process, which first writes down the likeliest query: a function that is running, or else the largest
+that is not protected. A shutdown hook does the same for `System.exit`. A marker on disk around every call would also have caught a crash of the JVM, but would blame an
+innocent query whenever a node was killed in the middle of one.
+
+Still not counted: a snapshot in the making, a table's compaction, and whatever a function keeps.
+
+## Replays
+
+A subscription that is over 16 windows behind waits for turns: eight reads at a time, and three units of rest for each of work. Windows that have been read go out before more are
+read, which also bounds the memory.
+
+## Result
+
+`scenarios/neighbours/` and `experiments/neighbours/`, one run each, with the nodes on two cores.
+
+RESULTS

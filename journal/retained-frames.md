@@ -1,0 +1,33 @@
+# Retained site frames
+
+## The problem
+
+A new replica or slice of `anomalies` replays 30 windows of site frames, and a site stage kept three. So every split, move and repair had the trios read 30 windows of
+rows from the log and aggregate them again, on the nodes whose load had caused the split.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Spool site frames to disk, like a placed stage's | Not built. Segments live for minutes, so every frame would be written back beside the log's syncs, for each query. |
+| **Keep the consumer's history of frames in memory** | Chosen. It is 46 frames for `anomalies`, within an eighth of the heap for the node. A restarted member has none, and its mate has. |
+| Lay frames and state out by key group, and copy pieces | Not built. It needs a new encoding and a way to split every operator's state. A split still replays frames, and divides each once. |
+
+## What it took
+
+In the virtual world, splitting a region with 60 windows of history cost its two trios 84 extra runs of the site stage even with the frames retained. A new subscription
+briefly asks the third member too, which rests and so retains nothing. It now waits 200 ms before it computes an old window that doesn't follow one of its own, and by then a mate has
+given it. That left 14 runs, all of live windows.
+
+Retained frames that a new slicing wants are divided one at a time. Queued together, they would have stood before the next live window.
+
+## Dividing without decoding
+
+A profile of a busy site had a quarter of its site stages' time in dividing frames for slices: each frame was encoded, decoded, and encoded again in parts. The stage now keeps its output rows for
+the moment that it takes to divide them. The bytes must equal those made from a retained frame, since two members may go different ways, and the random plans check that.
+
+`experiments/engine-speed/SliceSpeed.java`, for one site with 400,000 rows a window and four slices:
+
+SLICES
+
+What remains is encoding twice. Skipping the whole frame would save that, but the next split needs it.
