@@ -281,7 +281,8 @@ public final class ReplicaHost implements Replicas {
     private void standIn(Partition partition) {
         Query query = usable(partition);
         if (query == null || dataflow == null || !dataflow.isServed(partition)) return;
-        if (standIns.size() >= MOST_STAND_INS || platform.loop().load() > MOST_LOAD_TO_STAND_IN) return;
+        double mostLoad = codeOf(query).isProtected() ? FULL_LOAD : MOST_LOAD_TO_STAND_IN;
+        if (standIns.size() >= MOST_STAND_INS || platform.loop().load() > mostLoad) return;
         standIns.add(partition);
         directories.add(StageReplica.directory(query, partition));
         start(dataflow, query, partition).standsIn(true);
