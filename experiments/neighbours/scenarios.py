@@ -23,9 +23,9 @@ write(
     "many",
     {f"many{at}": "\n".join(map(top, range(at, min(at + 18, 197)))) for at in range(0, 197, 18)},
     [{"at": 0, "do": "braid", "run": f"query create many{at}.sql", "within": 20} for at in range(0, 197, 18)]
-    + [{"at": 85, "do": "braid", "run": "query list", "prints": "paused"}],
-    100,
-    probes={"ramp": {"steps": 2, "every": 85, "factor": 100, "by_rows": True}})
+    + [{"at": 80, "do": "braid", "run": "query list", "prints": "paused"}],
+    90,
+    probes={"ramp": {"steps": 2, "every": 65, "factor": 100, "by_rows": True}})
 sql = "CREATE FUNCTION gulp AS 'Appetite.gulp'; CREATE QUERY fed AS SELECT MAX(gulp(rtt_us)) AS most FROM pings;"
 steps = [{"at": 2, "do": "braid", "run": "query create fed.sql"}, {"at": 12, "do": "braid", "run": "query list", "prints": "fed +stopped", "within": 15}]
 write("gulp", {"fed": sql}, steps, 30)

@@ -25,14 +25,14 @@ final class Scheduler {
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("worker-", 1).factory());
 
-    /** The kernel runs these last, so they also give way to the compilers and to other nodes on the machine. */
-    private final ExecutorService backgroundWorkers = Executors.newCachedThreadPool(
-            task -> Thread.ofPlatform().daemon().name("background").unstarted(() -> {
+    /** For unprotected queries and the background. The kernel runs these last, so they also give way to the compilers and to other nodes on the machine. */
+    private final ExecutorService nicedWorkers = Executors.newCachedThreadPool(
+            task -> Thread.ofPlatform().daemon().name("niced-worker").unstarted(() -> {
                 Niceness.lowerThisThread();
                 task.run();
             }));
 
-    /** Starts urgent work for a background thread, which would hand its niceness on to any thread that it made. */
+    /** Starts urgent work for a niced thread, which would hand its niceness on to any thread that it made. */
     private final ThreadPoolExecutor dispatcher = new ThreadPoolExecutor(
             1,
             1,
@@ -76,10 +76,14 @@ final class Scheduler {
         }
     }
 
+    private static boolean isNiced(Running<Runnable> turn) {
+        return turn.priority().compareTo(Priority.QUERY) >= 0;
+    }
+
     private void start(Running<Runnable> turn) {
-        if (turn.priority() == Priority.BACKGROUND) {
+        if (isNiced(turn)) {
             dispatcher.prestartCoreThread();
-            backgroundWorkers.execute(() -> workInBackground(turn));
+            nicedWorkers.execute(() -> workNiced(turn));
         } else workers.execute(() -> work(turn));
     }
 
@@ -96,7 +100,7 @@ final class Scheduler {
     synchronized void close() {
         closed = true;
         workers.shutdown();
-        backgroundWorkers.shutdown();
+        nicedWorkers.shutdown();
         dispatcher.shutdown();
     }
 
@@ -111,14 +115,14 @@ final class Scheduler {
         for (Running<Runnable> turn = first; turn != null; ) {
             run(turn);
             turn = finish(turn, 0);
-            if (turn != null && turn.priority() == Priority.BACKGROUND) {
+            if (turn != null && isNiced(turn)) {
                 startUnlessClosed(turn);
                 return;
             }
         }
     }
 
-    private void workInBackground(Running<Runnable> turn) {
+    private void workNiced(Running<Runnable> turn) {
         long before = threads.getCurrentThreadCpuTime();
         run(turn);
         long cpuNanos = threads.getCurrentThreadCpuTime() - before;

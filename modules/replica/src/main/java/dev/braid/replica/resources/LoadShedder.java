@@ -63,7 +63,7 @@ public final class LoadShedder {
         return true;
     }
 
-    /** Pauses the least important queries that did half of the work which is not protected. Those that got no turn go too. */
+    /** Pauses the less important half of the unprotected queries, by their work and by number, since many may have got no turn. */
     private boolean pauseHalf(WorkMeter.Sample sample, Collection<QueryCode> running) {
         List<QueryCode> candidates = running.stream()
                 .filter(code -> !code.isProtected() && !paused.contains(code))
@@ -72,7 +72,7 @@ public final class LoadShedder {
         long total = candidates.stream().mapToLong(code -> nanos(sample, code)).sum();
         if (total < LEAST_WORK_NANOS) return false;
         long freed = 0;
-        for (int i = 0; freed < total / 2; i++) {
+        for (int i = 0; freed < total / 2 || i < candidates.size() / 2; i++) {
             paused.add(candidates.get(i));
             freed += nanos(sample, candidates.get(i));
         }
