@@ -7,8 +7,8 @@ import dev.braid.cluster.SecretPermissions;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.control.agreement.Blueprint;
-import dev.braid.control.agreement.Members;
+import dev.braid.control.consensus.InitialCatalog;
+import dev.braid.control.consensus.Members;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.gateway.http.Certificate;
 import dev.braid.platform.Tool;
@@ -46,7 +46,7 @@ public final class CheckConfigCommand implements Tool {
         ClusterFile file = clusterFile.read();
         Topology topology = file.topology();
         List<NodeId> members = Members.founding(topology);
-        Catalog catalog = Blueprint.plan(file, new SqlPlanner(), members.getFirst())
+        Catalog catalog = InitialCatalog.plan(file, new SqlPlanner(), members.getFirst())
                 .build(members, members.getFirst(), 0)
                 .catalog();
         checkMachineSettings(file);

@@ -3,24 +3,24 @@ package dev.braid.control;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.agreement.Founder;
-import dev.braid.control.agreement.Members;
-import dev.braid.control.agreement.Proposer;
-import dev.braid.control.agreement.Succession;
-import dev.braid.control.agreement.Voter;
 import dev.braid.control.api.Api;
-import dev.braid.control.api.Office;
+import dev.braid.control.api.ApiContext;
+import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.consensus.Bootstrap;
+import dev.braid.control.consensus.CatalogAcceptor;
+import dev.braid.control.consensus.CatalogDistributor;
+import dev.braid.control.consensus.CatalogProposer;
+import dev.braid.control.consensus.Members;
+import dev.braid.control.consensus.PlacerElection;
+import dev.braid.control.consensus.StartupCheck;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
+import dev.braid.control.health.ReportBuilder;
+import dev.braid.control.health.Reporter;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placer.Placer;
-import dev.braid.control.post.Post;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.post.Shelf;
-import dev.braid.control.post.Spreader;
-import dev.braid.control.post.StartupCheck;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.report.Health;
-import dev.braid.control.report.Reporter;
-import dev.braid.control.report.Vitals;
-import dev.braid.control.state.ClusterState;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.Pledger;
 import dev.braid.control.witness.Witness;
@@ -50,14 +50,14 @@ public final class ControlPlane implements Control {
     private final Loop loop;
     private final NodeId self;
     private final ClusterFile file;
-    private final Shelf shelf;
+    private final CatalogStore store;
     private final StartupCheck startupCheck;
-    private final Voter voter;
-    private final Succession succession;
-    private final Founder founder;
+    private final CatalogAcceptor catalogAcceptor;
+    private final PlacerElection election;
+    private final Bootstrap bootstrap;
     private final Pledger pledger;
     private final Witness witness;
-    private final Vitals vitals;
+    private final ReportBuilder reportBuilder;
     private final Reporter reporter;
     private final ClusterView view;
     private final Placer placer;
@@ -82,36 +82,38 @@ public final class ControlPlane implements Control {
         loop = platform.loop();
         this.self = self;
         this.file = file;
-        shelf = new Shelf(platform);
-        var post = new Post(self, messenger, shelf);
-        var spreader = new Spreader(loop, post, shelf);
-        view = new ClusterView(loop, post, shelf);
-        voter = new Voter(platform, post, shelf, this::founders);
-        var proposer = new Proposer(loop, post, shelf, voter, changes -> spreader.publish(changes, this::mayListen));
-        succession = new Succession(loop, post, shelf, voter, proposer);
-        founder = new Founder(loop, post, shelf, voter, proposer, succession, file, planner);
-        pledger = new Pledger(loop, post, ceilings);
-        witness = new Witness(loop, post);
-        vitals = new Vitals(platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
-        reporter = new Reporter(loop, post, vitals);
-        placer = new Placer(loop, self, shelf, view, voter, proposer, succession);
-        api = new Api(new Office(
-                loop, post, shelf, spreader, view, reporter, placer, planner, routes, ingest, this::warnings));
-        post.onStranger(this::meetStranger);
-        shelf.watch(this::announce);
-        if (shelf.edition() != null) announce();
+        store = new CatalogStore(platform);
+        var channel = new ControlChannel(self, messenger, store);
+        var distributor = new CatalogDistributor(loop, channel, store);
+        view = new ClusterView(loop, channel, store);
+        catalogAcceptor = new CatalogAcceptor(platform, channel, store, this::founders);
+        var proposer = new CatalogProposer(
+                loop, channel, store, catalogAcceptor, changes -> distributor.publish(changes, this::mayListen));
+        election = new PlacerElection(loop, channel, store, catalogAcceptor, proposer);
+        bootstrap = new Bootstrap(loop, channel, store, catalogAcceptor, proposer, election, file, planner);
+        pledger = new Pledger(loop, channel, ceilings);
+        witness = new Witness(loop, channel);
+        reportBuilder = new ReportBuilder(
+                platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
+        reporter = new Reporter(loop, channel, reportBuilder);
+        placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election);
+        api = new Api(new ApiContext(
+                loop, channel, store, distributor, view, reporter, placer, planner, routes, ingest, this::warnings));
+        channel.onStranger(this::meetStranger);
+        store.watch(this::announce);
+        if (store.encoded() != null) announce();
         platform.metrics()
-                .gauge("braid_catalog_version", "The newest version of the catalog on this node", shelf::version);
+                .gauge("braid_catalog_version", "The newest version of the catalog on this node", store::version);
         platform.metrics()
                 .gauge("braid_placer", "1 on the node that acts as the placer", () -> placer.isInCharge() ? 1 : 0);
         platform.metrics()
                 .gauge(
                         "braid_moves",
                         "Replica moves under way",
-                        () -> shelf.edition() == null
+                        () -> store.encoded() == null
                                 ? 0
-                                : shelf.state().moves().size());
-        startupCheck = new StartupCheck(loop, post, shelf);
+                                : store.state().moves().size());
+        startupCheck = new StartupCheck(loop, channel, store);
         loop.defer(this::tick);
     }
 
@@ -133,9 +135,9 @@ public final class ControlPlane implements Control {
 
     @Override
     public List<Warning> warnings() {
-        if (shelf.edition() == null) return List.of(founder.warning());
+        if (store.encoded() == null) return List.of(bootstrap.warning());
         var warnings = new ArrayList<Warning>();
-        if (!shelf.state().topology().contains(self))
+        if (!store.state().topology().contains(self))
             warnings.add(new Warning(
                     "not-in-catalog",
                     "The catalog has no node named " + self,
@@ -169,22 +171,22 @@ public final class ControlPlane implements Control {
     }
 
     private void tick() {
-        voter.tick();
-        succession.tick();
-        if (shelf.edition() == null) founder.tick();
+        catalogAcceptor.tick();
+        election.tick();
+        if (store.encoded() == null) bootstrap.tick();
         pledger.pledge();
         reporter.tick();
         placer.tick();
-        long gapNanos = shelf.edition() == null ? FORMING_TICK_NANOS : TICK_NANOS;
+        long gapNanos = store.encoded() == null ? FORMING_TICK_NANOS : TICK_NANOS;
         long dueNanos = loop.nanos() + gapNanos;
         loop.schedule(gapNanos, () -> {
-            vitals.noteLateTimer(loop.nanos() - dueNanos);
+            reportBuilder.noteLateTimer(loop.nanos() - dueNanos);
             tick();
         });
     }
 
     private void announce() {
-        ClusterState state = shelf.state();
+        ClusterState state = store.state();
         if (!state.topology().contains(self)) return;
         LOG.info("Catalog version {}, with the placer on {}", state.catalog().version(), state.placer());
         catalog = state.catalog();

@@ -7,7 +7,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.agreement.Members;
+import dev.braid.control.consensus.Members;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;

@@ -9,12 +9,12 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.agreement.Blueprint;
-import dev.braid.control.agreement.Members;
-import dev.braid.control.placement.Rebalancer;
-import dev.braid.control.placement.Survey;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Move;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.consensus.InitialCatalog;
+import dev.braid.control.consensus.Members;
+import dev.braid.control.placement.MovePlanner;
+import dev.braid.control.placement.PlacementInput;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,16 +57,16 @@ class LayoutTest {
         loads.put(new NodeId("europe1-3"), 0.3);
         loads.put(new NodeId("europe2-3"), 0.3);
         var asia = new Partition(1, 1, "asia", 0, 1);
-        var survey = new Survey(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0, asia, 0.6), loads);
-        Move unhindered = new Rebalancer(survey, 0).reslice(query, asia, 2, "hot", false);
-        var rebalancer = new Rebalancer(survey, 0);
+        var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0, asia, 0.6), loads);
+        Move unhindered = new MovePlanner(survey, 0).reslice(query, asia, 2, "hot", false);
+        var rebalancer = new MovePlanner(survey, 0);
         assertThat(rebalancer.reslice(query, europe, 2, "hot", false)).isNull();
         assertThat(rebalancer.reslice(query, asia, 2, "hot", false)).isNotNull().isEqualTo(unhindered);
     }
 
     private static ClusterState first(Topology topology, String sql) {
         List<NodeId> members = Members.founding(topology);
-        return Blueprint.plan(ClusterFile.of(topology, new byte[32], sql), new Plans(), members.getFirst())
+        return InitialCatalog.plan(ClusterFile.of(topology, new byte[32], sql), new Plans(), members.getFirst())
                 .build(members, members.getFirst(), 1);
     }
 

@@ -2,7 +2,7 @@ package dev.braid.control;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
-import dev.braid.control.post.Kind;
+import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
@@ -46,8 +46,8 @@ final class Peer implements Messenger {
 
     @Override
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
-        Kind kind = Kind.values()[message[1]];
-        if (kind == Kind.UPDATE && rig.deafToCatalogs.contains(to)) return true;
+        MessageKind kind = MessageKind.values()[message[1]];
+        if (kind == MessageKind.UPDATE && rig.deafToCatalogs.contains(to)) return true;
         rig.carry(this, to, message);
         return true;
     }

@@ -33,35 +33,35 @@ public final class Api {
         }
     }
 
-    private final Office office;
-    private final Switchboard switchboard;
+    private final ApiContext context;
+    private final RpcForwarder forwarder;
     private final List<Route> routes = new ArrayList<>();
 
-    public Api(Office office) {
-        this.office = office;
-        switchboard = new Switchboard(office.loop(), office.post(), this::serveHere);
+    public Api(ApiContext context) {
+        this.context = context;
+        forwarder = new RpcForwarder(context.loop(), context.channel(), this::serveHere);
     }
 
     public void handle(Control.Request request, Consumer<Control.Response> reply) {
         var call = new Call(request, reply);
         call.attempt(() -> {
             Route route = find(request);
-            if (office.shelf().edition() == null)
-                throw new Refusal(503, office.warnings().get().getFirst().problem());
+            if (context.store().encoded() == null)
+                throw new Refusal(503, context.warnings().get().getFirst().problem());
             if (request.body().length > MOST_BODY_BYTES) throw new Refusal(413, "the body is over 4 MiB");
             if (!serveHere(request, reply)) forward(route, call);
         });
     }
 
     private boolean serveHere(Control.Request request, Consumer<Control.Response> reply) {
-        if (office.shelf().edition() == null) return false;
+        if (context.store().encoded() == null) return false;
         var call = new Call(request, reply);
         try {
             Route route = find(request);
             boolean here = switch (route.where()) {
                 case HERE -> true;
-                case PLACER, PLACER_IF_ANY -> office.placer().isInCharge();
-                case NAMED_NODE -> call.name().equals(office.post().self().name());
+                case PLACER, PLACER_IF_ANY -> context.placer().isInCharge();
+                case NAMED_NODE -> call.name().equals(context.channel().self().name());
             };
             if (here) route.handler().accept(call);
             return here;
@@ -75,10 +75,10 @@ public final class Api {
         boolean reads = route.method().equals("GET");
         Supplier<NodeId> to = route.where() == Where.NAMED_NODE
                 ? () -> new NodeId(call.name())
-                : () -> office.state().placer();
-        if (route.where() == Where.NAMED_NODE) Call.node(office.state().topology(), call.name());
+                : () -> context.state().placer();
+        if (route.where() == Where.NAMED_NODE) Call.node(context.state().topology(), call.name());
         int seconds = reads || route.where() == Where.NAMED_NODE ? READ_SECONDS : CHANGE_SECONDS;
-        switchboard.call(
+        forwarder.call(
                 to,
                 call.request(),
                 seconds,
@@ -107,7 +107,7 @@ public final class Api {
 
     /** On first use, since most nodes never get a request. */
     private void addRoutes() {
-        var pages = new CatalogPages(office);
+        var pages = new CatalogPages(context);
         add("GET streams", Where.HERE, pages::streams);
         add("GET streams/*", Where.HERE, pages::stream);
         add("GET queries", Where.HERE, pages::queries);
@@ -115,19 +115,19 @@ public final class Api {
         add("GET revocations", Where.HERE, pages::revocations);
         add("GET catalog", Where.HERE, pages::backup);
 
-        var status = new StatusPages(office);
+        var status = new StatusPages(context);
         add("GET status", Where.PLACER_IF_ANY, status::status);
         add("GET why-stale", Where.PLACER_IF_ANY, status::whyStale);
         add("GET nodes", Where.PLACER_IF_ANY, status::nodes);
-        var network = new NetworkPages(office);
+        var network = new NetworkPages(context);
         add("GET network", Where.PLACER_IF_ANY, network::network);
         add("GET nodes/*/routes", Where.NAMED_NODE, network::ownRoutes);
         add("GET routes", Where.PLACER_IF_ANY, network::routes);
-        add("GET ok-to-stop", Where.PLACER, new StopCheck(office)::check);
+        add("GET ok-to-stop", Where.PLACER, new StopCheck(context)::check);
 
-        var scripts = new Scripts(office);
-        var explanations = new Explanations(office, scripts);
-        var queries = new QueryChanges(office, scripts, explanations);
+        var scripts = new PlanningQueue(context);
+        var explanations = new Explanations(context, scripts);
+        var queries = new QueryChanges(context, scripts, explanations);
         add("POST queries", Where.PLACER, call -> queries.apply(call, false));
         add("POST sql", Where.PLACER, call -> queries.apply(call, true));
         add("DELETE queries/*", Where.PLACER, queries::drop);
@@ -136,24 +136,24 @@ public final class Api {
         add("POST explain", Where.PLACER, explanations::ofScript);
         add("GET queries/*/explain", Where.PLACER_IF_ANY, explanations::ofRunning);
 
-        var nodes = new NodeChanges(office);
+        var nodes = new NodeChanges(context);
         add("POST nodes", Where.PLACER, nodes::add);
         add("POST nodes/*/drain", Where.PLACER, nodes::drain);
         add("POST nodes/*/undrain", Where.PLACER, nodes::undrain);
         add("POST nodes/*/replace", Where.PLACER, nodes::replace);
         add("DELETE nodes/*", Where.PLACER, nodes::remove);
 
-        var sites = new SiteChanges(office);
+        var sites = new SiteChanges(context);
         add("POST sites", Where.PLACER, sites::add);
         add("POST sites/*/suspend", Where.PLACER, sites::suspend);
         add("POST sites/*/resume", Where.PLACER, sites::resume);
 
-        var ingest = new IngestOrders(office, switchboard);
+        var ingest = new IngestOrders(context, forwarder);
         add("POST sites/*/release", Where.HERE, ingest::releaseSite);
         add("POST nodes/*/release", Where.NAMED_NODE, ingest::releaseHere);
         add("POST nodes/*/stop-waiting", Where.NAMED_NODE, ingest::stopWaiting);
 
-        var catalog = new CatalogChanges(office, scripts, queries, switchboard);
+        var catalog = new CatalogChanges(context, scripts, queries, forwarder);
         add("POST revocations", Where.PLACER, catalog::revoke);
         add("DELETE revocations/*", Where.PLACER, catalog::reinstate);
         add("PUT retention", Where.PLACER, catalog::setRetention);

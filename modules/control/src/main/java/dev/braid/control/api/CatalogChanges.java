@@ -7,12 +7,12 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.TokenNames;
 import dev.braid.control.Control;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.EncodedCatalog;
+import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.placer.Sizing;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Draft;
-import dev.braid.control.state.Edition;
-import dev.braid.control.state.SliceOrder;
 import dev.braid.operators.plan.Planner;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,16 +30,16 @@ final class CatalogChanges {
     /** More than the lost members can have agreed on unheard, so that no version number is used twice. */
     private static final long RECOVERY_LEAP = 1_000_000;
 
-    private final Office office;
-    private final Scripts scripts;
+    private final ApiContext context;
+    private final PlanningQueue scripts;
     private final QueryChanges queries;
-    private final Switchboard switchboard;
+    private final RpcForwarder forwarder;
 
-    CatalogChanges(Office office, Scripts scripts, QueryChanges queries, Switchboard switchboard) {
-        this.office = office;
+    CatalogChanges(ApiContext context, PlanningQueue scripts, QueryChanges queries, RpcForwarder forwarder) {
+        this.context = context;
         this.scripts = scripts;
         this.queries = queries;
-        this.switchboard = switchboard;
+        this.forwarder = forwarder;
     }
 
     void revoke(Call call) {
@@ -47,7 +47,7 @@ final class CatalogChanges {
         if (token.equals(TokenNames.COMMAND_LINE))
             throw new Refusal(409, "that would lock the operator's commands out; change the cluster's secret instead");
         if (!TokenNames.isName(token)) throw new Refusal(400, "give a token, its id or its name");
-        office.change(
+        context.change(
                 call,
                 draft -> revoke(draft, List.of(token)),
                 () -> call.confirm("Tokens with the id or name " + token + " are refused from now on"));
@@ -55,7 +55,7 @@ final class CatalogChanges {
 
     void reinstate(Call call) {
         String token = TokenNames.withoutSecret(call.name());
-        office.change(
+        context.change(
                 call,
                 draft -> {
                     if (!draft.revokedTokens.remove(token)) throw new Refusal(404, token + " is not revoked");
@@ -65,7 +65,7 @@ final class CatalogChanges {
 
     void setRetention(Call call) {
         long seconds = retention(call.json());
-        office.change(
+        context.change(
                 call,
                 draft -> keep(draft, seconds),
                 () -> call.confirm("Batches and results are kept for " + seconds + " s"));
@@ -74,7 +74,7 @@ final class CatalogChanges {
     /** A longer retention doesn't bring back what the shorter one let go. */
     private void keep(Draft draft, long windows) {
         if (windows > draft.keepWindows)
-            draft.expiredBeforeWindow = office.state().oldestInput(office.window());
+            draft.expiredBeforeWindow = context.state().oldestInput(context.window());
         draft.keepWindows = windows;
     }
 
@@ -83,7 +83,7 @@ final class CatalogChanges {
         JsonNode backup = call.json();
         if (backup.path("format").asInt() != CatalogPages.BACKUP_FORMAT)
             throw new Refusal(400, "this is not a backup made by `braid catalog backup`");
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         List<String> present = state.definitionTexts();
         var statements = new ArrayList<>(Json.texts(backup, "definitions"));
         statements.removeAll(present);
@@ -96,7 +96,7 @@ final class CatalogChanges {
         scripts.run(
                 call,
                 () -> planEach(present, statements),
-                declarations -> office.change(
+                declarations -> context.change(
                         call,
                         draft -> {
                             queries.declare(draft, state.definitions(), declarations, OptionalLong.empty());
@@ -127,7 +127,7 @@ final class CatalogChanges {
                     Json.text(saved, "query"),
                     Math.max(0, saved.path("stage").asInt()),
                     saved.path("zone").textValue(),
-                    Math.clamp(saved.path("slices").asInt(), 1, Math.max(1, Sizing.mostSlices(office.state()))));
+                    Math.clamp(saved.path("slices").asInt(), 1, Math.max(1, Sizing.mostSlices(context.state()))));
             if (!existing.contains(order.query())) draft.sliceOrders.add(order);
         }
     }
@@ -135,7 +135,7 @@ final class CatalogChanges {
     /** Names new members without the old ones' consent. */
     void recover(Call call) {
         List<NodeId> members = Json.texts(call.json(), "members").stream()
-                .map(name -> Call.node(office.state().topology(), name))
+                .map(name -> Call.node(context.state().topology(), name))
                 .distinct()
                 .toList();
         if (members.size() != 3 && members.size() != 5)
@@ -143,25 +143,28 @@ final class CatalogChanges {
         if (!call.isForced())
             throw new Refusal(
                     409,
-                    "this is only for when most of " + office.state().catalog().members()
+                    "this is only for when most of " + context.state().catalog().members()
                             + " are gone for good. If they still run somewhere, the cluster splits in two and consoles may disagree. Force it if you are sure");
         var probe = new Control.Request("GET", List.of("nodes"), Map.of(), new byte[0]);
-        switchboard.call(
-                () -> office.state().placer(),
+        forwarder.call(
+                () -> context.state().placer(),
                 probe,
                 10,
                 _ -> call.refuse(
                         new Refusal(409, "the placer answers, so the catalog has its majority and needs no recovery")),
                 () -> {
-                    var draft = new Draft(office.state(), office.shelf().incomingVersion() + RECOVERY_LEAP);
+                    var draft = new Draft(context.state(), context.store().incomingVersion() + RECOVERY_LEAP);
                     draft.members.clear();
                     draft.members.addAll(members);
                     draft.placer = members.getFirst();
                     long clusterId =
-                            Objects.requireNonNull(office.shelf().edition()).clusterId();
+                            Objects.requireNonNull(context.store().encoded()).clusterId();
                     // Every section counts as new, so that no part of the lost history is taken for a part of this one.
-                    office.spreader()
-                            .publish(Edition.first(clusterId, draft.toState()).changesSince(0), _ -> true);
+                    context.distributor()
+                            .publish(
+                                    EncodedCatalog.first(clusterId, draft.toState())
+                                            .changesSince(0),
+                                    _ -> true);
                     call.confirm("The catalog's members are now " + members);
                 });
     }
@@ -170,7 +173,7 @@ final class CatalogChanges {
         var earlier = new ArrayList<>(present);
         var declarations = new ArrayList<Planner.Declaration>();
         for (String statement : statements)
-            for (Planner.Declaration declaration : office.planner().plan(List.copyOf(earlier), statement)) {
+            for (Planner.Declaration declaration : context.planner().plan(List.copyOf(earlier), statement)) {
                 declarations.add(declaration);
                 if (!(declaration instanceof Planner.DeclaredQuery)) earlier.add(declaration.sql());
             }

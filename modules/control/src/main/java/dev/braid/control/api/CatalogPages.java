@@ -7,9 +7,9 @@ import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.placer.Refusal;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.SliceOrder;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -22,21 +22,21 @@ import java.util.TreeMap;
 final class CatalogPages {
     static final int BACKUP_FORMAT = 1;
 
-    private final Office office;
+    private final ApiContext context;
 
-    CatalogPages(Office office) {
-        this.office = office;
+    CatalogPages(ApiContext context) {
+        this.context = context;
     }
 
     void streams(Call call) {
         ObjectNode page = Json.object();
         ArrayNode streams = page.putArray("streams");
-        for (StreamDefinition stream : office.state().catalog().streams()) streams.add(describe(stream));
+        for (StreamDefinition stream : context.state().catalog().streams()) streams.add(describe(stream));
         call.answer(page);
     }
 
     void stream(Call call) {
-        StreamDefinition stream = office.state().catalog().findStream(call.name());
+        StreamDefinition stream = context.state().catalog().findStream(call.name());
         if (stream == null) throw new Refusal(404, "no stream is named " + call.name());
         call.answer(describe(stream));
     }
@@ -44,24 +44,24 @@ final class CatalogPages {
     void queries(Call call) {
         ObjectNode page = Json.object();
         ArrayNode queries = page.putArray("queries");
-        for (Query query : existing(office.state()))
-            if (!query.isRegionalFeed()) queries.add(describe(office.state(), query));
+        for (Query query : existing(context.state()))
+            if (!query.isRegionalFeed()) queries.add(describe(context.state(), query));
         call.answer(page);
     }
 
     void query(Call call) {
-        call.answer(describe(office.state(), Call.query(office.state(), call.name())));
+        call.answer(describe(context.state(), Call.query(context.state(), call.name())));
     }
 
     void revocations(Call call) {
         ObjectNode page = Json.object();
-        Json.putTexts(page, "revoked", office.state().catalog().revokedTokens());
+        Json.putTexts(page, "revoked", context.state().catalog().revokedTokens());
         call.answer(page);
     }
 
     /** All that people have put in the catalog. Placement and windows belong to one cluster, and are left out. */
     void backup(Call call) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         ObjectNode page = Json.object()
                 .put("format", BACKUP_FORMAT)
                 .put("version", state.catalog().version());

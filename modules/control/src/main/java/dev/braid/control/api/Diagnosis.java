@@ -7,13 +7,13 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
-import dev.braid.control.placer.Progress;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.report.Health;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.placer.Lag;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -53,18 +53,18 @@ final class Diagnosis {
     /** A warning, and the queries whose windows it holds up. */
     record Problem(Warning warning, List<String> holdsUp) {}
 
-    private final Office office;
+    private final ApiContext context;
     private final ClusterState state;
     private final ClusterView view;
     private final Observations seen;
     private final List<Query> running;
     private final List<Problem> problems = new ArrayList<>();
 
-    Diagnosis(Office office) {
-        this.office = office;
-        state = office.state();
-        view = office.view();
-        seen = new Observations(office);
+    Diagnosis(ApiContext context) {
+        this.context = context;
+        state = context.state();
+        view = context.view();
+        seen = new Observations(context);
         running = state.running();
     }
 
@@ -78,7 +78,7 @@ final class Diagnosis {
                         "It gives no more windows",
                         "Remove the cause, then replace or drop the query",
                         List.of(query.name()));
-        if (office.placer().isInCharge()) {
+        if (context.placer().isInCharge()) {
             unreachableSites();
             state.topology().trios().forEach(this::lateSeals);
             state.topology().nodes().forEach(node -> machine(node.id()));
@@ -125,7 +125,7 @@ final class Diagnosis {
         if (isUnreachable(state.topology().site(trio.site()))) return;
         List<NodeId> away = trio.members().stream().filter(this::isAway).toList();
         List<String> waiting = queriesCounting(trio::equals);
-        long behind = Progress.sealsBehind(view, trio).orElse(0);
+        long behind = Lag.sealsBehind(view, trio).orElse(0);
         if (away.size() >= 2)
             add(
                     "trio-down",
@@ -158,7 +158,7 @@ final class Diagnosis {
                     "Start it again; an empty disk will do. If it is gone for good, run `braid nodes "
                             + (trios.isEmpty() ? "remove " + node : "replace " + node + " --with NEW") + "`");
         }
-        Long limping = office.placer().fitness().limpingSinceNanos().get(node);
+        Long limping = context.placer().fitness().limpingSinceNanos().get(node);
         if (limping != null)
             add(
                     "node-limping",
@@ -199,7 +199,7 @@ final class Diagnosis {
             // The history that a new version replays was never due.
             long due = Windows.of(view.millis()) - query.firstWindow();
             long behind = replicas.stream()
-                    .flatMapToLong(replica -> Progress.replicaBehind(view, query, Copy.of(replica)).stream())
+                    .flatMapToLong(replica -> Lag.replicaBehind(view, query, ReplicaId.of(replica)).stream())
                     .map(windows -> Math.min(windows, due))
                     .min()
                     .orElse(0);
@@ -234,8 +234,8 @@ final class Diagnosis {
     private void consoles(Query query) {
         if (isExplained(query)) return;
         List<String> late = state.topology().sites().stream()
-                .filter(site -> site.consoles()
-                        && Progress.resultsBehind(view, site, query).orElse(0) >= STALE_WINDOWS)
+                .filter(site ->
+                        site.consoles() && Lag.resultsBehind(view, site, query).orElse(0) >= STALE_WINDOWS)
                 .map(Site::name)
                 .toList();
         if (!late.isEmpty())
@@ -250,8 +250,8 @@ final class Diagnosis {
 
     private void nodeWarnings() {
         var told = new HashSet<String>();
-        var warnings = new ArrayList<>(office.warnings().get());
-        for (Node node : office.placer().isInCharge() ? state.topology().nodes() : List.<Node>of())
+        var warnings = new ArrayList<>(context.warnings().get());
+        for (Node node : context.placer().isInCharge() ? state.topology().nodes() : List.<Node>of())
             warnings.addAll(view.details(node.id()).warnings());
         // A node that dies or returns looks like a cut link to its peers for a while.
         boolean linkCutsAreReal =

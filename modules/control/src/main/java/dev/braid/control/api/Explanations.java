@@ -7,12 +7,12 @@ import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Topology;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.Layout;
-import dev.braid.control.placement.Survey;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
-import dev.braid.control.state.Draft;
+import dev.braid.control.placement.PlacementInput;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
@@ -40,11 +40,11 @@ final class Explanations {
     /** The other queries of its family, and what it adds to their work. */
     private record Shared(List<String> with, SharedPlan.Addition adds) {}
 
-    private final Office office;
-    private final Scripts scripts;
+    private final ApiContext context;
+    private final PlanningQueue scripts;
 
-    Explanations(Office office, Scripts scripts) {
-        this.office = office;
+    Explanations(ApiContext context, PlanningQueue scripts) {
+        this.context = context;
         this.scripts = scripts;
     }
 
@@ -54,18 +54,18 @@ final class Explanations {
     }
 
     void explain(Call call, List<Planner.Declaration> declarations) {
-        var draft = new Draft(office.state());
+        var draft = new Draft(context.state());
         var added = new ArrayList<Query>();
         for (Planner.Declaration declaration : declarations) {
             if (!(declaration instanceof Planner.DeclaredQuery query)) continue;
             QueryChanges.checkSources(draft, query);
-            added.add(draft.newVersion(query.name(), query.sql(), query.plan(), office.window(), office.window()));
+            added.add(draft.newVersion(query.name(), query.sql(), query.plan(), context.window(), context.window()));
         }
-        Survey survey = office.placer().survey();
-        scripts.run(call, () -> tryOut(survey, added), trials -> {
+        PlacementInput facts = context.placer().facts();
+        scripts.run(call, () -> tryOut(facts, added), trials -> {
             ObjectNode page = Json.object();
             ArrayNode queries = page.putArray("queries");
-            for (Trial trial : trials) queries.add(explain(survey.state(), trial));
+            for (Trial trial : trials) queries.add(explain(facts.state(), trial));
             Json.putTexts(
                     page,
                     "definitions",
@@ -78,25 +78,25 @@ final class Explanations {
     }
 
     void ofRunning(Call call) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         Query query = Call.query(state, call.name());
-        Survey survey = office.placer().isInCharge() ? office.placer().survey() : Survey.guess(state);
+        PlacementInput facts = context.placer().isInCharge() ? context.placer().facts() : PlacementInput.guess(state);
         List<Replica> replicas = state.catalog().replicasFor(query);
-        office.loop()
+        context.loop()
                 .offload(
                         Loop.Priority.QUERY,
                         () -> new Trial(
                                 query,
                                 replicas,
-                                replicas.isEmpty() ? 0 : new Layout(survey).worstDelayMillis(query),
+                                replicas.isEmpty() ? 0 : new Layout(facts).worstDelayMillis(query),
                                 shared(query, Families.of(open(state, List.of())))),
                         trial -> call.answer(explain(state, trial)));
     }
 
-    private static List<Trial> tryOut(Survey survey, List<Query> queries) {
-        var layout = new Layout(survey);
+    private static List<Trial> tryOut(PlacementInput facts, List<Query> queries) {
+        var layout = new Layout(facts);
         var trials = new ArrayList<Trial>();
-        List<Families.Family> families = Families.of(open(survey.state(), queries));
+        List<Families.Family> families = Families.of(open(facts.state(), queries));
         for (Query query : queries)
             trials.add(new Trial(query, layout.place(query), layout.worstDelayMillis(query), shared(query, families)));
         return trials;
@@ -173,7 +173,7 @@ final class Explanations {
         ArrayNode replicas = page.putArray("replicas");
         for (Replica replica : trial.replicas()) {
             if (replica.partition().stage() != index) continue;
-            Replicas.Report report = office.view().report(Copy.of(replica));
+            Replicas.Report report = context.view().report(ReplicaId.of(replica));
             ObjectNode line = NetworkPages.describe(replica, replicas.addObject());
             if (report != null)
                 line.put("work_ms", (double) Math.round((double) report.workNanosPerWindow() / 1e5) / 10)

@@ -12,23 +12,23 @@ import java.util.Objects;
 final class IngestOrders {
     private static final int MEMBER_SECONDS = 3;
 
-    private final Office office;
-    private final Switchboard switchboard;
+    private final ApiContext context;
+    private final RpcForwarder forwarder;
 
-    IngestOrders(Office office, Switchboard switchboard) {
-        this.office = office;
-        this.switchboard = switchboard;
+    IngestOrders(ApiContext context, RpcForwarder forwarder) {
+        this.context = context;
+        this.forwarder = forwarder;
     }
 
     void releaseSite(Call call) {
-        Site site = Call.site(office.state().topology(), call.name());
+        Site site = Call.site(context.state().topology(), call.name());
         if (site.trios().isEmpty()) throw new Refusal(409, site.name() + " ingests nothing");
         release(call, site, 0, 0, 0);
     }
 
     void releaseHere(Call call) {
-        Site site = Call.site(office.state().topology(), Objects.requireNonNullElse(call.parameter("site"), ""));
-        call.answer(Json.object().put("sources", office.ingest().release(site.name())));
+        Site site = Call.site(context.state().topology(), Objects.requireNonNullElse(call.parameter("site"), ""));
+        call.answer(Json.object().put("sources", context.ingest().release(site.name())));
     }
 
     void stopWaiting(Call call) {
@@ -37,7 +37,7 @@ final class IngestOrders {
                     409,
                     "if the disk of " + call.name()
                             + " is empty or old, batches that only it and the dead member held can be lost, and consoles may see two versions of a window. Starting the dead member is safer. Force it if you are sure");
-        List<NodeId> without = office.ingest().stopWaitingForDeadMembers();
+        List<NodeId> without = context.ingest().stopWaitingForDeadMembers();
         call.confirm(call.name()
                 + (without.isEmpty() ? " was not waiting for a dead member" : " goes on without " + without));
     }
@@ -57,7 +57,7 @@ final class IngestOrders {
                 List.of("nodes", members.get(member).name(), "release"),
                 Map.of("site", site.name()),
                 new byte[0]);
-        switchboard.call(
+        forwarder.call(
                 () -> members.get(member),
                 order,
                 MEMBER_SECONDS,

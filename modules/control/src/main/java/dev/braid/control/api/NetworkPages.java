@@ -10,10 +10,10 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.placer.Progress;
-import dev.braid.control.report.Health;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.Health;
+import dev.braid.control.placer.Lag;
 import dev.braid.overlay.Routes;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,15 +26,15 @@ final class NetworkPages {
     private static final double NOTABLE_LOSS = 0.01;
     private static final int MOST_LINES = 4000;
 
-    private final Office office;
+    private final ApiContext context;
 
-    NetworkPages(Office office) {
-        this.office = office;
+    NetworkPages(ApiContext context) {
+        this.context = context;
     }
 
     void network(Call call) {
-        ClusterState state = office.state();
-        var seen = new Observations(office);
+        ClusterState state = context.state();
+        var seen = new Observations(context);
         ObjectNode page = routesPage(call, seen);
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) {
@@ -61,26 +61,26 @@ final class NetworkPages {
                 Json.putOptional(
                         line,
                         "windows_behind",
-                        office.placer().isInCharge()
-                                ? Progress.replicaBehind(office.view(), query, Copy.of(replica))
+                        context.placer().isInCharge()
+                                ? Lag.replicaBehind(context.view(), query, ReplicaId.of(replica))
                                 : OptionalLong.empty());
             }
         call.answer(page);
     }
 
     void routes(Call call) {
-        call.answer(routesPage(call, new Observations(office)));
+        call.answer(routesPage(call, new Observations(context)));
     }
 
     /** Every flow of this node as it is right now, the direct ones too. */
     void ownRoutes(Call call) {
-        ObjectNode page = Json.object().put("time_ms", office.loop().wallMillis());
-        String site = office.state().topology().node(office.post().self()).site();
+        ObjectNode page = Json.object().put("time_ms", context.loop().wallMillis());
+        String site = context.state().topology().node(context.channel().self()).site();
         ArrayNode links = page.putArray("links");
-        for (Routes.Link link : office.routes().links()) addLink(links, Observations.Link.of(site, link));
+        for (Routes.Link link : context.routes().links()) addLink(links, Observations.Link.of(site, link));
         ArrayNode flows = page.putArray("flows");
-        for (Routes.Flow flow : office.routes().flows())
-            addFlow(flows, office.post().self(), flow);
+        for (Routes.Flow flow : context.routes().flows())
+            addFlow(flows, context.channel().self(), flow);
         call.answer(page);
     }
 
@@ -94,10 +94,10 @@ final class NetworkPages {
     }
 
     private ObjectNode routesPage(Call call, Observations seen) {
-        Topology topology = office.state().topology();
+        Topology topology = context.state().topology();
         String only = call.parameter("site");
         List<Site> sites = only == null ? topology.sites() : List.of(Call.site(topology, only));
-        ObjectNode page = StatusPages.header(office);
+        ObjectNode page = StatusPages.header(context);
         ArrayNode links = page.putArray("links");
         ArrayNode detours = page.putArray("detours");
         int unknown = 0;
@@ -109,8 +109,8 @@ final class NetworkPages {
                         || link.loss() >= NOTABLE_LOSS;
                 if (notable && links.size() < MOST_LINES) addLink(links, link);
             }
-            for (Node node : office.placer().isInCharge() ? site.nodes() : List.<Node>of())
-                for (Routes.Flow flow : office.view().details(node.id()).detours())
+            for (Node node : context.placer().isInCharge() ? site.nodes() : List.<Node>of())
+                for (Routes.Flow flow : context.view().details(node.id()).detours())
                     // A flow to a dead node tries relays too, and that says nothing about a link.
                     if (detours.size() < MOST_LINES && seen.health(flow.to()) == Health.UP)
                         addFlow(detours, node.id(), flow);

@@ -7,10 +7,10 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.health.NodeReport;
 import dev.braid.control.placer.Refusal;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Draft;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,17 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds, drains, replaces and removes nodes. */
 final class NodeChanges {
-    private final Office office;
+    private final ApiContext context;
 
-    NodeChanges(Office office) {
-        this.office = office;
+    NodeChanges(ApiContext context) {
+        this.context = context;
     }
 
     /** For a node that exists, this changes its addresses. */
     void add(Call call) {
         JsonNode body = call.json();
         Node node = parse(body, Json.text(body, "site"));
-        office.change(
+        context.change(
                 call,
                 draft -> {
                     Site site = Call.site(draft.topology, node.site());
@@ -44,22 +44,23 @@ final class NodeChanges {
     }
 
     void drain(Call call) {
-        NodeId node = Call.node(office.state().topology(), call.name());
-        office.change(
+        NodeId node = Call.node(context.state().topology(), call.name());
+        context.change(
                 call,
                 draft -> drain(draft, node),
                 () -> call.confirm("Draining " + node + ": "
-                        + office.state().replicasOn(node).size() + " replicas to move"));
+                        + context.state().replicasOn(node).size() + " replicas to move"));
     }
 
     void undrain(Call call) {
-        NodeId node = Call.node(office.state().topology(), call.name());
-        office.change(call, draft -> draft.draining.remove(node), () -> call.confirm(node + " may get replicas again"));
+        NodeId node = Call.node(context.state().topology(), call.name());
+        context.change(
+                call, draft -> draft.draining.remove(node), () -> call.confirm(node + " may get replicas again"));
     }
 
     /** Gives a node's seats in trios to another, and drains it. */
     void replace(Call call) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         NodeId old = Call.node(state.topology(), call.name());
         NodeId heir = Call.node(state.topology(), Json.text(call.json(), "with"));
         if (old.equals(heir))
@@ -70,9 +71,9 @@ final class NodeChanges {
             needed.addAll(trio.members());
         }
         needed.remove(old);
-        office.refresh(call, needed, answered -> {
+        context.refresh(call, needed, answered -> {
             for (NodeId node : needed) {
-                NodeReport report = office.view().report(node);
+                NodeReport report = context.view().report(node);
                 if (!answered.test(node) || report == null)
                     throw new Refusal(409, node + " must be running, and does not answer");
                 if (!node.equals(heir)
@@ -85,7 +86,7 @@ final class NodeChanges {
                                     + " may hold their only other copy; wait, or force it if " + old
                                     + " is gone for good");
             }
-            office.change(
+            context.change(
                     call,
                     draft -> {
                         if (!draft.topology.equals(state.topology()))
@@ -99,11 +100,11 @@ final class NodeChanges {
     }
 
     void remove(Call call) {
-        NodeId node = Call.node(office.state().topology(), call.name());
-        office.change(
+        NodeId node = Call.node(context.state().topology(), call.name());
+        context.change(
                 call,
                 draft -> {
-                    ClusterState state = office.state();
+                    ClusterState state = context.state();
                     Call.node(draft.topology, node.name());
                     if (!state.triosOf(node).isEmpty())
                         throw new Refusal(

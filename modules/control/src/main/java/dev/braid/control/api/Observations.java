@@ -3,9 +3,9 @@ package dev.braid.control.api;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.report.Health;
-import dev.braid.control.report.LinkHistory;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
+import dev.braid.control.health.LinkHistory;
 import dev.braid.overlay.Routes;
 import java.util.HashMap;
 import java.util.List;
@@ -41,35 +41,35 @@ final class Observations {
         }
     }
 
-    private final Office office;
+    private final ApiContext context;
     private final ClusterView view;
     private final Topology topology;
     private final boolean wholeCluster;
     private final Map<String, SiteHealth> sites = new HashMap<>();
 
-    Observations(Office office) {
-        this.office = office;
-        view = office.view();
-        topology = office.state().topology();
-        wholeCluster = office.placer().isInCharge();
+    Observations(ApiContext context) {
+        this.context = context;
+        view = context.view();
+        topology = context.state().topology();
+        wholeCluster = context.placer().isInCharge();
     }
 
     /** Why this node can't speak for the cluster, or null if it can. */
     @Nullable
     String blindBecause() {
         if (wholeCluster) return null;
-        NodeId self = office.post().self();
-        List<Routes.Link> own = office.routes().links();
+        NodeId self = context.channel().self();
+        List<Routes.Link> own = context.routes().links();
         String cause = !own.isEmpty() && own.stream().noneMatch(Routes.Link::up)
                 ? " reaches none of the sites that it measures, so its own site seems to be cut off"
-                : self.equals(office.state().placer())
+                : self.equals(context.state().placer())
                         ? " is out of touch with most of the catalog's members"
-                        : " gets no answer from the placer, " + office.state().placer();
+                        : " gets no answer from the placer, " + context.state().placer();
         return self + cause + ", and can't see the rest of the cluster";
     }
 
     Health health(NodeId node) {
-        if (!wholeCluster) return office.reporter().hears(node) ? Health.UP : Health.UNKNOWN;
+        if (!wholeCluster) return context.reporter().hears(node) ? Health.UP : Health.UNKNOWN;
         return view.isUp(node) && view.isOverdue(node) ? Health.UNKNOWN : view.health(node);
     }
 
@@ -93,8 +93,8 @@ final class Observations {
 
     private Link measuredHere(Site from, Site to) {
         if (from.nodes().stream()
-                .anyMatch(node -> node.id().equals(office.post().self())))
-            for (Routes.Link link : office.routes().links())
+                .anyMatch(node -> node.id().equals(context.channel().self())))
+            for (Routes.Link link : context.routes().links())
                 if (link.toSite().equals(to.name())) return Link.of(from.name(), link);
         return new Link(from.name(), to.name(), LinkState.UNKNOWN, 0, 0);
     }

@@ -8,14 +8,14 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.QueryCodec;
+import dev.braid.control.catalog.SliceOrder;
+import dev.braid.control.health.NodeReport;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.placer.Sizing;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Draft;
-import dev.braid.control.state.Handover;
-import dev.braid.control.state.QueryCodec;
-import dev.braid.control.state.SliceOrder;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
@@ -35,19 +35,19 @@ final class QueryChanges {
     private static final int MOST_WINDOWS_AHEAD = 3600;
     private static final double HANDOVER_SECONDS = 15;
 
-    private final Office office;
-    private final Scripts scripts;
+    private final ApiContext context;
+    private final PlanningQueue scripts;
     private final Explanations explanations;
 
-    QueryChanges(Office office, Scripts scripts, Explanations explanations) {
+    QueryChanges(ApiContext context, PlanningQueue scripts, Explanations explanations) {
         this.explanations = explanations;
-        this.office = office;
+        this.context = context;
         this.scripts = scripts;
     }
 
     void apply(Call call, boolean mayDeclareStreams) {
         OptionalLong from = start(call);
-        List<ClusterState.Definition> basis = office.state().definitions();
+        List<ClusterState.Definition> basis = context.state().definitions();
         scripts.plan(call, declarations -> {
             if (!mayDeclareStreams && declarations.stream().anyMatch(this::isNewStream))
                 throw new Refusal(
@@ -55,33 +55,33 @@ final class QueryChanges {
                         "only an admin may declare or alter a stream: use POST /v1/sql, or `braid query create --streams`");
             List<String> names = queryNames(declarations);
             if ("true".equals(call.parameter("dry_run"))) {
-                declare(new Draft(office.state()), basis, declarations, from);
+                declare(new Draft(context.state()), basis, declarations, from);
                 explanations.explain(call, declarations);
                 return;
             }
-            office.change(
+            context.change(
                     call,
                     draft -> declare(draft, basis, declarations, from),
-                    () -> office.await(
+                    () -> context.await(
                             call, () -> isSettled(names), HANDOVER_SECONDS, () -> report(call, declarations)));
         });
     }
 
     void drop(Call call) {
         String name = call.name();
-        office.change(
+        context.change(
                 call,
                 draft -> {
-                    Query query = Call.query(office.state(), name);
+                    Query query = Call.query(context.state(), name);
                     if (query.isRegionalFeed())
                         throw new Refusal(
                                 409, name + " is a regional feed, and goes with its query's `regional_feeds`");
                     draft.sliceOrders.removeIf(order -> order.query().equals(name));
-                    if (query.isOpen()) office.placer().handovers().drop(office.state(), draft, query);
+                    if (query.isOpen()) context.placer().handovers().drop(context.state(), draft, query);
                     else draft.queries.set(draft.queries.indexOf(query), query.endingAt(query.endWindow(), null));
                 },
-                () -> office.await(call, () -> isSettled(List.of(name)), HANDOVER_SECONDS, () -> {
-                    Query ended = office.state().newest(name);
+                () -> context.await(call, () -> isSettled(List.of(name)), HANDOVER_SECONDS, () -> {
+                    Query ended = context.state().newest(name);
                     call.confirm(
                             ended == null || ended.isOpen()
                                     ? name + " gives no more windows, and goes once every gateway has confirmed that"
@@ -137,7 +137,7 @@ final class QueryChanges {
     }
 
     private void declareQuery(Draft draft, Planner.DeclaredQuery declared, OptionalLong from) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         String name = declared.name();
         checkSources(draft, declared);
         Query old = state.newest(name);
@@ -151,10 +151,10 @@ final class QueryChanges {
                     "the windows of " + name
                             + " have been read, so it can't start in the past; drop it first, or use a new name");
         if (old != null && old.isOpen()) {
-            office.placer().handovers().replace(state, draft, old, declared.sql(), declared.plan());
+            context.placer().handovers().replace(state, draft, old, declared.sql(), declared.plan());
             return;
         }
-        long first = from.orElse(office.window());
+        long first = from.orElse(context.window());
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (old != null && exists && old.endWindow() >= oldestStart()) first = old.endWindow();
         else if (old != null && from.isEmpty()) first = Math.max(first, old.endWindow() + 1);
@@ -169,7 +169,7 @@ final class QueryChanges {
         if (!query.hasUnboundedHistory() && LatestTable.of(query.plan()).isEmpty()) return;
         for (String name : Zones.trios(state.topology(), query.plan())) {
             Trio trio = state.topology().trio(name);
-            if (trio.members().stream().filter(office.view()::isUp).count() < 2)
+            if (trio.members().stream().filter(context.view()::isUp).count() < 2)
                 throw new Refusal(
                         503,
                         trio.site() + " can't be told to keep its old input, so " + query.name()
@@ -186,14 +186,14 @@ final class QueryChanges {
     /** One query always gets its chance, since nodes pause what turns out to cost too much. */
     private void checkCost(List<Query> added) {
         if (added.size() < 2) return;
-        for (Trio trio : office.state().topology().trios()) {
-            Site site = office.state().topology().site(trio.site());
+        for (Trio trio : context.state().topology().trios()) {
+            Site site = context.state().topology().site(trio.site());
             long stages = added.stream()
                     .flatMap(query -> query.plan().stages().stream())
                     .filter(stage -> Zones.reads(Query.NEXT_ID, stage, site))
                     .count();
             int room = trio.members().stream()
-                    .map(office.view()::report)
+                    .map(context.view()::report)
                     .filter(Objects::nonNull)
                     .mapToInt(NodeReport::roomForSiteStages)
                     .max()
@@ -217,10 +217,10 @@ final class QueryChanges {
 
     void setPriority(Call call) {
         Priority priority = priority(call.json());
-        office.change(
+        context.change(
                 call,
                 draft -> {
-                    String name = Call.query(office.state(), call.name()).name();
+                    String name = Call.query(context.state(), call.name()).name();
                     draft.queries.replaceAll(query -> query.name().equals(name) ? query.with(priority) : query);
                 },
                 () -> call.confirm("The priority of " + call.name() + " is " + priority.label()));
@@ -232,10 +232,10 @@ final class QueryChanges {
         int stage = body.path("stage").asInt(-1);
         int slices = body.path("slices").asInt();
         String zone = body.hasNonNull("zone") ? Json.text(body, "zone") : null;
-        office.change(
+        context.change(
                 call,
                 draft -> {
-                    Query query = Call.query(office.state(), call.name());
+                    Query query = Call.query(context.state(), call.name());
                     List<Stage> stages = query.plan().stages();
                     if (stage < 0
                             || stage >= stages.size()
@@ -251,7 +251,7 @@ final class QueryChanges {
                     List<String> zones = Zones.of(draft.topology, query, stage);
                     if (zone != null && !zones.contains(zone))
                         throw new Refusal(422, "that stage's zones are " + zones);
-                    int most = Math.max(1, Sizing.mostSlices(office.state()));
+                    int most = Math.max(1, Sizing.mostSlices(context.state()));
                     if (slices < 1 || slices > most)
                         throw new Refusal(422, "`slices` must be from 1 to " + most + " in this cluster");
                     draft.sliceOrders.removeIf(order -> order.query().equals(query.name())
@@ -269,21 +269,22 @@ final class QueryChanges {
         if (text == null) return OptionalLong.empty();
         if (!text.matches("-?[0-9]{1,15}"))
             throw new Refusal(400, "`from` must be a window's number, or minus some seconds");
-        long from = Long.parseLong(text) + (text.startsWith("-") ? office.window() : 0);
+        long from = Long.parseLong(text) + (text.startsWith("-") ? context.window() : 0);
         if (from < oldestStart())
             throw new Refusal(422, "the oldest window that a query can start from is " + oldestStart());
-        if (from > office.window() + MOST_WINDOWS_AHEAD)
-            throw new Refusal(422, "a query can start an hour ahead at most; the present window is " + office.window());
+        if (from > context.window() + MOST_WINDOWS_AHEAD)
+            throw new Refusal(
+                    422, "a query can start an hour ahead at most; the present window is " + context.window());
         return OptionalLong.of(from);
     }
 
     private long oldestStart() {
-        return office.state().oldestInput(office.window());
+        return context.state().oldestInput(context.window());
     }
 
     private boolean isNewStream(Planner.Declaration declaration) {
         return declaration instanceof Planner.DeclaredStream stream
-                && !office.state().catalog().streams().contains(stream.stream());
+                && !context.state().catalog().streams().contains(stream.stream());
     }
 
     private static List<String> queryNames(List<Planner.Declaration> declarations) {
@@ -296,7 +297,7 @@ final class QueryChanges {
     }
 
     private boolean isSettled(List<String> names) {
-        return names.stream().allMatch(name -> office.state().findHandover(name) == null);
+        return names.stream().allMatch(name -> context.state().findHandover(name) == null);
     }
 
     private void report(Call call, List<Planner.Declaration> declarations) {
@@ -308,13 +309,13 @@ final class QueryChanges {
                 definitions.add(declaration.name());
                 continue;
             }
-            Query query = office.state().newest(declared.name());
+            Query query = context.state().newest(declared.name());
             if (query == null || !isSame(query, declared))
                 throw new Refusal(
                         503,
                         "some gateway did not confirm the change of " + declared.name()
                                 + " in time, so it runs as before; see `braid status`, and try again");
-            queries.add(CatalogPages.describe(office.state(), query));
+            queries.add(CatalogPages.describe(context.state(), query));
         }
         call.answer(page);
     }

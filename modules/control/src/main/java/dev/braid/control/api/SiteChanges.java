@@ -10,9 +10,9 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trios;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
 import dev.braid.control.placer.Refusal;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Draft;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class SiteChanges {
     private static final double SUSPEND_SECONDS = 20;
 
-    private final Office office;
+    private final ApiContext context;
 
-    SiteChanges(Office office) {
-        this.office = office;
+    SiteChanges(ApiContext context) {
+        this.context = context;
     }
 
     /** For a site that exists, this can add streams and switch its consoles. */
@@ -42,8 +42,8 @@ final class SiteChanges {
                     .map(member -> new NodeId(member.asText()))
                     .toList());
         if (groups.isEmpty()) groups.add(List.of());
-        boolean isNew = office.state().topology().findSite(site.name()) == null;
-        office.change(
+        boolean isNew = context.state().topology().findSite(site.name()) == null;
+        context.change(
                 call,
                 draft -> {
                     for (String stream : site.streams())
@@ -68,7 +68,7 @@ final class SiteChanges {
     void suspend(Call call) {
         List<String> sites = sites(call);
         List<String> readers = stillCounting(sites).stream().map(Query::name).toList();
-        office.change(
+        context.change(
                 call,
                 draft -> {
                     draft.suspendedSites.addAll(sites);
@@ -79,9 +79,9 @@ final class SiteChanges {
                             .toList();
                     if (!hopeful.isEmpty() && hopeful.stream().allMatch(query -> obstacle(call, query) != null))
                         throw new Refusal(409, Objects.requireNonNull(obstacle(call, hopeful.getFirst())));
-                    if (call.isForced()) office.placer().handovers().force();
+                    if (call.isForced()) context.placer().handovers().force();
                 },
-                () -> office.await(
+                () -> context.await(
                         call,
                         () -> stillCounting(sites).stream().allMatch(query -> obstacle(call, query) != null),
                         SUSPEND_SECONDS,
@@ -89,8 +89,8 @@ final class SiteChanges {
     }
 
     private @Nullable String obstacle(Call call, Query query) {
-        if (!office.placer().holdsOffice()) return "the placer has changed";
-        return office.placer().roster().obstacle(office.state(), query, sites(call), call.isForced());
+        if (!context.placer().isPlacer()) return "the placer has changed";
+        return context.placer().querySites().obstacle(context.state(), query, sites(call), call.isForced());
     }
 
     private void reportSuspension(Call call, List<String> readers) {
@@ -100,7 +100,7 @@ final class SiteChanges {
         ArrayNode lines = page.putArray("queries");
         var result = new StringBuilder("Suspended " + String.join(", ", sites));
         for (String name : readers) {
-            Query query = office.state().newest(name);
+            Query query = context.state().newest(name);
             if (query == null || !query.isOpen()) continue;
             ObjectNode line = lines.addObject().put("name", name);
             if (waiting.contains(query)) {
@@ -117,7 +117,7 @@ final class SiteChanges {
     }
 
     private String comingStreams(String name) {
-        Site site = office.state().topology().site(name);
+        Site site = context.state().topology().site(name);
         var coming = new TreeSet<>(site.gainedStreams().keySet());
         site.streams().forEach(coming::remove);
         return coming.isEmpty()
@@ -128,7 +128,7 @@ final class SiteChanges {
 
     void resume(Call call) {
         List<String> sites = sites(call);
-        office.change(
+        context.change(
                 call,
                 draft -> draft.suspendedSites.removeAll(sites),
                 () -> call.confirm("Resumed " + String.join(", ", sites)
@@ -137,7 +137,7 @@ final class SiteChanges {
     }
 
     private String forgetting() {
-        List<String> unbounded = office.state().catalog().queries().stream()
+        List<String> unbounded = context.state().catalog().queries().stream()
                 .filter(query -> query.isOpen() && query.hasUnboundedHistory())
                 .map(Query::name)
                 .toList();
@@ -149,12 +149,12 @@ final class SiteChanges {
 
     private List<String> sites(Call call) {
         return Stream.of(call.name().split(","))
-                .map(name -> Call.site(office.state().topology(), name).name())
+                .map(name -> Call.site(context.state().topology(), name).name())
                 .toList();
     }
 
     private List<Query> stillCounting(List<String> sites) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         return state.catalog().queries().stream()
                 .filter(query -> query.isOpen()
                         && !query.isRegionalFeed()

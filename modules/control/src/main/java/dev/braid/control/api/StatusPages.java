@@ -9,13 +9,13 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
-import dev.braid.control.placer.Progress;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.Health;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
-import dev.braid.control.state.Move;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.Health;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.placer.Lag;
 import dev.braid.platform.Warning;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,19 +33,19 @@ final class StatusPages {
     private static final int MOST_POLLED = 200;
     private static final long FRESH_NANOS = Seconds.nanos(0.5);
 
-    private final Office office;
+    private final ApiContext context;
 
-    StatusPages(Office office) {
-        this.office = office;
+    StatusPages(ApiContext context) {
+        this.context = context;
     }
 
     void status(Call call) {
-        ClusterState state = office.state();
-        ObjectNode page = header(office);
+        ClusterState state = context.state();
+        ObjectNode page = header(context);
         Json.putTexts(page, "members", state.catalog().members());
         page.put("sites", state.topology().sites().size());
         ObjectNode nodes = page.putObject("nodes");
-        var seen = new Observations(office);
+        var seen = new Observations(context);
         for (Health health : Health.values())
             nodes.put(
                     Json.word(health),
@@ -60,43 +60,46 @@ final class StatusPages {
                     .put("partition", state.describe(move.partition()))
                     .put("reason", move.reason())
                     .put("since_ms", move.sinceMillis());
-            Json.putTexts(line, "to", move.joiners().stream().map(Copy::node).toList());
-            Json.putTexts(line, "from", move.leavers().stream().map(Copy::node).toList());
+            Json.putTexts(
+                    line, "to", move.joiners().stream().map(ReplicaId::node).toList());
+            Json.putTexts(
+                    line, "from", move.leavers().stream().map(ReplicaId::node).toList());
         }
-        putProblems(page, new Diagnosis(office).problems());
+        putProblems(page, new Diagnosis(context).problems());
         call.answer(page);
     }
 
     /** Routine reports are some seconds old, which is too old for someone who is looking at a stale console. */
     void whyStale(Call call) {
-        if (!office.placer().isInCharge()) {
+        if (!context.placer().isInCharge()) {
             explainStaleness(call);
             return;
         }
-        Topology topology = office.state().topology();
+        Topology topology = context.state().topology();
         int perSite = Math.max(1, MOST_POLLED / topology.sites().size());
         List<NodeId> polled = topology.sites().stream()
                 .flatMap(site -> site.nodes().stream()
                         .map(Node::id)
-                        .filter(office.view()::isUp)
+                        .filter(context.view()::isUp)
                         .limit(perSite))
-                .filter(node -> office.view().reportAgeNanos(node) > FRESH_NANOS)
+                .filter(node -> context.view().reportAgeNanos(node) > FRESH_NANOS)
                 .toList();
-        office.refresh(call, polled, _ -> explainStaleness(call));
+        context.refresh(call, polled, _ -> explainStaleness(call));
     }
 
     private void explainStaleness(Call call) {
         String name = call.parameter("query");
         List<Query> asked =
-                name == null ? CatalogPages.existing(office.state()) : List.of(Call.query(office.state(), name));
-        ObjectNode page = header(office);
+                name == null ? CatalogPages.existing(context.state()) : List.of(Call.query(context.state(), name));
+        ObjectNode page = header(context);
         ArrayNode queries = page.putArray("queries");
         for (Query query : asked) queries.add(progress(query));
-        List<Diagnosis.Problem> problems = new Diagnosis(office).problems();
+        List<Diagnosis.Problem> problems = new Diagnosis(context).problems();
         Predicate<Diagnosis.Problem> cause =
                 problem -> asked.stream().anyMatch(query -> problem.holdsUp().contains(query.name()));
         // With a cause come the nodes' own warnings, which say more about it.
-        boolean anyCause = problems.stream().anyMatch(cause) || !office.placer().isInCharge();
+        boolean anyCause =
+                problems.stream().anyMatch(cause) || !context.placer().isInCharge();
         putProblems(
                 page,
                 !anyCause
@@ -111,16 +114,16 @@ final class StatusPages {
     }
 
     void nodes(Call call) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         Map<NodeId, Long> replicas = state.catalog().replicas().stream()
                 .collect(Collectors.groupingBy(Replica::node, Collectors.counting()));
         var trios = new HashMap<NodeId, List<String>>();
         for (Trio trio : state.topology().trios())
             for (NodeId member : trio.members())
                 trios.computeIfAbsent(member, _ -> new ArrayList<>()).add(trio.name());
-        ObjectNode page = header(office);
+        ObjectNode page = header(context);
         ArrayNode nodes = page.putArray("nodes");
-        var seen = new Observations(office);
+        var seen = new Observations(context);
         for (Node node : state.topology().nodes()) {
             NodeId id = node.id();
             ObjectNode line = nodes.addObject()
@@ -132,7 +135,7 @@ final class StatusPages {
                     .put("draining", state.draining().contains(id));
             line.put("member", state.catalog().members().contains(id)).put("replicas", replicas.getOrDefault(id, 0L));
             Json.putTexts(line, "trios", trios.getOrDefault(id, List.of()));
-            NodeReport report = office.placer().isInCharge() ? office.view().report(id) : null;
+            NodeReport report = context.placer().isInCharge() ? context.view().report(id) : null;
             if (report != null)
                 line.put("ready", report.ready())
                         .put("load_percent", report.loadPercent())
@@ -142,27 +145,27 @@ final class StatusPages {
         call.answer(page);
     }
 
-    static ObjectNode header(Office office) {
-        String blindBecause = new Observations(office).blindBecause();
+    static ObjectNode header(ApiContext context) {
+        String blindBecause = new Observations(context).blindBecause();
         return Json.object()
                 .put("view", blindBecause == null ? "cluster" : "local")
                 .put("blind_because", blindBecause)
-                .put("time_ms", office.view().millis())
-                .put("version", office.shelf().version())
-                .put("placer", office.state().placer().name())
-                .put("from_placer", office.placer().isInCharge());
+                .put("time_ms", context.view().millis())
+                .put("version", context.store().version())
+                .put("placer", context.state().placer().name())
+                .put("from_placer", context.placer().isInCharge());
     }
 
     /** At the console site that is furthest behind, over all versions that are still delivering. */
     private ObjectNode progress(Query newest) {
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         var staleAt = new TreeSet<String>();
         LongStream.Builder lags = LongStream.builder();
         for (Query query : state.running())
             for (Site site :
                     query.name().equals(newest.name()) ? state.topology().sites() : List.<Site>of()) {
-                OptionalLong behind = site.consoles() && office.placer().isInCharge()
-                        ? Progress.resultsBehind(office.view(), site, query)
+                OptionalLong behind = site.consoles() && context.placer().isInCharge()
+                        ? Lag.resultsBehind(context.view(), site, query)
                         : OptionalLong.empty();
                 behind.ifPresent(lags);
                 if (behind.orElse(0) >= Diagnosis.STALE_WINDOWS) staleAt.add(site.name());

@@ -7,9 +7,9 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.health.NodeReport;
 import dev.braid.control.placer.Refusal;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
 import dev.braid.replica.Replicas;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,21 +24,21 @@ import org.jspecify.annotations.Nullable;
 final class StopCheck {
     private static final int MOST_NODES = 50;
 
-    private final Office office;
+    private final ApiContext context;
 
-    StopCheck(Office office) {
-        this.office = office;
+    StopCheck(ApiContext context) {
+        this.context = context;
     }
 
     void check(Call call) {
         String names = call.parameter("nodes");
         if (names == null || names.isEmpty()) throw new Refusal(400, "give the nodes as ?nodes=a,b");
-        ClusterState state = office.state();
+        ClusterState state = context.state();
         List<NodeId> stopping = Stream.of(names.split(","))
                 .map(name -> Call.node(state.topology(), name))
                 .toList();
         if (stopping.size() > MOST_NODES) throw new Refusal(400, "ask about " + MOST_NODES + " nodes at most");
-        office.refresh(call, nodesToAsk(state, stopping), answered -> {
+        context.refresh(call, nodesToAsk(state, stopping), answered -> {
             List<String> reasons = new Case(state, stopping, answered).objections();
             ObjectNode page = Json.object().put("ok", reasons.isEmpty());
             Json.putTexts(page, "reasons", reasons);
@@ -138,7 +138,7 @@ final class StopCheck {
         private @Nullable NodeReport remaining(NodeId node) {
             return stopping.contains(node) || !answered.test(node)
                     ? null
-                    : office.view().report(node);
+                    : context.view().report(node);
         }
     }
 }

@@ -4,7 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Topology;
-import dev.braid.control.state.Draft;
+import dev.braid.control.catalog.Draft;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.share.Candidate;
 import dev.braid.operators.share.SharedPlan;

@@ -9,10 +9,10 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
-import dev.braid.control.state.Draft;
-import dev.braid.control.state.Move;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,21 +32,21 @@ public final class Layout {
         }
     }
 
-    private final Survey survey;
+    private final PlacementInput facts;
     private final Delays delays;
     private final Slots slots;
     private final Loads loads;
     private final Map<ZoneKey, Integer> sliceCounts = new HashMap<>();
     private final Map<Partition, List<NodeId>> nodes = new HashMap<>();
-    private final Map<Long, Paths> paths = new HashMap<>();
+    private final Map<Long, DelayModel> paths = new HashMap<>();
 
-    public Layout(Survey survey) {
-        this.survey = survey;
-        ClusterState state = survey.state();
-        delays = new Delays(state.topology(), survey.delays());
+    public Layout(PlacementInput facts) {
+        this.facts = facts;
+        ClusterState state = facts.state();
+        delays = new Delays(state.topology(), facts.delays());
         slots = new Slots(delays);
-        loads = new Loads(survey);
-        var leavers = new HashSet<Copy>();
+        loads = new Loads(facts);
+        var leavers = new HashSet<ReplicaId>();
         for (Move move : state.moves()) leavers.addAll(move.leavers());
         for (Replica replica : state.catalog().replicas()) {
             if (replica.serving())
@@ -55,13 +55,13 @@ public final class Layout {
             Query query = state.findQuery(replica.partition().query());
             if (query == null) continue;
 
-            if (!leavers.contains(Copy.of(replica))) add(query, replica.partition(), List.of(replica.node()));
+            if (!leavers.contains(ReplicaId.of(replica))) add(query, replica.partition(), List.of(replica.node()));
         }
     }
 
     /** Adds replicas to a draft for each shared job, and each stage of these versions, that has none. */
-    public static void placeAll(Draft draft, Survey survey, List<Query> queries) {
-        var layout = new Layout(survey.of(draft.toState()));
+    public static void placeAll(Draft draft, PlacementInput facts, List<Query> queries) {
+        var layout = new Layout(facts.of(draft.toState()));
         for (SharedJob job : draft.sharedJobs)
             if (!draft.hasReplicas(job.id())) draft.replicas.addAll(layout.place(job.query()));
         for (Query query : queries) draft.replicas.addAll(layout.place(query));
@@ -80,7 +80,7 @@ public final class Layout {
                 add(
                         query,
                         slot.partition(),
-                        new Chooser(this, slot, present).choose(List.of()).nodes());
+                        new NodeChooser(this, slot, present).choose(List.of()).nodes());
             }
         var replicas = new ArrayList<Replica>();
         for (Slot slot : empty)
@@ -102,7 +102,7 @@ public final class Layout {
 
     /** A version that only changes the sites does the same work as the one before it. */
     private void inheritSlices(Query query) {
-        Catalog catalog = survey.state().catalog();
+        Catalog catalog = facts.state().catalog();
         for (Query earlier : catalog.queriesAndJobs()) {
             if (earlier.id() == query.id() || !earlier.sql().equals(query.sql())) continue;
             for (Slot slot : slotsOf(catalog.runnerOf(earlier, 0)))
@@ -121,7 +121,7 @@ public final class Layout {
         for (int stage = 0; stage < query.plan().stages().size(); stage++) {
             Stage spec = query.plan().stages().get(stage);
             if (spec.scope() == Stage.Scope.SITE || runnerOf(query, stage) != query.id()) continue;
-            if (stage == query.finalStage() && survey.state().catalog().findJob(query.id()) != null) continue;
+            if (stage == query.finalStage() && facts.state().catalog().findJob(query.id()) != null) continue;
             for (String zone : Zones.of(topology(), query, stage)) {
                 int count = spec.splittable() ? sliceCounts.getOrDefault(new ZoneKey(query.id(), stage, zone), 1) : 1;
                 for (int slice = 0; slice < count; slice++)
@@ -163,7 +163,7 @@ public final class Layout {
         Query query = slot.query();
         Partition last = query.finalPartition();
         if (slot.partition().equals(last))
-            return nodesWhere(survey.state().catalog().runnerOf(query, 0)::feedsFinalStage);
+            return nodesWhere(facts.state().catalog().runnerOf(query, 0)::feedsFinalStage);
         return query.feedsFinalStage(slot.partition())
                 ? new HashSet<>(nodesOf(last.of(runnerOf(query, last.stage()))))
                 : Set.of();
@@ -171,7 +171,7 @@ public final class Layout {
 
     /** Whose replicas run a stage. A shared job has no final stage, so one member's stands for them all. */
     private long runnerOf(Query query, int stage) {
-        Catalog catalog = survey.state().catalog();
+        Catalog catalog = facts.state().catalog();
         if (stage == query.finalStage() && catalog.findJob(query.id()) instanceof SharedJob job)
             return (job.served().isEmpty() ? job.members() : job.served()).getFirst();
         return catalog.runnerOf(query, stage).id();
@@ -204,12 +204,12 @@ public final class Layout {
     void add(Query query, Partition partition, List<NodeId> added) {
         nodes.computeIfAbsent(partition, _ -> new ArrayList<>()).addAll(added);
         for (NodeId node : added) loads.add(node, query, partition);
-        Paths known = paths.get(query.id());
+        DelayModel known = paths.get(query.id());
         if (known != null) known.forget();
     }
 
-    Paths pathsOf(Query query) {
-        return paths.computeIfAbsent(query.id(), _ -> new Paths(this, query, slots.consoles()));
+    DelayModel pathsOf(Query query) {
+        return paths.computeIfAbsent(query.id(), _ -> new DelayModel(this, query, slots.consoles()));
     }
 
     /** Twins share a site only if there is no other: a final replica doesn't read a producer at its own site. */
@@ -218,11 +218,11 @@ public final class Layout {
     }
 
     boolean isUsable(NodeId node) {
-        return survey.condition(node).usable();
+        return facts.condition(node).usable();
     }
 
     Topology topology() {
-        return survey.state().topology();
+        return facts.state().topology();
     }
 
     Delays delays() {

@@ -45,7 +45,7 @@ final class Loads {
     private static final double FAILURE_MILLIS = 25;
     private static final double MOST_FAILURES = 8;
 
-    private final Survey survey;
+    private final PlacementInput facts;
     private final Map<Partition, Double> measured;
 
     /** By the weights of what is placed there. */
@@ -54,13 +54,13 @@ final class Loads {
     /** By what the node reported, ingest and all, and by the replicas that have come or gone since. */
     private final Map<NodeId, Double> busy;
 
-    Loads(Survey survey) {
-        this.survey = survey;
-        measured = new HashMap<>(survey.weights());
-        busy = new HashMap<>(survey.loads());
-        for (Replica replica : survey.state().catalog().replicas())
+    Loads(PlacementInput facts) {
+        this.facts = facts;
+        measured = new HashMap<>(facts.weights());
+        busy = new HashMap<>(facts.loads());
+        for (Replica replica : facts.state().catalog().replicas())
             if (replica.serving()) discount(replica.node(), replica.partition());
-        for (Site site : survey.state().topology().sites())
+        for (Site site : facts.state().topology().sites())
             for (Trio trio : site.trios())
                 for (NodeId member : trio.members())
                     crowding.merge(member, site.trios().size() > 1 ? PER_TRIO_OF_SEVERAL : PER_TRIO, Double::sum);
@@ -68,9 +68,9 @@ final class Loads {
         crowding.replaceAll((member, guess) ->
                 Math.max(guess, INGEST_STEP * Math.floor(busy.getOrDefault(member, 0.0) / INGEST_STEP)));
         crowding.merge(
-                survey.state().placer(),
+                facts.state().placer(),
                 PLACER_AT_LEAST
-                        + PLACER_PER_NODE * survey.state().topology().nodes().size(),
+                        + PLACER_PER_NODE * facts.state().topology().nodes().size(),
                 Double::sum);
     }
 
@@ -104,7 +104,7 @@ final class Loads {
         double load = crowding.getOrDefault(node, 0.0);
         double excess = Math.max(
                 load + weight - 1, (busy.getOrDefault(node, 0.0) + busyOf(partition) - OVERLOADED) / BUSY_PER_WEIGHT);
-        double failures = Math.min(MOST_FAILURES, survey.condition(node).failures());
+        double failures = Math.min(MOST_FAILURES, facts.condition(node).failures());
         return SHARING_MILLIS * load * weight
                 + OVERFULL_MILLIS * Math.clamp(excess, 0, weight)
                 + FIRST_FAILURE_MILLIS * Math.min(1, failures)

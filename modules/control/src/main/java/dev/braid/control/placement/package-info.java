@@ -1,2 +1,2 @@
-/** Where replicas should run. Pure functions of a survey, which run off the loop. */
+/** Where replicas should run. Pure functions of a snapshot, which run off the loop. */
 package dev.braid.control.placement;

@@ -6,13 +6,13 @@ import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.report.Health;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Draft;
-import dev.braid.control.state.Handover;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
@@ -50,7 +50,7 @@ public final class Handovers {
 
     private final Loop loop;
     private final ClusterView view;
-    private final Cuts cuts;
+    private final Cutovers cutovers;
     private final Sharing sharing;
     private final Map<Long, Long> heldSinceNanos = new HashMap<>();
     private long retryAtNanos;
@@ -61,7 +61,7 @@ public final class Handovers {
         this.sharing = sharing;
         this.loop = loop;
         this.view = view;
-        cuts = new Cuts(view);
+        cutovers = new Cutovers(view);
         forcedUntilNanos = loop.nanos();
         retryAtNanos = loop.nanos();
         concludedNanos = loop.nanos();
@@ -231,7 +231,7 @@ public final class Handovers {
 
     private OptionalLong agreedEnd(ClusterState state, Handover handover) {
         List<Query> chain = state.chain(handover.name());
-        if (!cuts.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
+        if (!cutovers.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
             return OptionalLong.empty();
         boolean doubted = handover.urgent()
                 && !isForced(handover)
@@ -240,13 +240,14 @@ public final class Handovers {
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
         long earliest = Math.max(handover.earliestEnd(), ahead ? Windows.of(view.millis()) + 1 : 0);
-        return OptionalLong.of(cuts.end(state, chain, earliest, handover.stoppedBecause() != null));
+        return OptionalLong.of(cutovers.end(state, chain, earliest, handover.stoppedBecause() != null));
     }
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
     private @Nullable String doubt(ClusterState state, String name, boolean byTestimony) {
         List<Query> chain = state.chain(name);
-        return cuts.doubt(state, chain, cuts.end(state, chain, chain.getFirst().firstWindow(), false), byTestimony);
+        return cutovers.doubt(
+                state, chain, cutovers.end(state, chain, chain.getFirst().firstWindow(), false), byTestimony);
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long agreedEnd) {

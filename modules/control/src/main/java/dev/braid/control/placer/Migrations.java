@@ -4,12 +4,12 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
-import dev.braid.control.state.Draft;
-import dev.braid.control.state.Move;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -38,30 +38,30 @@ final class Migrations {
 
     private final Loop loop;
     private final ClusterView view;
-    private final Fitness fitness;
-    private final Gains gains;
-    private final Trouble trouble;
+    private final NodeFitness fitness;
+    private final CatchUpTracker catchUps;
+    private final Incidents incidents;
     private final Sizing sizing;
     private final Reconciler reconciler;
     private final Handovers handovers;
-    private final Map<Copy, Long> caughtUpSince = new HashMap<>();
+    private final Map<ReplicaId, Long> caughtUpSince = new HashMap<>();
 
     Migrations(
             Loop loop,
             ClusterView view,
-            Fitness fitness,
-            Gains gains,
-            Trouble trouble,
+            NodeFitness fitness,
+            CatchUpTracker catchUps,
+            Incidents incidents,
             Sizing sizing,
             Reconciler reconciler,
             Handovers handovers) {
-        this.trouble = trouble;
+        this.incidents = incidents;
         this.sizing = sizing;
         this.reconciler = reconciler;
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
-        this.gains = gains;
+        this.catchUps = catchUps;
         this.handovers = handovers;
     }
 
@@ -80,7 +80,7 @@ final class Migrations {
                 continue;
             }
             boolean ready = true;
-            for (Copy joiner : move.joiners()) ready &= mayServe(joiner, move, state, draft);
+            for (ReplicaId joiner : move.joiners()) ready &= mayServe(joiner, move, state, draft);
             if (!ready) {
                 if (isRace(move, state)) settleRace(move, state, draft);
                 continue;
@@ -97,12 +97,12 @@ final class Migrations {
 
     /** The twin of a replica that has given up for its size holds as much, so consumers may as well wait on the new slices. */
     private void finishUrgentSplits(ClusterState state, Draft draft) {
-        Set<Copy> outgrown = sizing.outgrown();
+        Set<ReplicaId> outgrown = sizing.outgrown();
         for (Move move : List.copyOf(draft.moves)) {
             if (outgrown.stream()
                     .noneMatch(copy -> move.splits(copy.partition())
                             && draft.replicas.stream()
-                                    .anyMatch(replica -> Copy.of(replica).equals(copy)))) continue;
+                                    .anyMatch(replica -> ReplicaId.of(replica).equals(copy)))) continue;
             LOG.warn(
                     "{} and its other slices now run on {}, since the stage has outgrown a limit",
                     state.describe(move.partition()),
@@ -112,18 +112,18 @@ final class Migrations {
         }
     }
 
-    static List<NodeId> nodes(List<Copy> copies) {
-        return copies.stream().map(Copy::node).toList();
+    static List<NodeId> nodes(List<ReplicaId> copies) {
+        return copies.stream().map(ReplicaId::node).toList();
     }
 
     /** The report of a leaver whose node is sound again, if it is fresh. */
-    private Replicas.@Nullable Report reportIfBack(Copy leaver) {
+    private Replicas.@Nullable Report reportIfBack(ReplicaId leaver) {
         return fitness.isUsable(leaver.node()) && view.reportAgeNanos(leaver.node()) < FRESH_NANOS
                 ? view.report(leaver)
                 : null;
     }
 
-    private boolean isLevelAgain(Copy leaver) {
+    private boolean isLevelAgain(ReplicaId leaver) {
         Replicas.Report report = reportIfBack(leaver);
         return report != null && report.caughtUp();
     }
@@ -138,17 +138,17 @@ final class Migrations {
                 && returned.nextWindow() > 0
                 && state.replicasOf(move.partition()).stream()
                         .filter(Replica::serving)
-                        .map(twin -> view.report(Copy.of(twin)))
+                        .map(twin -> view.report(ReplicaId.of(twin)))
                         .anyMatch(report -> report != null && report.caughtUp());
     }
 
     /** A narrow cable has room for one catch-up. The joiner stays only if it is clearly ahead, and must still prove itself. */
     private void settleRace(Move move, ClusterState state, Draft draft) {
-        Copy leaver = move.leavers().getFirst();
+        ReplicaId leaver = move.leavers().getFirst();
         Replicas.Report returned = Objects.requireNonNull(view.report(leaver));
         Replicas.Report joiner = view.report(move.joiners().getFirst());
         boolean keepJoiner = joiner != null
-                && joiner.nextWindow() >= returned.nextWindow() + Gains.CLEAR_WINDOWS
+                && joiner.nextWindow() >= returned.nextWindow() + CatchUpTracker.CLEAR_WINDOWS
                 && !hasUnboundedHistory(state, move.partition());
         LOG.info(
                 "{} is back, and only {} goes on catching up with {}",
@@ -162,27 +162,27 @@ final class Migrations {
     }
 
     private boolean isPointless(Move move, ClusterState state) {
-        for (Copy joiner : move.joiners())
+        for (ReplicaId joiner : move.joiners())
             if (fitness.isLost(joiner.node()) || state.draining().contains(joiner.node())) return true;
         if (move.cause() == Move.Cause.REPAIR)
             return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isLevelAgain);
         return !Collections.disjoint(move.joiners(), sizing.outgrown())
                 || mustYield(state, move)
                 || (view.millis() - move.sinceMillis() > GIVE_UP_MILLIS
-                        && move.joiners().stream().noneMatch(gains::isGaining));
+                        && move.joiners().stream().noneMatch(catchUps::isGaining));
     }
 
     /** Whether trouble has come since an optional move began. It is noted once a second. */
     private boolean mustYield(ClusterState state, Move move) {
-        return trouble.isStorm()
+        return incidents.isStorm()
                 || (MoveBudget.hasHistory(state, move.partition())
-                        && trouble.quietNanos(move.partition().zone()) < NEW_TROUBLE_NANOS);
+                        && incidents.quietNanos(move.partition().zone()) < NEW_TROUBLE_NANOS);
     }
 
-    private boolean mayServe(Copy joiner, Move move, ClusterState state, Draft draft) {
-        List<Copy> twins = state.replicasOf(joiner.partition()).stream()
+    private boolean mayServe(ReplicaId joiner, Move move, ClusterState state, Draft draft) {
+        List<ReplicaId> twins = state.replicasOf(joiner.partition()).stream()
                 .filter(replica -> replica.serving() && !fitness.isLost(replica.node()))
-                .map(Copy::of)
+                .map(ReplicaId::of)
                 .toList();
         // With no twin left, consumers may as well wait on the joiner. But a dead twin's disk may hold state that the
         // kept input can't rebuild, and it would delete that on learning that it has been replaced.
@@ -200,7 +200,7 @@ final class Migrations {
                     .filter(other -> other.partition().equals(joiner.partition()) && !other.equals(joiner))
                     .toList();
         for (var digest : view.digests(joiner).descendingMap().entrySet())
-            for (Copy twin : twins) {
+            for (ReplicaId twin : twins) {
                 Digest theirs = view.digests(twin).get(digest.getKey());
                 if (theirs == null) continue;
                 if (theirs.equals(digest.getValue())) return true;
@@ -228,7 +228,7 @@ final class Migrations {
         return query != null && query.plan().stages().get(partition.stage()).historyWindows() == Stage.UNBOUNDED;
     }
 
-    private boolean isAhead(Copy twin, Replicas.Report joiner) {
+    private boolean isAhead(ReplicaId twin, Replicas.Report joiner) {
         Replicas.Report report = view.report(twin);
         return report != null && report.nextWindow() > joiner.nextWindow() + 1;
     }

@@ -5,11 +5,11 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Draft;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
@@ -48,7 +48,7 @@ final class Pauses {
             int index = draft.queries.indexOf(query);
             if (index < 0) continue;
             long behind = query.stoppedBecause() == null ? windowsBehind(state, query) : 0;
-            boolean paused = behind > Progress.ON_TIME_WINDOWS && reportedNanos.containsKey(query.id());
+            boolean paused = behind > Lag.ON_TIME_WINDOWS && reportedNanos.containsKey(query.id());
             if (paused != (query.pausedBecause() != null))
                 draft.queries.set(index, query.pausedBecause(paused ? reason : null));
             else if (reason != null
@@ -74,7 +74,7 @@ final class Pauses {
     private long windowsBehind(ClusterState state, Query query) {
         return state.topology().sites().stream()
                 .filter(Site::consoles)
-                .flatMapToLong(site -> Progress.resultsBehind(view, site, query).stream())
+                .flatMapToLong(site -> Lag.resultsBehind(view, site, query).stream())
                 .min()
                 .orElse(0);
     }

@@ -4,16 +4,16 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.placement.Rebalancer;
-import dev.braid.control.placement.Rebalancer.Improvement;
-import dev.braid.control.placement.Survey;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.placement.MovePlanner;
+import dev.braid.control.placement.MovePlanner.Improvement;
+import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placer.MoveBudget.Need;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
-import dev.braid.control.state.Draft;
-import dev.braid.control.state.Move;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,17 +45,17 @@ final class Reconciler {
             List<Move> repairs,
             List<Move> resizes,
             List<Improvement> improvements,
-            List<Copy> surplus) {}
+            List<ReplicaId> surplus) {}
 
     private final Loop loop;
     private final ClusterView view;
-    private final Fitness fitness;
-    private final Trouble trouble;
+    private final NodeFitness fitness;
+    private final Incidents incidents;
     private final Sizing sizing;
     private final Runnable planned;
     private final Map<Partition, Long> improvableSince = new HashMap<>();
-    private final Map<Copy, Long> arrivals = new HashMap<>();
-    private Map<NodeId, Survey.Condition> reviewedConditions = Map.of();
+    private final Map<ReplicaId, Long> arrivals = new HashMap<>();
+    private Map<NodeId, PlacementInput.Condition> reviewedConditions = Map.of();
     private long reviewedVersion;
     private long reviewedNanos;
     private long nextResizeNanos;
@@ -63,11 +63,11 @@ final class Reconciler {
     private boolean planning;
     private @Nullable Plan plan;
 
-    Reconciler(Loop loop, ClusterView view, Fitness fitness, Trouble trouble, Sizing sizing, Runnable planned) {
+    Reconciler(Loop loop, ClusterView view, NodeFitness fitness, Incidents incidents, Sizing sizing, Runnable planned) {
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
-        this.trouble = trouble;
+        this.incidents = incidents;
         this.sizing = sizing;
         this.planned = planned;
         reviewedNanos = loop.nanos();
@@ -79,21 +79,21 @@ final class Reconciler {
         if (planning || plan != null) return;
         boolean urgent = sizing.wanted().stream().anyMatch(resize -> resize.motive() == Sizing.Motive.OUTGROWN);
         boolean due = !urgent && loop.nanos() - reviewedNanos >= REVIEW_NANOS;
-        Map<NodeId, Survey.Condition> conditions = fitness.conditions();
+        Map<NodeId, PlacementInput.Condition> conditions = fitness.conditions();
         boolean changed = reviewedVersion != state.catalog().version();
         if (!urgent && !due && !changed && conditions.equals(reviewedConditions)) return;
         reviewedConditions = conditions;
         reviewedVersion = state.catalog().version();
         if (due) reviewedNanos = loop.nanos();
-        if (!trouble.isCalm()) improvableSince.clear();
-        boolean improve = !urgent && trouble.isCalm() && (due || (changed && !improvableSince.isEmpty()));
+        if (!incidents.isCalm()) improvableSince.clear();
+        boolean improve = !urgent && incidents.isCalm() && (due || (changed && !improvableSince.isEmpty()));
         List<Sizing.Resize> resizes = affordableResizes(state, due);
-        Survey survey = fitness.survey();
+        PlacementInput facts = fitness.facts();
         long now = view.millis();
         planning = true;
         loop.offload(
                 urgent ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.BACKGROUND,
-                () -> plan(survey, now, resizes, improve),
+                () -> plan(facts, now, resizes, improve),
                 done -> {
                     planning = false;
                     if (improve) noteImprovable(done.improvements());
@@ -116,10 +116,10 @@ final class Reconciler {
             Move move = improvement.move();
             if (!hasLasted(improvement) || move.leavers().stream().anyMatch(arrivals::containsKey)) continue;
             if (begin(state, draft, budget, Need.OPTIONAL, move))
-                for (Copy joiner : move.joiners()) arrivals.put(joiner, loop.nanos());
+                for (ReplicaId joiner : move.joiners()) arrivals.put(joiner, loop.nanos());
         }
         if (state.catalog().version() == reviewedVersion && draft.moves.isEmpty())
-            for (Copy copy : ready.surplus()) draft.replicas.remove(copy.serving(true));
+            for (ReplicaId copy : ready.surplus()) draft.replicas.remove(copy.serving(true));
     }
 
     /** A resize that had to be called off may itself have caused the trouble, so each next try waits twice as long. */
@@ -139,7 +139,7 @@ final class Reconciler {
                     ? state.moves().stream().noneMatch(move -> move.splits(zone))
                     : (due || resize.motive() == Sizing.Motive.ORDERED)
                             && loop.nanos() - nextResizeNanos >= 0
-                            && trouble.quietNanos(zone.zone()) >= QUIET_NANOS
+                            && incidents.quietNanos(zone.zone()) >= QUIET_NANOS
                             && state.moves().stream()
                                     .noneMatch(move -> move.cause() == Move.Cause.RESLICE
                                             && Draft.sameZone(move.partition(), zone))
@@ -149,21 +149,21 @@ final class Reconciler {
         return affordable;
     }
 
-    private static Plan plan(Survey survey, long now, List<Sizing.Resize> wanted, boolean improve) {
-        var rebalancer = new Rebalancer(survey, now);
-        List<Move> repairs = rebalancer.repairs();
-        List<Copy> surplus = rebalancer.surplus();
+    private static Plan plan(PlacementInput facts, long now, List<Sizing.Resize> wanted, boolean improve) {
+        var planner = new MovePlanner(facts, now);
+        List<Move> repairs = planner.repairs();
+        List<ReplicaId> surplus = planner.surplus();
         var urgent = new ArrayList<Move>();
         var resizes = new ArrayList<Move>();
         for (Sizing.Resize resize : wanted)
-            if (rebalancer.reslice(
+            if (planner.reslice(
                             resize.query(),
                             resize.zone(),
                             resize.slices(),
                             resize.reason(),
                             resize.motive() != Sizing.Motive.LOAD)
                     instanceof Move move) (resize.motive() == Sizing.Motive.OUTGROWN ? urgent : resizes).add(move);
-        return new Plan(urgent, repairs, resizes, improve ? rebalancer.improvements() : List.of(), surplus);
+        return new Plan(urgent, repairs, resizes, improve ? planner.improvements() : List.of(), surplus);
     }
 
     /** When many nodes fail or stall together, even repairs take turns, since they could feed the cause. */
@@ -171,7 +171,9 @@ final class Reconciler {
         if (!move.leavers().stream().allMatch(leaver -> fitness.isLost(leaver.node()))) return Need.OPTIONAL;
         if (state.replicasOf(move.partition()).stream()
                 .noneMatch(twin -> twin.serving() && !fitness.isLost(twin.node()))) return Need.OUTAGE;
-        return trouble.isStrained() && MoveBudget.hasHistory(state, move.partition()) ? Need.OPTIONAL : Need.REDUNDANCY;
+        return incidents.isStrained() && MoveBudget.hasHistory(state, move.partition())
+                ? Need.OPTIONAL
+                : Need.REDUNDANCY;
     }
 
     private void noteImprovable(List<Improvement> improvements) {
@@ -211,7 +213,7 @@ final class Reconciler {
                 || !draft.runs(query, partition.stage())
                 || (!query.isOpen() && !draft.hasReplicas(query.id()))) return false;
         for (Replica replica : draft.replicas) {
-            if (move.joiners().contains(Copy.of(replica))) return false;
+            if (move.joiners().contains(ReplicaId.of(replica))) return false;
             if (!replica.serving() || !Draft.sameZone(replica.partition(), partition)) continue;
             boolean sameSlicing = replica.partition().slices() == partition.slices();
             if (sameSlicing == (move.cause() == Move.Cause.RESLICE)) return false;

@@ -2,11 +2,11 @@ package dev.braid.control.placer;
 
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Draft;
-import dev.braid.control.state.QueryCodec;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.QueryCodec;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Loop;
@@ -35,15 +35,15 @@ final class RegionalFeeds {
 
     private final Loop loop;
     private final ClusterView view;
-    private final Trouble trouble;
+    private final Incidents incidents;
     private final Handovers handovers;
     private final long startNanos;
     private final Map<String, Long> heldUpNanos = new HashMap<>();
 
-    RegionalFeeds(Loop loop, ClusterView view, Trouble trouble, Handovers handovers) {
+    RegionalFeeds(Loop loop, ClusterView view, Incidents incidents, Handovers handovers) {
         this.loop = loop;
         this.view = view;
-        this.trouble = trouble;
+        this.incidents = incidents;
         this.handovers = handovers;
         startNanos = loop.nanos();
     }
@@ -79,16 +79,16 @@ final class RegionalFeeds {
     /** The first version of a cluster is left in peace for a while, since some of its nodes are still starting. */
     private boolean isHeldUp(ClusterState state, Query parent) {
         return state.triosOf(parent).stream().anyMatch(trio -> {
-            if (Progress.sealedBefore(view, trio) <= parent.inputFromWindow()
+            if (Lag.sealedBefore(view, trio) <= parent.inputFromWindow()
                     && view.millis() - Windows.startMillis(parent.inputFromWindow()) < Seconds.toMillis(LINGER_NANOS))
                 return false;
-            long silentMillis = Progress.silentMillis(view, trio);
+            long silentMillis = Lag.silentMillis(view, trio);
             long away = trio.members().stream()
                     .filter(member -> !view.isUp(member) || view.isOverdue(member))
                     .count();
             return away >= 2
                     ? silentMillis >= LOST_MILLIS
-                    : silentMillis >= STALLED_MILLIS && !trouble.isOverloaded(trio);
+                    : silentMillis >= STALLED_MILLIS && !incidents.isOverloaded(trio);
         });
     }
 
@@ -98,8 +98,7 @@ final class RegionalFeeds {
                 && (ended.endWindow() >= Windows.of(view.millis())
                         || (ended.stoppedBecause() != null && QueryCodec.isSamePlan(ended.plan(), plan)))) return false;
         List<String> trios = draft.triosFor(plan);
-        return !trios.isEmpty()
-                && trios.stream().allMatch(trio -> Progress.sealsOnTime(view, draft.topology.trio(trio)));
+        return !trios.isEmpty() && trios.stream().allMatch(trio -> Lag.sealsOnTime(view, draft.topology.trio(trio)));
     }
 
     private void start(ClusterState state, Draft draft, Query parent, String name, QueryPlan plan) {

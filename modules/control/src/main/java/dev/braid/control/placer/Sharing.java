@@ -4,11 +4,11 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.ClusterView;
 import dev.braid.control.placement.Families;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
-import dev.braid.control.state.Draft;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -101,11 +101,11 @@ final class Sharing {
     }
 
     private boolean isOnTime(Query query, Replica replica) {
-        Replicas.Report report = view.report(Copy.of(replica));
+        Replicas.Report report = view.report(ReplicaId.of(replica));
         return report != null
                 && report.caughtUp()
                 && report.nextWindow() > query.firstWindow()
-                && view.windowsBehind(replica.node(), report.nextWindow()) <= Progress.ON_TIME_WINDOWS;
+                && view.windowsBehind(replica.node(), report.nextWindow()) <= Lag.ON_TIME_WINDOWS;
     }
 
     /** Plans off the loop, whenever the queries or the jobs have changed. */

@@ -5,13 +5,13 @@ import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Copy;
-import dev.braid.control.state.Draft;
-import dev.braid.control.state.Move;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
@@ -108,7 +108,7 @@ public final class Sizing {
     private final Handovers handovers;
     private final Map<Long, Long> createdNanos = new HashMap<>();
     private final Map<Partition, Trend> trends = new HashMap<>();
-    private Map<Copy, Replicas.Report> outgrown = Map.of();
+    private Map<ReplicaId, Replicas.Report> outgrown = Map.of();
     private List<Resize> wanted = List.of();
     private long knownBeforeId;
     private long splitInVersion;
@@ -126,7 +126,7 @@ public final class Sizing {
     }
 
     /** The replicas that have given up for their size. */
-    Set<Copy> outgrown() {
+    Set<ReplicaId> outgrown() {
         return outgrown.keySet();
     }
 
@@ -200,7 +200,7 @@ public final class Sizing {
     }
 
     /** A new query is not split, since it never fitted and would only fill more heaps. */
-    private @Nullable Resize forOutgrown(ClusterState state, Draft draft, Copy copy, Replicas.Report report) {
+    private @Nullable Resize forOutgrown(ClusterState state, Draft draft, ReplicaId copy, Replicas.Report report) {
         Partition slice = copy.partition();
         Query query = state.findQuery(slice.query());
         if (query == null || !(draft.replicas.contains(copy.serving(true)) || isRepairing(draft, copy))) return null;
@@ -224,7 +224,7 @@ public final class Sizing {
     }
 
     /** Any other joiner that doesn't fit says nothing about the replicas that serve, and its move is called off. */
-    private static boolean isRepairing(Draft draft, Copy copy) {
+    private static boolean isRepairing(Draft draft, ReplicaId copy) {
         return draft.moves.stream()
                 .anyMatch(move ->
                         move.cause() == Move.Cause.REPAIR && move.joiners().contains(copy));
@@ -248,14 +248,14 @@ public final class Sizing {
         createdNanos.values().removeIf(nanos -> loop.nanos() - nanos > PROBATION_NANOS);
     }
 
-    private Map<Copy, Replicas.Report> findOutgrown(ClusterState state) {
+    private Map<ReplicaId, Replicas.Report> findOutgrown(ClusterState state) {
         long leastVersion = Math.min(splitInVersion, state.catalog().version());
-        var reports = new LinkedHashMap<Copy, Replicas.Report>();
+        var reports = new LinkedHashMap<ReplicaId, Replicas.Report>();
         for (Node node : state.topology().nodes())
             if (view.report(node.id()) instanceof NodeReport report && report.version() >= leastVersion)
                 for (Replicas.Report replica : report.replicas())
                     if (replica.failure() instanceof Failure failure && failure.isOfSize())
-                        reports.putIfAbsent(new Copy(replica.partition(), node.id()), replica);
+                        reports.putIfAbsent(new ReplicaId(replica.partition(), node.id()), replica);
         return reports;
     }
 

@@ -3,11 +3,11 @@ package dev.braid.control.placer;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.report.ClusterView;
-import dev.braid.control.report.NodeReport;
-import dev.braid.control.state.ClusterState;
-import dev.braid.control.state.Draft;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +21,7 @@ final class TrioRepairs {
 
     private TrioRepairs() {}
 
-    static void advance(ClusterState state, Draft draft, ClusterView view, Fitness fitness) {
+    static void advance(ClusterState state, Draft draft, ClusterView view, NodeFitness fitness) {
         if (!draft.topology.equals(state.topology())) return;
         for (Trio trio : state.topology().trios())
             for (NodeId member : trio.members()) {
@@ -44,7 +44,7 @@ final class TrioRepairs {
         return true;
     }
 
-    private static @Nullable NodeId spare(ClusterState state, Trio trio, ClusterView view, Fitness fitness) {
+    private static @Nullable NodeId spare(ClusterState state, Trio trio, ClusterView view, NodeFitness fitness) {
         for (Node node : state.topology().site(trio.site()).nodes())
             if (state.triosOf(node.id()).isEmpty() && view.report(node.id()) != null && fitness.isUsable(node.id()))
                 return node.id();

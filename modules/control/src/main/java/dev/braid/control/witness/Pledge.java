@@ -1,7 +1,7 @@
 package dev.braid.control.witness;
 
 import dev.braid.catalog.Partition;
-import dev.braid.control.state.Fields;
+import dev.braid.control.catalog.Fields;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Map;

@@ -1,36 +1,36 @@
 package dev.braid.control.witness;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.control.post.Groups;
-import dev.braid.control.post.Kind;
-import dev.braid.control.post.Post;
-import dev.braid.control.state.ClusterState;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.Groups;
+import dev.braid.control.messaging.MessageKind;
 import dev.braid.platform.Loop;
 import java.util.List;
 
 /** Sends this node's pledges to its mates: every second, and whenever a window waits for one. */
 public final class Pledger {
     private final Loop loop;
-    private final Post post;
+    private final ControlChannel channel;
     private final Ceilings ceilings;
 
     private List<NodeId> mates = List.of();
     private boolean pledgingSoon;
 
-    public Pledger(Loop loop, Post post, Ceilings ceilings) {
+    public Pledger(Loop loop, ControlChannel channel, Ceilings ceilings) {
         this.loop = loop;
-        this.post = post;
+        this.channel = channel;
         this.ceilings = ceilings;
         ceilings.onShortage(this::pledgeSoon);
-        post.on(Kind.PLEDGE_NOTED, letter -> {
-            if (mates.contains(letter.from()))
-                ceilings.noted(letter.body().i64(), letter.body().varint());
+        channel.on(MessageKind.PLEDGE_NOTED, received -> {
+            if (mates.contains(received.from()))
+                ceilings.noted(received.body().i64(), received.body().varint());
         });
     }
 
     /** Call before the components are given this version. Mates ignore a pledge that was made under other limits. */
     public void follow(ClusterState state) {
-        mates = Groups.matesOf(post.self(), state.topology());
+        mates = Groups.matesOf(channel.self(), state.topology());
 
         ceilings.follow(state);
         pledgeSoon();
@@ -39,7 +39,7 @@ public final class Pledger {
     public void pledge() {
         if (ceilings.isBound()) {
             Pledge pledge = ceilings.pledge();
-            for (NodeId mate : mates) post.send(mate, pledge.write(post.start(Kind.PLEDGE)));
+            for (NodeId mate : mates) channel.send(mate, pledge.write(channel.start(MessageKind.PLEDGE)));
         }
         ceilings.retryAll();
     }

@@ -2,7 +2,7 @@ package dev.braid.control.witness;
 
 import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.state.Fields;
+import dev.braid.control.catalog.Fields;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;

@@ -4,11 +4,11 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
-import dev.braid.control.post.Groups;
-import dev.braid.control.post.Kind;
-import dev.braid.control.post.Post;
-import dev.braid.control.post.Seconds;
-import dev.braid.control.state.ClusterState;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.Groups;
+import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.Horizons;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public final class Witness {
     }
 
     private final Loop loop;
-    private final Post post;
+    private final ControlChannel channel;
     private final SortedMap<NodeId, Mate> heard = new TreeMap<>();
     private @Nullable Topology topology;
     private List<NodeId> mates = List.of();
@@ -57,17 +57,17 @@ public final class Witness {
     /** A mate with an older version may not know of a hold, and must learn of it before it goes on. */
     private long leastVersion;
 
-    public Witness(Loop loop, Post post) {
+    public Witness(Loop loop, ControlChannel channel) {
         this.loop = loop;
-        this.post = post;
-        post.on(Kind.PLEDGE, this::note);
+        this.channel = channel;
+        channel.on(MessageKind.PLEDGE, this::note);
     }
 
     public void follow(ClusterState state) {
         // Which queries bind a mate, and who may note its pledges, both depend on the topology.
         if (!state.topology().equals(topology)) {
             topology = state.topology();
-            mates = Groups.matesOf(post.self(), topology);
+            mates = Groups.matesOf(channel.self(), topology);
             heard.clear();
             leastVersion = state.catalog().version();
         }
@@ -89,17 +89,18 @@ public final class Witness {
         return testimonies;
     }
 
-    private void note(Post.Letter letter) {
-        if (!mates.contains(letter.from()) || letter.version() < leastVersion) return;
-        Pledge pledge = Pledge.read(letter.body());
-        Mate mate = heard.computeIfAbsent(letter.from(), _ -> new Mate(pledge, loop.nanos()));
+    private void note(ControlChannel.Message received) {
+        if (!mates.contains(received.from()) || received.version() < leastVersion) return;
+        Pledge pledge = Pledge.read(received.body());
+        Mate mate = heard.computeIfAbsent(received.from(), _ -> new Mate(pledge, loop.nanos()));
         if (pledge.life() != mate.newest.life()) {
             mate.ofEarlierLives.putAll(mate.highest());
             mate.restartedNanos = loop.nanos();
         } else if (pledge.number() < mate.newest.number()) return;
         mate.newest = pledge;
         mate.heardNanos = loop.nanos();
-        post.send(
-                letter.from(), post.start(Kind.PLEDGE_NOTED).i64(pledge.life()).varint(pledge.number()));
+        channel.send(
+                received.from(),
+                channel.start(MessageKind.PLEDGE_NOTED).i64(pledge.life()).varint(pledge.number()));
     }
 }

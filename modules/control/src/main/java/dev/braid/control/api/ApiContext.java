@@ -1,0 +1,73 @@
+package dev.braid.control.api;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.consensus.CatalogDistributor;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Reporter;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.placer.Placer;
+import dev.braid.ingest.Ingest;
+import dev.braid.operators.plan.Planner;
+import dev.braid.overlay.Routes;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Warning;
+import dev.braid.wire.Windows;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * The parts of a node that requests are served from.
+ *
+ * @param warnings control's own, on this node
+ */
+public record ApiContext(
+        Loop loop,
+        ControlChannel channel,
+        CatalogStore store,
+        CatalogDistributor distributor,
+        ClusterView view,
+        Reporter reporter,
+        Placer placer,
+        Planner planner,
+        Routes routes,
+        Ingest ingest,
+        Supplier<List<Warning>> warnings) {
+    private static final long LOOK_NANOS = Seconds.nanos(0.1);
+
+    ClusterState state() {
+        return store.state();
+    }
+
+    long window() {
+        return Windows.of(view.millis());
+    }
+
+    /** Has an edit agreed, then goes on with a step that answers. */
+    void change(Call call, Consumer<Draft> edit, Runnable then) {
+        placer.editor().change(edit, () -> call.attempt(then), call::refuse);
+    }
+
+    /** Goes on once the condition holds, or the time is up. */
+    void await(Call call, BooleanSupplier condition, double seconds, Runnable then) {
+        if (condition.getAsBoolean() || seconds <= 0) call.attempt(then);
+        else loop.schedule(LOOK_NANOS, () -> await(call, condition, seconds - LOOK_NANOS / 1e9, then));
+    }
+
+    /** Goes on with reports that were made after this call, from those of the nodes that answer. */
+    void refresh(Call call, Collection<NodeId> nodes, Consumer<Predicate<NodeId>> then) {
+        // A report's time is reckoned from a round trip, which is a little uncertain.
+        long asked = loop.nanos() - LOOK_NANOS;
+        Predicate<NodeId> answered = node -> view.reportAgeNanos(node) <= loop.nanos() - asked;
+        for (NodeId node : nodes) channel.send(node, MessageKind.POLL);
+        await(call, () -> nodes.stream().allMatch(answered), 1.2, () -> then.accept(answered));
+    }
+}

@@ -1,0 +1,72 @@
+package dev.braid.control.api;
+
+import dev.braid.control.placer.Refusal;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.SqlException;
+import dev.braid.platform.Loop;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Plans users' SQL off the loop, one script at a time, so that no number of them can swamp the node. */
+final class PlanningQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(PlanningQueue.class);
+    private static final int MOST_WAITING = 8;
+    private static final int MOST_SCRIPT_BYTES = 1 << 20;
+
+    private final ApiContext context;
+    private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private boolean busy;
+
+    PlanningQueue(ApiContext context) {
+        this.context = context;
+    }
+
+    /** Plans the call's body on top of the present definitions. */
+    void plan(Call call, Consumer<List<Planner.Declaration>> then) {
+        if (call.request().body().length > MOST_SCRIPT_BYTES) throw new Refusal(413, "a script may have 1 MiB at most");
+        String script = new String(call.request().body(), StandardCharsets.UTF_8);
+        if (script.isBlank()) throw new Refusal(400, "the body must be SQL");
+        List<String> earlier = context.state().definitionTexts();
+        run(call, () -> context.planner().plan(earlier, script), then);
+    }
+
+    <T> void run(Call call, Supplier<T> work, Consumer<T> then) {
+        if (waiting.size() >= MOST_WAITING)
+            throw new Refusal(429, "too many scripts are waiting to be planned; try again shortly");
+        waiting.add(
+                () -> context.loop().offload(Loop.Priority.PROTECTED_QUERY, () -> attempt(call, work, then), step -> {
+                    busy = false;
+                    call.attempt(step);
+                    next();
+                }));
+        next();
+    }
+
+    private void next() {
+        if (busy || waiting.isEmpty()) return;
+        busy = true;
+        waiting.remove().run();
+    }
+
+    /** Gives the step to take on the loop. No script may stop the node, even by finding a fault in the planner. */
+    private <T> Runnable attempt(Call call, Supplier<T> work, Consumer<T> then) {
+        try {
+            T outcome = work.get();
+            return () -> {
+                if (!context.placer().isPlacer()) throw new Refusal(503, "the placer changed meanwhile; try again");
+                then.accept(outcome);
+            };
+        } catch (SqlException mistake) {
+            return () -> call.refuse(mistake);
+        } catch (RuntimeException | StackOverflowError | AssertionError fault) {
+            LOG.error("Planning failed", fault);
+            return () -> call.refuse(new Refusal(500, "planning failed: " + fault));
+        }
+    }
+}

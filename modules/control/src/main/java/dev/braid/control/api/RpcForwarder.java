@@ -1,0 +1,113 @@
+package dev.braid.control.api;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.control.Control;
+import dev.braid.control.catalog.Fields;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.placer.Refusal;
+import dev.braid.platform.Loop;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Carries a request to another node and its answer back. It asks again until it hears, and each is served once. */
+final class RpcForwarder {
+    private static final long RESEND_NANOS = Seconds.nanos(1);
+    private static final int MOST_OPEN = 64;
+    private static final int REMEMBERED = 256;
+
+    /** Serves a request from another node, unless this one is not the right one just now. */
+    interface Server {
+        boolean serve(Control.Request request, Consumer<Control.Response> reply);
+    }
+
+    private final Loop loop;
+    private final ControlChannel channel;
+    private final Map<Long, Consumer<Control.Response>> open = new HashMap<>();
+
+    /** The requests taken lately, with the answers to those that changed something. */
+    private final LinkedHashMap<Long, Optional<Control.Response>> served = new LinkedHashMap<>();
+
+    RpcForwarder(Loop loop, ControlChannel channel, Server server) {
+        this.loop = loop;
+        this.channel = channel;
+        channel.on(MessageKind.CALL, received -> serve(received, server));
+        channel.on(MessageKind.ANSWER, received -> {
+            long id = received.body().i64();
+            var response = new Control.Response(
+                    Fields.readInt(received.body()), received.body().bytes());
+            Consumer<Control.Response> reply = open.remove(id);
+            if (reply != null) reply.accept(response);
+        });
+    }
+
+    void call(
+            Supplier<NodeId> to,
+            Control.Request request,
+            int seconds,
+            Consumer<Control.Response> reply,
+            Runnable unanswered) {
+        if (open.size() >= MOST_OPEN)
+            throw new Refusal(429, "too many requests are waiting at this node; try again shortly");
+        long id = loop.random().nextLong();
+        WireWriter message = channel.start(MessageKind.CALL).i64(id).text(request.method());
+        Fields.writeTexts(message, request.path());
+        message.list(
+                new TreeMap<>(request.parameters()).entrySet(),
+                (out, entry) -> out.text(entry.getKey()).text(entry.getValue()));
+        open.put(id, reply);
+        send(id, to, message.bytes(request.body()), seconds, unanswered);
+    }
+
+    private void send(long id, Supplier<NodeId> to, WireWriter message, int triesLeft, Runnable unanswered) {
+        if (!open.containsKey(id)) return;
+        if (triesLeft == 0) {
+            open.remove(id);
+            unanswered.run();
+            return;
+        }
+        channel.send(to.get(), message);
+        loop.schedule(RESEND_NANOS, () -> send(id, to, message, triesLeft - 1, unanswered));
+    }
+
+    private void serve(ControlChannel.Message received, Server server) {
+        WireReader in = received.body();
+        long id = in.i64();
+        Optional<Control.Response> known = served.get(id);
+        if (known != null) {
+            known.ifPresent(response -> answer(received.from(), id, response));
+            return;
+        }
+        String method = in.text();
+        List<String> path = Fields.readTexts(in);
+        var parameters = new TreeMap<String, String>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) parameters.put(in.text(), in.text());
+        var request = new Control.Request(method, path, parameters, in.bytes());
+        served.put(id, Optional.empty());
+        if (served.size() > REMEMBERED) served.pollFirstEntry();
+        boolean taken = server.serve(request, response -> {
+            if (method.equals("GET") || path.equals(List.of("explain"))) served.remove(id);
+            else served.replace(id, Optional.of(response));
+            answer(received.from(), id, response);
+        });
+        if (!taken) served.remove(id);
+    }
+
+    private void answer(NodeId to, long id, Control.Response response) {
+        channel.send(
+                to,
+                channel.start(MessageKind.ANSWER)
+                        .i64(id)
+                        .varint(response.status())
+                        .bytes(response.json()));
+    }
+}

@@ -1,0 +1,171 @@
+package dev.braid.control.catalog;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Feed;
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
+import dev.braid.operators.plan.QueryOptions;
+import dev.braid.replica.flow.Dataflow;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One agreed version: the catalog that every component sees, and what only control needs. Immutable.
+ *
+ * @param placer the member that places replicas and serves operators
+ * @param definitions the streams, views, tables and functions, oldest first
+ * @param failureScores the nodes that failed lately, kept here so that a new placer remembers them
+ * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's
+ */
+public record ClusterState(
+        Catalog catalog,
+        NodeId placer,
+        long nextQueryId,
+        List<Definition> definitions,
+        List<NodeId> draining,
+        List<String> suspendedSites,
+        List<Move> moves,
+        List<Handover> handovers,
+        List<FailureScore> failureScores,
+        long expiredBeforeWindow,
+        List<SliceOrder> sliceOrders) {
+
+    /** A statement that later SQL may use. */
+    public record Definition(String name, String sql) {}
+
+    public Topology topology() {
+        return catalog.topology();
+    }
+
+    /** A version, or the query of a shared job. */
+    public @Nullable Query findQuery(long id) {
+        for (Query query : catalog.queries()) if (query.id() == id) return query;
+        return catalog.findJob(id) instanceof SharedJob job ? job.query() : null;
+    }
+
+    /** The version that answers for a name last. */
+    public @Nullable Query newest(String name) {
+        for (Query query : catalog.queries().reversed()) if (query.name().equals(name)) return query;
+        return null;
+    }
+
+    /** The versions that still have replicas, or should have. */
+    public List<Query> running() {
+
+        return catalog.queries().stream()
+                .filter(query -> query.isOpen()
+                        || !catalog.placement().ofQuery(query.id()).isEmpty())
+                .toList();
+    }
+
+    /** The running versions that follow each other without a gap up to the newest, oldest first. */
+    public List<Query> chain(String name) {
+        var chain = new ArrayList<Query>();
+        for (Query query : running().reversed()) {
+            if (!query.name().equals(name)) continue;
+            if (!chain.isEmpty() && chain.getFirst().firstWindow() != query.endWindow()) break;
+            chain.addFirst(query);
+        }
+        return chain;
+    }
+
+    /** The oldest window that a new version can read, with a margin so that every trio hears of it before that input expires. */
+    public long oldestInput(long presentWindow) {
+        long formed =
+                catalog.feeds().stream().mapToLong(Feed::firstWindow).min().orElse(0);
+        long kept = presentWindow - catalog.keepWindows() + Math.min(600, catalog.keepWindows() / 2);
+        return Math.max(Math.max(formed, expiredBeforeWindow), kept);
+    }
+
+    public @Nullable Handover findHandover(String name) {
+        for (Handover handover : handovers) if (handover.name().equals(name)) return handover;
+        return null;
+    }
+
+    public List<Trio> triosOf(NodeId node) {
+        return topology().trios().stream()
+                .filter(trio -> trio.members().contains(node))
+                .toList();
+    }
+
+    /** The versions that rely on a replica: its own, or those that its shared job serves. */
+    public List<Query> servedBy(Replica replica) {
+        long id = replica.partition().query();
+        List<Long> ids = catalog.findJob(id) instanceof SharedJob job ? job.served() : List.of(id);
+        return catalog.queries().stream()
+                .filter(query -> ids.contains(query.id()))
+                .toList();
+    }
+
+    public List<Replica> replicasOf(Partition partition) {
+        return catalog.placement().ofPartition(partition);
+    }
+
+    public List<Replica> replicasOn(NodeId node) {
+        return catalog.placement().on(node);
+    }
+
+    /** For each placed partition that feeds a final replica, the serving replicas that it may read. */
+    public Collection<List<Replica>> inputsOfFinal(Query query, NodeId node) {
+        String site = topology().node(node).site();
+        boolean elsewhereOnly =
+                !Dataflow.finalStageReadsSites(query.plan()) && Dataflow.guards(topology(), query, site);
+        Predicate<Replica> readable = replica ->
+                !elsewhereOnly || !topology().node(replica.node()).site().equals(site);
+        return catalog.replicas().stream()
+                .filter(replica ->
+                        replica.serving() && catalog.runnerOf(query, 0).feedsFinalStage(replica.partition()))
+                .collect(Collectors.groupingBy(Replica::partition, Collectors.filtering(readable, Collectors.toList())))
+                .values();
+    }
+
+    /** Such as {@code anomalies stage 1 in europe, slice 2 of 4}. */
+    public String describe(Partition partition) {
+        Query query = findQuery(partition.query());
+        return (query == null ? "query " + partition.query() : query.name())
+                + " stage " + partition.stage()
+                + (partition.zone().isEmpty() ? "" : " in " + partition.zone())
+                + (partition.slices() == 1 ? "" : ", slice " + (partition.slice() + 1) + " of " + partition.slices());
+    }
+
+    public List<String> definitionTexts() {
+        return definitions.stream().map(Definition::sql).toList();
+    }
+
+    /** The regions that a query gives a feed for, sorted. */
+    public List<String> feedRegions(Query query) {
+        if (query.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.OFF) return List.of();
+        return Zones.trios(topology(), query.plan()).stream()
+                .map(trio -> topology().site(topology().trio(trio).site()).region())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    public List<Trio> triosOf(Query query) {
+        return query.trios().stream().map(topology()::trio).toList();
+    }
+
+    /** The fewest slices that operators allow a partition's zone. A shared job obeys the orders for all its members. */
+    public int leastSlices(Partition partition) {
+        List<Long> ids = catalog.findJob(partition.query()) instanceof SharedJob job
+                ? job.members()
+                : List.of(partition.query());
+        int least = 1;
+        for (SliceOrder order : sliceOrders)
+            if (order.covers(partition.stage(), partition.zone())
+                    && newest(order.query()) instanceof Query query
+                    && ids.contains(query.id())) least = Math.max(least, order.slices());
+        return least;
+    }
+}

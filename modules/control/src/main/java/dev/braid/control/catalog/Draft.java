@@ -1,0 +1,284 @@
+package dev.braid.control.catalog;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Feed;
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Topology;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The next version while it is being edited. */
+public final class Draft {
+    public final long version;
+    public final List<NodeId> members;
+    public final List<StreamDefinition> streams;
+    public final List<Query> queries;
+    public final List<SharedJob> sharedJobs;
+    public final List<Feed> feeds;
+    public final List<Replica> replicas;
+    public final SortedSet<String> revokedTokens;
+    public final List<ClusterState.Definition> definitions;
+    public final SortedSet<NodeId> draining;
+    public final SortedSet<String> suspendedSites;
+    public final List<Move> moves;
+    public final List<Handover> handovers;
+    public final List<FailureScore> failureScores;
+    public final List<SliceOrder> sliceOrders;
+    public Topology topology;
+    public NodeId placer;
+    public long keepWindows;
+    public long safeBeforeWindow;
+    public long expiredBeforeWindow;
+    private long nextQueryId;
+
+    public Draft(ClusterState base) {
+        this(base, base.catalog().version() + 1);
+    }
+
+    public Draft(ClusterState base, long version) {
+        Catalog catalog = base.catalog();
+        this.version = version;
+        topology = catalog.topology();
+        members = new ArrayList<>(catalog.members());
+        streams = new ArrayList<>(catalog.streams());
+        queries = new ArrayList<>(catalog.queries());
+        sharedJobs = new ArrayList<>(catalog.sharedJobs());
+        feeds = new ArrayList<>(catalog.feeds());
+        replicas = new ArrayList<>(catalog.replicas());
+        keepWindows = catalog.keepWindows();
+        safeBeforeWindow = catalog.safeBeforeWindow();
+        revokedTokens = new TreeSet<>(catalog.revokedTokens());
+        placer = base.placer();
+        expiredBeforeWindow = base.expiredBeforeWindow();
+        nextQueryId = base.nextQueryId();
+        definitions = new ArrayList<>(base.definitions());
+        draining = new TreeSet<>(base.draining());
+        suspendedSites = new TreeSet<>(base.suspendedSites());
+        moves = new ArrayList<>(base.moves());
+        handovers = new ArrayList<>(base.handovers());
+        failureScores = new ArrayList<>(base.failureScores());
+        sliceOrders = new ArrayList<>(base.sliceOrders());
+    }
+
+    /** A first version, with no streams or queries yet. */
+    public static Draft first(Topology topology, List<NodeId> members, NodeId placer, long firstWindow) {
+        Catalog empty = Catalog.first(topology, List.of(), List.of(), List.of(), firstWindow);
+        var draft = new Draft(
+                new ClusterState(
+                        empty, placer, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
+                        List.of()),
+                1);
+        draft.members.addAll(members);
+        return draft;
+    }
+
+    public long nextQueryId() {
+        return nextQueryId;
+    }
+
+    public long takeQueryId() {
+        return nextQueryId++;
+    }
+
+    /** A new version of a query, over the sites that count now. */
+    public Query newVersion(String name, String sql, QueryPlan plan, long firstWindow, long inputFromWindow) {
+        return newVersion(name, sql, plan, firstWindow, inputFromWindow, List.of());
+    }
+
+    /** The same, but also without the sites that this query has given up on. */
+    public Query newVersion(
+            String name, String sql, QueryPlan plan, long firstWindow, long inputFromWindow, List<String> silentSites) {
+        var leftOut = new TreeSet<String>();
+        for (String trio : Zones.trios(topology, plan))
+            leftOut.add(topology.trio(trio).site());
+        leftOut.removeIf(site -> !suspendedSites.contains(site) && !silentSites.contains(site));
+        return new Query(
+                takeQueryId(),
+                name,
+                sql,
+                plan,
+                firstWindow,
+                Query.OPEN,
+                null,
+                Query.OPEN,
+                inputFromWindow,
+                triosFor(plan, silentSites),
+                List.copyOf(leftOut));
+    }
+
+    /** Adds a stream, view, table or function, unless it stands so already. A later text shadows an earlier one. */
+    public void define(Planner.Declaration declaration) {
+        var definition = new ClusterState.Definition(declaration.name(), declaration.sql());
+        Optional<ClusterState.Definition> newest = definitions.reversed().stream()
+                .filter(other -> other.name().equals(definition.name()))
+                .findFirst();
+        if (declaration instanceof Planner.DeclaredStream stream) {
+            if (streams.contains(stream.stream())) return;
+            int index = streams.stream().map(StreamDefinition::name).toList().indexOf(stream.name());
+            if (index < 0) streams.add(stream.stream());
+            else streams.set(index, stream.stream());
+        }
+        if (!newest.equals(Optional.of(definition))) definitions.add(definition);
+    }
+
+    /** The trios that a new version of a query would count. */
+    public List<String> triosFor(QueryPlan plan) {
+        return triosFor(plan, List.of());
+    }
+
+    public List<String> triosFor(QueryPlan plan, List<String> silentSites) {
+        Set<String> opened = feeds.stream().map(Feed::trio).collect(Collectors.toSet());
+        return Zones.trios(topology, plan).stream()
+                .filter(trio -> opened.contains(trio)
+                        && !suspendedSites.contains(topology.trio(trio).site())
+                        && !silentSites.contains(topology.trio(trio).site()))
+                .toList();
+    }
+
+    /** Whether a trio takes batches. That of a new site waits until the queries are ready to count it. */
+    public boolean isOpened(String trio) {
+        return feeds.stream().anyMatch(feed -> feed.trio().equals(trio));
+    }
+
+    public void open(String trio, long firstWindow) {
+        feeds.add(new Feed(trio, firstWindow, Long.MAX_VALUE));
+    }
+
+    public void begin(Move move) {
+        moves.add(move);
+        for (ReplicaId joiner : move.joiners()) replicas.add(joiner.serving(false));
+    }
+
+    public void cancel(Move move) {
+        if (moves.remove(move)) for (ReplicaId joiner : move.joiners()) replicas.remove(joiner.serving(false));
+    }
+
+    public void finish(Move move) {
+        if (!moves.contains(move)) return;
+        cancel(move);
+        if (move.cause() == Move.Cause.RESLICE) {
+            for (Move other : List.copyOf(moves)) if (sameZone(other.partition(), move.partition())) cancel(other);
+            replicas.removeIf(replica -> sameZone(replica.partition(), move.partition()));
+        }
+        for (ReplicaId leaver : move.leavers()) replicas.remove(leaver.serving(true));
+        for (ReplicaId joiner : move.joiners()) replicas.add(joiner.serving(true));
+    }
+
+    public void removeReplicas(long query) {
+        moves.removeIf(move -> move.partition().query() == query);
+        replicas.removeIf(replica -> replica.partition().query() == query);
+        leaveJob(query);
+    }
+
+    public boolean hasReplicas(long query) {
+        return replicas.stream().anyMatch(replica -> replica.partition().query() == query);
+    }
+
+    /** For a version that a new shared job is about to serve. */
+    public void removeStagesBeforeFinal(Query query) {
+        Predicate<Partition> early =
+                partition -> partition.query() == query.id() && partition.stage() < query.finalStage();
+        moves.removeIf(move -> early.test(move.partition()));
+        replicas.removeIf(replica -> early.test(replica.partition()));
+        leaveJob(query.id());
+    }
+
+    public void removeJob(long id) {
+        sharedJobs.removeIf(job -> job.id() == id);
+        removeReplicas(id);
+    }
+
+    /** Whether a version or a job is there, and runs a stage by replicas of its own. */
+    public boolean runs(Query query, int stage) {
+        if (sharedJobs.stream().anyMatch(job -> job.query().equals(query))) return true;
+        return queries.contains(query) && (stage == query.finalStage() || !isServed(query.id()));
+    }
+
+    /** The running versions whose shared job has gone since the base. */
+    public List<Query> withoutTheirJob(ClusterState base) {
+        return queries.stream()
+                .filter(query -> base.catalog().jobServing(query.id()) != null
+                        && !isServed(query.id())
+                        && hasReplicas(query.id()))
+                .toList();
+    }
+
+    private boolean isServed(long query) {
+        return sharedJobs.stream().anyMatch(job -> job.served().contains(query));
+    }
+
+    /** A job goes with the last member that it serves. */
+    private void leaveJob(long query) {
+        for (SharedJob job : List.copyOf(sharedJobs)) {
+            if (!job.served().contains(query)) continue;
+            List<Long> rest = job.served().stream().filter(id -> id != query).toList();
+            if (rest.isEmpty()) removeJob(job.id());
+            else sharedJobs.set(sharedJobs.indexOf(job), job.serving(rest));
+        }
+    }
+
+    public static boolean sameZone(Partition one, Partition other) {
+        return one.query() == other.query()
+                && one.stage() == other.stage()
+                && one.zone().equals(other.zone());
+    }
+
+    public boolean differsFrom(ClusterState base) {
+        return !toState(base.catalog().version()).equals(base);
+    }
+
+    public ClusterState toState() {
+        return toState(version);
+    }
+
+    private ClusterState toState(long version) {
+        var catalog = new Catalog(
+                version,
+                topology,
+                List.copyOf(members),
+                List.copyOf(streams),
+                List.copyOf(queries),
+                List.copyOf(feeds),
+                List.copyOf(replicas),
+                keepWindows,
+                safeBeforeWindow,
+                List.copyOf(revokedTokens),
+                List.copyOf(sharedJobs));
+        return new ClusterState(
+                catalog,
+                placer,
+                nextQueryId,
+                List.copyOf(definitions),
+                List.copyOf(draining),
+                List.copyOf(suspendedSites),
+                List.copyOf(moves),
+                List.copyOf(handovers),
+                List.copyOf(failureScores),
+                expiredBeforeWindow,
+                List.copyOf(sliceOrders));
+    }
+
+    /** The open queries that can need some of these trios. */
+    public List<Query> readersOf(List<String> trios) {
+        return queries.stream()
+                .filter(query -> query.isOpen()
+                        && !trios.isEmpty()
+                        && !Collections.disjoint(Zones.trios(topology, query.plan()), trios))
+                .toList();
+    }
+}

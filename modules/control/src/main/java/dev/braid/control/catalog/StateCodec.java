@@ -1,0 +1,268 @@
+package dev.braid.control.catalog;
+
+import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Feed;
+import dev.braid.catalog.Placement;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.SharedJob;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.TokenNames;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a state into named sections, so that a change costs only the sections that it touches: a move rewrites a few
+ * hundred bytes, not every site and plan.
+ *
+ * <p>The stored form grows in two ways, and older files open unchanged. A section gains fields at its end, which the
+ * reader takes only while bytes remain. A new section is read with {@link Sections#readOr}.
+ */
+final class StateCodec {
+    static final String MEMBERS = "members";
+    private static final String HEAD = "head";
+    private static final String SITES = "sites";
+    private static final String FEEDS = "feeds";
+    private static final String STREAMS = "streams";
+    private static final String REVOKED = "revoked";
+    private static final String HANDOVERS = "handovers";
+    private static final String EXPIRED = "expired";
+    private static final String SHARED = "shared";
+    private static final String SLICE_ORDERS = "slice-orders";
+    private static final String PLAN = "plan/";
+    private static final String QUERY = "query/";
+    private static final String REPLICAS = "replicas/";
+
+    private static final int NO_SUCCESSOR = 0;
+    /** As 0.2 wrote it: with no length, so it can't have later fields. */
+    private static final int INLINE_SUCCESSOR = 1;
+
+    private static final int FRAMED_SUCCESSOR = 2;
+
+    /** A state's sections. Decoded values are shared with earlier versions wherever a section is unchanged. */
+    interface Sections {
+        <T> T read(String name, Function<WireReader, T> decode);
+
+        boolean has(String name);
+
+        /** For a section that older catalogs lack. */
+        default <T> T readOr(String name, Function<WireReader, T> decode, T absent) {
+            return has(name) ? read(name, decode) : absent;
+        }
+    }
+
+    private record Streams(List<StreamDefinition> streams, List<ClusterState.Definition> definitions) {}
+
+    private record Members(long id, List<Long> all, List<Long> served) {}
+
+    private record Head(
+            NodeId placer,
+            long nextQueryId,
+            long keepWindows,
+            long safeBeforeWindow,
+            List<Long> queries,
+            List<NodeId> draining,
+            List<String> suspendedSites,
+            List<Move> moves,
+            List<FailureScore> failureScores) {}
+
+    private StateCodec() {}
+
+    static SortedMap<String, WireWriter> write(ClusterState state) {
+        var sections = new TreeMap<String, WireWriter>();
+        Function<String, WireWriter> section = name -> sections.computeIfAbsent(name, _ -> new WireWriter());
+        Catalog catalog = state.catalog();
+        writeHead(section.apply(HEAD), state);
+        TopologyCodec.write(section.apply(SITES), catalog.topology());
+        section.apply(MEMBERS).list(catalog.members(), Fields::writeNode);
+        section.apply(FEEDS)
+                .list(
+                        catalog.feeds(),
+                        (out, feed) ->
+                                out.text(feed.trio()).varint(feed.firstWindow()).varint(feed.endWindow()));
+        section.apply(STREAMS)
+                .list(catalog.streams(), QueryCodec::writeStream)
+                .list(
+                        state.definitions(),
+                        (out, definition) -> out.text(definition.name()).text(definition.sql()));
+        Fields.writeTexts(section.apply(REVOKED), catalog.revokedTokens());
+        section.apply(EXPIRED).varint(state.expiredBeforeWindow());
+        section.apply(SLICE_ORDERS).list(state.sliceOrders(), (out, order) -> {
+            Fields.writeOptional(out.text(order.query()).varint(order.stage()), order.zone(), WireWriter::text);
+            out.varint(order.slices());
+        });
+        section.apply(HANDOVERS).list(state.handovers(), StateCodec::writeHandover);
+
+        section.apply(SHARED)
+                .list(
+                        catalog.sharedJobs(),
+                        (out, job) -> out.varint(job.id())
+                                .list(job.members(), WireWriter::varint)
+                                .list(job.served(), WireWriter::varint));
+        for (Query query : catalog.queriesAndJobs()) {
+            QueryCodec.writePlan(section.apply(PLAN + query.id()), query.plan());
+            QueryCodec.writeQuery(section.apply(QUERY + query.id()), query);
+            section.apply(REPLICAS + query.id()).list(catalog.placement().ofQuery(query.id()), (out, replica) -> {
+                writeCopy(out, ReplicaId.of(replica));
+                out.bool(replica.serving());
+            });
+        }
+        return sections;
+    }
+
+    static ClusterState read(long version, Sections sections) {
+        Head head = sections.read(HEAD, StateCodec::readHead);
+        var queries = new ArrayList<Query>();
+        var replicas = new ArrayList<Placement.Group>();
+        for (long id : head.queries()) queries.add(readQuery(id, sections, replicas));
+        var jobs = new ArrayList<SharedJob>();
+        for (Members job :
+                sections.<List<Members>>readOr(SHARED, in -> Fields.readList(in, StateCodec::readMembers), List.of()))
+            jobs.add(new SharedJob(readQuery(job.id(), sections, replicas), job.all(), job.served()));
+        Streams streams = sections.read(
+                STREAMS,
+                in -> new Streams(
+                        Fields.readList(in, QueryCodec::readStream),
+                        Fields.readList(in, _ -> new ClusterState.Definition(in.text(), in.text()))));
+        var catalog = new Catalog(
+                version,
+                sections.read(SITES, TopologyCodec::read),
+                sections.read(MEMBERS, in -> Fields.readList(in, Fields::readNode)),
+                streams.streams(),
+                List.copyOf(queries),
+                sections.read(FEEDS, in -> Fields.readList(in, _ -> new Feed(in.text(), in.varint(), in.varint()))),
+                new Placement(replicas),
+                head.keepWindows(),
+                head.safeBeforeWindow(),
+                sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))),
+                List.copyOf(jobs));
+        return new ClusterState(
+                catalog,
+                head.placer(),
+                head.nextQueryId(),
+                streams.definitions(),
+                head.draining(),
+                head.suspendedSites(),
+                head.moves(),
+                sections.read(HANDOVERS, in -> Fields.readList(in, StateCodec::readHandover)),
+                head.failureScores(),
+                sections.readOr(EXPIRED, WireReader::varint, 0L),
+                sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()));
+    }
+
+    /** Also adds its replicas to the list. */
+    private static Query readQuery(long id, Sections sections, List<Placement.Group> replicas) {
+        QueryPlan plan = sections.read(PLAN + id, QueryCodec::readPlan);
+        replicas.add(sections.read(
+                REPLICAS + id,
+                in -> new Placement.Group(in.list(_ -> readCopy(in).serving(in.bool())))));
+        return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
+    }
+
+    private static Members readMembers(WireReader in) {
+        return new Members(
+                in.varint(), Fields.readList(in, WireReader::varint), Fields.readList(in, WireReader::varint));
+    }
+
+    private static void writeHead(WireWriter out, ClusterState state) {
+        Catalog catalog = state.catalog();
+        Fields.writeNode(out, state.placer());
+        out.varint(state.nextQueryId()).varint(catalog.keepWindows()).varint(catalog.safeBeforeWindow());
+        out.list(catalog.queries(), (_, query) -> out.varint(query.id()));
+        out.list(state.draining(), Fields::writeNode);
+        Fields.writeTexts(out, state.suspendedSites());
+        out.list(
+                state.moves(),
+                (_, move) -> out.list(move.joiners(), StateCodec::writeCopy)
+                        .list(move.leavers(), StateCodec::writeCopy)
+                        .varint(move.cause().ordinal())
+                        .text(move.reason())
+                        .varint(move.sinceMillis()));
+        out.list(state.failureScores(), (_, score) -> {
+            Fields.writeNode(out, score.node());
+            Fields.writeDouble(out, score.score());
+            out.varint(score.atMillis());
+        });
+    }
+
+    private static Head readHead(WireReader in) {
+        return new Head(
+                Fields.readNode(in),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.list(WireReader::varint),
+                Fields.readList(in, Fields::readNode),
+                Fields.readTexts(in),
+                Fields.readList(
+                        in,
+                        _ -> new Move(
+                                Fields.readList(in, StateCodec::readCopy),
+                                Fields.readList(in, StateCodec::readCopy),
+                                in.oneOf(Move.Cause.values()),
+                                in.text(),
+                                in.varint())),
+                Fields.readList(in, _ -> new FailureScore(Fields.readNode(in), Fields.readDouble(in), in.varint())));
+    }
+
+    private static void writeCopy(WireWriter out, ReplicaId copy) {
+        Fields.writePartition(out, copy.partition());
+        Fields.writeNode(out, copy.node());
+    }
+
+    private static ReplicaId readCopy(WireReader in) {
+        return new ReplicaId(Fields.readPartition(in), Fields.readNode(in));
+    }
+
+    private static void writeHandover(WireWriter out, Handover handover) {
+        out.text(handover.name()).varint(handover.earliestEnd());
+        Query successor = handover.successor();
+        out.u8(successor == null ? NO_SUCCESSOR : FRAMED_SUCCESSOR);
+        if (successor != null) {
+            var plan = new WireWriter();
+            var query = new WireWriter();
+            QueryCodec.writePlan(plan, successor.plan());
+            QueryCodec.writeQuery(query, successor);
+            out.bytes(plan.toBytes()).bytes(query.toBytes());
+        }
+        Fields.writeTexts(out, handover.admits());
+        Fields.writeOptional(out, handover.stoppedBecause(), WireWriter::text);
+        out.bool(handover.urgent()).varint(handover.sinceVersion());
+    }
+
+    private static Handover readHandover(WireReader in) {
+        return new Handover(
+                in.text(),
+                in.varint(),
+                readSuccessor(in),
+                Fields.readTexts(in),
+                Fields.readOptional(in, WireReader::text),
+                in.bool(),
+                in.varint());
+    }
+
+    private static @Nullable Query readSuccessor(WireReader in) {
+        return switch (in.u8()) {
+            case NO_SUCCESSOR -> null;
+            case INLINE_SUCCESSOR -> QueryCodec.readBaseQuery(in, QueryCodec.readBasePlan(in));
+            case FRAMED_SUCCESSOR -> {
+                QueryPlan plan = QueryCodec.readPlan(new WireReader(in.bytes()));
+                yield QueryCodec.readQuery(new WireReader(in.bytes()), plan);
+            }
+            default -> throw new MalformedException("a handover was written by a later release");
+        };
+    }
+
+    private static SliceOrder readSliceOrder(WireReader in) {
+        return new SliceOrder(
+                in.text(), Fields.readInt(in), Fields.readOptional(in, WireReader::text), Fields.readInt(in));
+    }
+}

@@ -1,0 +1,90 @@
+package dev.braid.control.consensus;
+
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.control.catalog.Fields;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.platform.Loop;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks every node of the cluster file whether it knows a catalog. A cluster forms only when most nodes, and one at every
+ * site, have said no and have named the same members. So empty disks can't form a second cluster beside a living one.
+ */
+final class BootstrapPoll {
+    /** An answer from long ago says little about a node now. */
+    private static final long VALID_NANOS = Seconds.nanos(60);
+
+    /** The origin is what the node's clock would have said when this one's monotonic clock read zero. */
+    private record Answer(long nanos, long originMillis) {}
+
+    private final Loop loop;
+    private final ControlChannel channel;
+    private final Topology topology;
+    private final Map<NodeId, Answer> answers = new HashMap<>();
+    private final SortedSet<NodeId> dissenters = new TreeSet<>();
+
+    BootstrapPoll(Loop loop, ControlChannel channel, Topology topology, Supplier<List<NodeId>> founders) {
+        this.loop = loop;
+        this.channel = channel;
+        this.topology = topology;
+        channel.on(
+                MessageKind.ROLL_CALL,
+                received -> channel.send(
+                        received.from(),
+                        channel.start(MessageKind.PRESENT)
+                                .varint(loop.wallMillis())
+                                .list(founders.get(), Fields::writeNode)));
+        channel.on(MessageKind.PRESENT, received -> {
+            if (received.version() > 0 || !topology.contains(received.from())) return;
+            var answer = new Answer(loop.nanos(), received.body().varint() - Seconds.toMillis(loop.nanos()));
+            if (received.body().list(Fields::readNode).equals(founders.get())) {
+                answers.put(received.from(), answer);
+                dissenters.remove(received.from());
+            } else dissenters.add(received.from());
+        });
+    }
+
+    void call() {
+        for (Node node : topology.nodes()) {
+            Answer answer = answers.get(node.id());
+            if (answer == null || loop.nanos() - answer.nanos() > VALID_NANOS / 2)
+                channel.send(node.id(), MessageKind.ROLL_CALL);
+        }
+    }
+
+    /** Why the cluster can't form yet, or null if it can. */
+    @Nullable
+    String obstacle() {
+        answers.values().removeIf(answer -> loop.nanos() - answer.nanos() > VALID_NANOS);
+        List<String> silent = topology.sites().stream()
+                .filter(site -> site.nodes().stream().noneMatch(node -> answers.containsKey(node.id())))
+                .map(Site::name)
+                .toList();
+        int nodes = topology.nodes().size();
+        if (silent.isEmpty() && answers.size() > nodes / 2) return null;
+        if (!dissenters.isEmpty()) return dissenters.first() + " was started with other sites in its cluster file";
+        return silent.isEmpty()
+                ? "only " + answers.size() + " of " + nodes + " nodes have answered"
+                : "no node has answered at " + String.join(", ", silent);
+    }
+
+    /** The time by the median clock, so that one wrong clock can't set the first window. */
+    long clusterMillis() {
+        long[] origins = answers.values().stream()
+                .mapToLong(Answer::originMillis)
+                .sorted()
+                .toArray();
+        return Seconds.toMillis(loop.nanos()) + origins[origins.length / 2];
+    }
+}

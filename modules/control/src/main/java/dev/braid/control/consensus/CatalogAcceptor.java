@@ -1,0 +1,192 @@
+package dev.braid.control.consensus;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.paxos.Acceptor;
+import dev.braid.cluster.paxos.Ballot;
+import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.EncodedCatalog;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.platform.AtomicFile;
+import dev.braid.platform.Loop;
+import dev.braid.platform.Platform;
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * This node's vote on the next version. Version V+1 is one Paxos instance among the members of V.
+ *
+ * <p>The disk may be empty or old, so after every start, and whenever the members change, an acceptor first merges the
+ * votes of the others. Hearing from all of them is enough. Otherwise it needs enough of them to meet every majority that
+ * it was in, and must have asked them after any ballot that could still count its forgotten answers has expired.
+ */
+public final class CatalogAcceptor {
+    /** A proposer counts answers to a ballot for this long at most. */
+    static final long BALLOT_NANOS = Seconds.nanos(4);
+
+    private static final long OLD_BALLOTS_EXPIRED_NANOS = BALLOT_NANOS + Seconds.nanos(1);
+    private static final int FORMAT = 1;
+
+    private final Loop loop;
+    private final ControlChannel channel;
+    private final CatalogStore store;
+    private final AtomicFile file;
+    private final Supplier<List<NodeId>> founders;
+    private final long startNanos;
+    private final long startNonce;
+    private final Set<NodeId> answered = new HashSet<>();
+    private final Set<NodeId> vouched = new HashSet<>();
+    private boolean hasMemory;
+    private long mergingFor = -1;
+    private boolean merged;
+    private long slot;
+    private Acceptor<byte[]> acceptor = Acceptor.blank();
+
+    public CatalogAcceptor(
+            Platform platform, ControlChannel channel, CatalogStore store, Supplier<List<NodeId>> founders) {
+        loop = platform.loop();
+        this.channel = channel;
+        this.store = store;
+        this.founders = founders;
+        startNanos = loop.nanos();
+        startNonce = loop.random().nextLong();
+        file = AtomicFile.withRoomOfItsOwn(platform.disk(), "catalog/vote");
+        byte[] stored = file.read();
+        if (stored != null) load(new WireReader(stored));
+        hasMemory = stored != null && store.encoded() != null;
+        channel.on(MessageKind.MERGE_REQUEST, this::share);
+        channel.on(MessageKind.MERGE_REPLY, this::merge);
+        channel.on(
+                MessageKind.PREPARE,
+                received -> promise(received.version() + 1, Ballot.read(received.body()), answerTo(received)));
+        channel.on(
+                MessageKind.ACCEPT,
+                received -> accept(
+                        received.version() + 1,
+                        Ballot.read(received.body()),
+                        received.body().bytes(),
+                        answerTo(received)));
+        store.watch(this::tick);
+    }
+
+    public List<NodeId> members() {
+        return store.encoded() == null
+                ? founders.get()
+                : store.state().catalog().members();
+    }
+
+    public boolean isMember() {
+        return members().contains(channel.self());
+    }
+
+    /** Whether it may take part in the decision on the next version. */
+    public boolean canVote() {
+        return merged && mergingFor == membersSince() && store.durable() && slot <= store.version() + 1;
+    }
+
+    /** Whether it has voted for a next version that is not known to be decided. */
+    public boolean hasOpenVote() {
+        return current().value() != null;
+    }
+
+    public void tick() {
+        if (mergingFor != membersSince()) {
+            mergingFor = membersSince();
+            merged = false;
+            answered.clear();
+            vouched.clear();
+        }
+        if (merged || !isMember()) return;
+        boolean patient = loop.nanos() - startNanos >= OLD_BALLOTS_EXPIRED_NANOS;
+        for (NodeId member : members())
+            if (!member.equals(channel.self()) && !vouched.contains(member))
+                channel.send(
+                        member,
+                        channel.start(MessageKind.MERGE_REQUEST).i64(startNonce).bool(patient));
+        finishMerging();
+    }
+
+    Acceptor<byte[]> current() {
+        return slot == store.version() + 1 ? acceptor : Acceptor.blank();
+    }
+
+    void promise(long forSlot, Ballot ballot, Consumer<Acceptor<byte[]>> synced) {
+        if (forSlot == store.version() + 1 && canVote()) store(current().promise(ballot), synced);
+    }
+
+    void accept(long forSlot, Ballot ballot, byte[] value, Consumer<Acceptor<byte[]>> synced) {
+        if (forSlot == store.version() + 1 && canVote()) store(current().accept(ballot, value), synced);
+    }
+
+    private Consumer<Acceptor<byte[]>> answerTo(ControlChannel.Message request) {
+        return state -> {
+            WireWriter out = channel.start(MessageKind.VOTE).varint(request.version() + 1);
+            state.write(out, WireWriter::bytes);
+            channel.send(request.from(), out);
+        };
+    }
+
+    private void store(Acceptor<byte[]> state, Consumer<Acceptor<byte[]>> synced) {
+        slot = store.version() + 1;
+        acceptor = state;
+        var out = new WireWriter().u8(FORMAT).varint(slot);
+        state.write(out, WireWriter::bytes);
+        file.write(out.toBytes(), written -> {
+            if (written) synced.accept(state);
+        });
+    }
+
+    private void load(WireReader in) {
+        if (in.u8() != FORMAT) throw new MalformedException("catalog/vote was written by a later release");
+        slot = in.varint();
+        acceptor = Acceptor.read(in, WireReader::bytes);
+    }
+
+    private void share(ControlChannel.Message received) {
+        long nonce = received.body().i64();
+        boolean patient = received.body().bool();
+        if (slot > store.version() + 1) return;
+        // Before the cluster has formed nobody has a memory, and the bootstrap's poll stands guard instead.
+        boolean vouches = patient && (hasMemory || store.encoded() == null);
+        WireWriter out = channel.start(MessageKind.MERGE_REPLY).i64(nonce).bool(vouches);
+        current().write(out, WireWriter::bytes);
+        channel.send(received.from(), out);
+        if (!merged && isMember() && !answered.contains(received.from()) && received.version() == store.version())
+            channel.send(
+                    received.from(),
+                    channel.start(MessageKind.MERGE_REQUEST).i64(startNonce).bool(false));
+    }
+
+    private void merge(ControlChannel.Message received) {
+        WireReader in = received.body();
+        if (in.i64() != startNonce || received.version() != store.version() || slot > store.version() + 1) return;
+        if (merged || mergingFor != membersSince() || !isMember() || !members().contains(received.from())) return;
+        boolean vouches = in.bool();
+        acceptor = current().merge(Acceptor.read(in, WireReader::bytes));
+        slot = store.version() + 1;
+        answered.add(received.from());
+        if (vouches) vouched.add(received.from());
+        finishMerging();
+    }
+
+    private void finishMerging() {
+        int count = members().size();
+        int majority = count / 2 + 1;
+        if (answered.size() < count - 1 && vouched.size() < count - majority + 1) return;
+        merged = true;
+        hasMemory = true;
+        if (slot <= store.version() + 1) store(current(), _ -> {});
+    }
+
+    private long membersSince() {
+        EncodedCatalog encoded = store.encoded();
+        return encoded == null ? 0 : encoded.membersSince();
+    }
+}

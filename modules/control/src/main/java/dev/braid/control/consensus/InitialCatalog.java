@@ -1,0 +1,83 @@
+package dev.braid.control.consensus;
+
+import dev.braid.catalog.Priority;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.SharedJob;
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.placement.Families;
+import dev.braid.control.placement.Layout;
+import dev.braid.control.placement.PlacementInput;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.SqlException;
+import dev.braid.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+
+/** A cluster file's scripts, planned and placed: all of the first version that takes time to work out. */
+public final class InitialCatalog {
+    private final ClusterFile file;
+    private final List<Planner.Declaration> declarations;
+    private final List<SharedJob> jobs = new ArrayList<>();
+    private final List<Replica> replicas = new ArrayList<>();
+
+    private InitialCatalog(ClusterFile file, List<Planner.Declaration> declarations) {
+        this.file = file;
+        this.declarations = declarations;
+    }
+
+    /** Throws a {@link MalformedException} that names the script and the place of a mistake. Slow. */
+    public static InitialCatalog plan(ClusterFile file, Planner planner, NodeId placer) {
+        var initial = new InitialCatalog(file, declare(file, planner));
+        ClusterState unplaced = initial.build(List.of(), placer, 0);
+        var draft = new Draft(unplaced);
+        Families.shareFromTheStart(draft, draft.queries);
+        Layout.placeAll(draft, PlacementInput.guess(unplaced), draft.queries);
+        initial.jobs.addAll(draft.sharedJobs);
+        initial.replicas.addAll(draft.replicas);
+        return initial;
+    }
+
+    public ClusterState build(List<NodeId> members, NodeId placer, long firstWindow) {
+        Draft draft = Draft.first(file.topology(), members, placer, firstWindow);
+        draft.keepWindows = file.keepWindows();
+        for (Planner.Declaration declaration : declarations) {
+            if (declaration instanceof Planner.DeclaredQuery query)
+                draft.queries.add(draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow)
+                        .with(Priority.PROTECTED));
+            else draft.define(declaration);
+        }
+        for (SharedJob job : jobs) {
+            Query fused = job.query();
+            Query query = draft.newVersion(fused.name(), fused.sql(), fused.plan(), firstWindow, firstWindow);
+            draft.sharedJobs.add(new SharedJob(query.with(fused.priority()), job.members(), job.served()));
+        }
+        draft.replicas.addAll(replicas);
+        return draft.toState();
+    }
+
+    private static List<Planner.Declaration> declare(ClusterFile file, Planner planner) {
+        var declarations = new ArrayList<Planner.Declaration>();
+        var earlier = new ArrayList<String>();
+        var queries = new HashMap<String, Planner.Declaration>();
+        for (ClusterFile.Script script : file.scripts()) {
+            try {
+                for (Planner.Declaration declaration : planner.plan(List.copyOf(earlier), script.text())) {
+                    declarations.add(declaration);
+                    if (!(declaration instanceof Planner.DeclaredQuery query)) earlier.add(declaration.sql());
+                    else if (queries.containsKey(query.name()) && !query.replace())
+                        throw new MalformedException(
+                                script.name() + ": the query " + query.name() + " is declared twice");
+                    else declarations.remove(queries.put(query.name(), query));
+                }
+            } catch (SqlException mistake) {
+                throw new MalformedException(script.name() + ", " + mistake.getMessage());
+            }
+        }
+        return declarations;
+    }
+}

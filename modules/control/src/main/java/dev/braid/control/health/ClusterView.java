@@ -1,0 +1,294 @@
+package dev.braid.control.health;
+
+import dev.braid.catalog.Partition;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.messaging.ControlChannel;
+import dev.braid.control.messaging.Groups;
+import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.overlay.Routes;
+import dev.braid.platform.Loop;
+import dev.braid.replica.Replicas;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the placer has heard of every node. It is empty on other nodes, and starts afresh with each term. */
+public final class ClusterView {
+    private static final long CONTRADICTION_NANOS = Seconds.nanos(2);
+    private static final long LATE_NANOS = Seconds.nanos(1.5);
+    private static final int KEPT_DIGESTS = 32;
+    private static final int KEPT_ORIGINS = 3;
+
+    private static final class Seen {
+        long mentionedNanos;
+        long aliveNanos;
+        long upSinceNanos;
+        long reportNanos;
+
+        /** What its clock would have said when this node's monotonic clock read zero, by its last few reports. */
+        final ArrayDeque<Long> originsMillis = new ArrayDeque<>();
+
+        double load;
+        Health said = Health.UNKNOWN;
+
+        @Nullable
+        NodeReport report;
+
+        NodeReport.@Nullable Details details;
+    }
+
+    private final Loop loop;
+    private final ControlChannel channel;
+    private final CatalogStore store;
+    private final SortedMap<NodeId, Seen> nodes = new TreeMap<>();
+    private final Map<ReplicaId, NavigableMap<Long, Digest>> digests = new HashMap<>();
+    private LinkHistory links = new LinkHistory();
+    private Runnable listener = () -> {};
+    private boolean watching;
+    private long sinceNanos;
+    private long periodNanos;
+    private OptionalLong originMillis = OptionalLong.empty();
+    private int polls;
+
+    public ClusterView(Loop loop, ControlChannel channel, CatalogStore store) {
+        this.loop = loop;
+        this.channel = channel;
+        this.store = store;
+        channel.on(MessageKind.GROUP_REPORT, received -> {
+            if (store.encoded() == null || !store.state().placer().equals(channel.self())) return;
+            watch();
+            for (Liveness liveness : received.body().list(Liveness::read)) note(liveness, received.from());
+            listener.run();
+        });
+        store.watch(this::follow);
+    }
+
+    public void onReport(Runnable listener) {
+        this.listener = listener;
+    }
+
+    /** Call every second while this node is the placer. Asks after the groups that are late. */
+    public void tick() {
+        watch();
+        polls++;
+        for (Site site : store.state().topology().sites())
+            for (List<NodeId> group : Groups.of(site))
+                if (group.stream().allMatch(this::isOverdue))
+                    channel.send(group.get(polls % group.size()), MessageKind.POLL);
+        long[] origins = nodes.values().stream()
+                .filter(seen -> seen.report != null && seen.said == Health.UP)
+                .mapToLong(seen -> seen.originsMillis.getLast())
+                .sorted()
+                .toArray();
+        if (origins.length > 0) originMillis = OptionalLong.of(origins[origins.length / 2]);
+    }
+
+    /** Gives everyone time again, after this node has been paused or out of touch. */
+    public void restartPatience() {
+        sinceNanos = loop.nanos();
+        for (Seen seen : nodes.values()) {
+            seen.mentionedNanos = sinceNanos;
+            if (seen.said == Health.UP) seen.said = Health.UNKNOWN;
+        }
+    }
+
+    public Health health(NodeId node) {
+        Seen seen = nodes.get(node);
+        if (seen == null) return Health.UNKNOWN;
+        return loop.nanos() - seen.mentionedNanos > 2 * periodNanos + Seconds.nanos(3) ? Health.UNREACHABLE : seen.said;
+    }
+
+    public boolean isUp(NodeId node) {
+        return health(node) == Health.UP;
+    }
+
+    /** Whether no word of it has come when one was due: the first sign of a cut. */
+    public boolean isOverdue(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null
+                || seen.said == Health.UNKNOWN
+                || loop.nanos() - seen.mentionedNanos > periodNanos + LATE_NANOS;
+    }
+
+    public long silentNanos(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null ? 0 : loop.nanos() - seen.aliveNanos;
+    }
+
+    /** For how long a node has been up with no restart and no absence, as far as this term has seen. */
+    public long upNanos(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null || seen.report == null || !isUp(node)
+                ? 0
+                : Math.min(loop.nanos() - seen.upSinceNanos, seen.report.upMillis() * 1_000_000 + reportAgeNanos(node));
+    }
+
+    public long watchedNanos() {
+        return watching ? loop.nanos() - sinceNanos : 0;
+    }
+
+    /** Null unless the node is up and has reported. */
+    public @Nullable NodeReport report(NodeId node) {
+        return isUp(node) ? lastReport(node) : null;
+    }
+
+    public @Nullable NodeReport lastReport(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null ? null : seen.report;
+    }
+
+    /** How busy it has been over its last few reports, from 0 to 1. */
+    public double load(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null ? 0 : seen.load;
+    }
+
+    public long reportAgeNanos(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null || seen.report == null ? Long.MAX_VALUE : loop.nanos() - seen.reportNanos;
+    }
+
+    public Replicas.@Nullable Report report(ReplicaId copy) {
+        NodeReport report = report(copy.node());
+        return report == null ? null : report.replica(copy.partition());
+    }
+
+    /** How many ended windows something that is at this window had left to do when the node last reported. */
+    public long windowsBehind(NodeId node, long nextWindow) {
+        Seen seen = nodes.get(node);
+        if (seen == null) return 0;
+        return Math.max(0, Windows.of(millisAt(seen.reportNanos)) - nextWindow);
+    }
+
+    public NodeReport.Details details(NodeId node) {
+        Seen seen = nodes.get(node);
+        return seen == null || seen.details == null || !isUp(node)
+                ? new NodeReport.Details(List.of(), List.of(), List.of())
+                : seen.details;
+    }
+
+    /** The recent digests of a copy whose partition is being moved. */
+    public NavigableMap<Long, Digest> digests(ReplicaId copy) {
+        return digests.getOrDefault(copy, Collections.emptyNavigableMap());
+    }
+
+    public LinkHistory links() {
+        return links;
+    }
+
+    /** The time by the median clock, carried forward monotonically so that a step of this node's own clock changes nothing. */
+    public long millis() {
+        return originMillis.isPresent() ? originMillis.getAsLong() + Seconds.toMillis(loop.nanos()) : loop.wallMillis();
+    }
+
+    public long millisAt(long nanos) {
+        return millis() - Seconds.toMillis(loop.nanos() - nanos);
+    }
+
+    /** The least error that its last few reports show, since one that was held up on its way looks like a slow clock. */
+    public long clockErrorMillis(NodeId node) {
+        Seen seen = nodes.get(node);
+        if (seen == null || seen.originsMillis.size() < KEPT_ORIGINS || originMillis.isEmpty()) return 0;
+        long median = originMillis.getAsLong();
+        return Collections.min(seen.originsMillis, Comparator.comparingLong(origin -> Math.abs(origin - median)))
+                - median;
+    }
+
+    private void watch() {
+        if (watching) return;
+        watching = true;
+        sinceNanos = loop.nanos();
+        follow();
+    }
+
+    private void follow() {
+        ClusterState state = store.state();
+        if (!state.placer().equals(channel.self())) {
+            watching = false;
+            originMillis = OptionalLong.empty();
+            nodes.clear();
+            digests.clear();
+            links = new LinkHistory();
+        }
+        if (!watching) return;
+        periodNanos = Groups.periodNanos(state.topology());
+        nodes.keySet().removeIf(node -> !state.topology().contains(node));
+        for (Node node : state.topology().nodes()) {
+            if (nodes.containsKey(node.id())) continue;
+            var seen = new Seen();
+            seen.mentionedNanos = loop.nanos();
+            seen.aliveNanos = loop.nanos();
+            nodes.put(node.id(), seen);
+        }
+        var moving = new HashSet<Partition>();
+        for (Move move : state.moves()) for (ReplicaId joiner : move.joiners()) moving.add(joiner.partition());
+        digests.keySet().removeIf(copy -> !moving.contains(copy.partition()));
+    }
+
+    private void note(Liveness liveness, NodeId reporter) {
+        Seen seen = nodes.get(liveness.node());
+        if (seen == null) return;
+        long now = loop.nanos();
+        long thenNanos = now
+                - liveness.ageMillis() * 1_000_000
+                - (reporter.equals(channel.self()) ? 0 : channel.roundTripNanos(reporter) / 2);
+        seen.mentionedNanos = now;
+        if (!liveness.alive()) {
+            // Another part of a divided group may hear it, or it may report for itself.
+            long patience = seen.report != null && liveness.ageMillis() > 10_000
+                    ? periodNanos + LATE_NANOS
+                    : CONTRADICTION_NANOS;
+            if (seen.said == Health.UP && now - seen.aliveNanos < patience) return;
+            if (seen.said != Health.DOWN) seen.aliveNanos = thenNanos;
+            seen.said = Health.DOWN;
+            return;
+        }
+        if (seen.said != Health.UP) seen.upSinceNanos = now;
+        seen.said = Health.UP;
+        seen.aliveNanos = now;
+        if (liveness.report().length > 0 && (seen.report == null || thenNanos - seen.reportNanos >= 0))
+            absorb(liveness.node(), seen, ReportCodec.read(liveness.report()), thenNanos);
+    }
+
+    private void absorb(NodeId node, Seen seen, NodeReport report, long thenNanos) {
+        seen.load += (report.loadPercent() / 100.0 - seen.load) / (seen.report == null ? 1 : 4);
+        seen.report = report;
+        seen.reportNanos = thenNanos;
+        seen.originsMillis.addLast(report.wallMillis() - Seconds.toMillis(thenNanos));
+        if (seen.originsMillis.size() > KEPT_ORIGINS) seen.originsMillis.removeFirst();
+        for (Replicas.Report replica : report.replicas()) {
+            if (replica.digests().isEmpty()) continue;
+            NavigableMap<Long, Digest> known =
+                    digests.computeIfAbsent(new ReplicaId(replica.partition(), node), _ -> new TreeMap<>());
+            known.putAll(replica.digests());
+            while (known.size() > KEPT_DIGESTS) known.pollFirstEntry();
+        }
+        NodeReport.Details details = report.details();
+        if (details == null) return;
+        seen.details = new NodeReport.Details(details.warnings(), List.of(), details.detours());
+        Topology topology = store.state().topology();
+        for (Routes.Link link : details.links()) {
+            Site to = topology.findSite(link.toSite());
+            if (to != null) links.record(node, topology.siteOf(node), to, link, thenNanos);
+        }
+    }
+}

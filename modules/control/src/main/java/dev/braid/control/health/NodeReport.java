@@ -1,0 +1,65 @@
+package dev.braid.control.health;
+
+import dev.braid.catalog.Partition;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.witness.Testimony;
+import dev.braid.overlay.Routes;
+import dev.braid.platform.Warning;
+import dev.braid.replica.Replicas;
+import dev.braid.results.Results;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node says of itself.
+ *
+ * @param version the catalog version that all the rest reflects
+ * @param settled whether its trios' batches all have their copies
+ * @param fenced the members that its trios have fenced off
+ * @param logFitsFromWindow its logs are about to outgrow their size unless earlier windows go, or 0
+ * @param sealedBefore for each of its trios
+ * @param details sent less often than the rest
+ * @param stallMillis how late its timers have run lately, on average
+ * @param upMillis how long its process has run, which is as far back as it remembers for certain
+ * @param roomForSiteStages see {@link Replicas#roomForSiteStages}
+ */
+public record NodeReport(
+        long version,
+        long wallMillis,
+        int loadPercent,
+        boolean ready,
+        boolean settled,
+        List<NodeId> fenced,
+        long logFitsFromWindow,
+        long freeDiskBytes,
+        long resultsSafeBefore,
+        SortedMap<String, Long> sealedBefore,
+        List<Replicas.Report> replicas,
+        List<Results.Standing> standings,
+        @Nullable Details details,
+        long stallMillis,
+        long heapBytes,
+        long upMillis,
+        List<Testimony> testimonies,
+        int roomForSiteStages) {
+
+    /** What is wrong here, and what the network looks like from here. */
+    public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}
+
+    public Replicas.@Nullable Report replica(Partition partition) {
+        for (Replicas.Report report : replicas)
+            if (report.partition().equals(partition) && report.failure() == null) return report;
+        return null;
+    }
+
+    public Results.@Nullable Standing standing(long query) {
+        for (Results.Standing standing : standings) if (standing.query() == query) return standing;
+        return null;
+    }
+
+    public @Nullable Testimony testimony(NodeId mate) {
+        for (Testimony testimony : testimonies) if (testimony.mate().equals(mate)) return testimony;
+        return null;
+    }
+}

@@ -1,0 +1,174 @@
+package dev.braid.control.health;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.witness.Witness;
+import dev.braid.ingest.Ingest;
+import dev.braid.ingest.TrioState;
+import dev.braid.overlay.Routes;
+import dev.braid.platform.Platform;
+import dev.braid.platform.Warning;
+import dev.braid.replica.Replicas;
+import dev.braid.results.Results;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Takes this node's report from its components. */
+public final class ReportBuilder {
+    private static final int MOST_WARNINGS = 6;
+    private static final int MOST_DETOURS = 12;
+
+    /** So that one long pause is soon forgotten. */
+    private static final long LONGEST_STALL_NANOS = Seconds.nanos(2);
+
+    private final Platform platform;
+    private final NodeId self;
+    private final Routes routes;
+    private final Ingest ingest;
+    private final Replicas replicas;
+    private final Results results;
+    private final Witness witness;
+    private final Supplier<List<Warning>> ownWarnings;
+    private final long heapBytes;
+    private final long startNanos;
+    private final Set<Partition> compared = new HashSet<>();
+    private final Set<Long> running = new HashSet<>();
+
+    private long version;
+    private boolean awaited;
+    private long stallNanos;
+
+    public ReportBuilder(
+            Platform platform,
+            NodeId self,
+            Routes routes,
+            Ingest ingest,
+            Replicas replicas,
+            Results results,
+            Witness witness,
+            Supplier<List<Warning>> ownWarnings,
+            long heapBytes) {
+        this.heapBytes = heapBytes;
+        this.platform = platform;
+        this.self = self;
+        this.routes = routes;
+        this.ingest = ingest;
+        this.replicas = replicas;
+        this.results = results;
+        this.witness = witness;
+        this.ownWarnings = ownWarnings;
+        startNanos = platform.loop().nanos();
+    }
+
+    /** Call once the components have been given this version. */
+    void follow(ClusterState state) {
+        version = state.catalog().version();
+        compared.clear();
+        for (Move move : state.moves()) for (ReplicaId joiner : move.joiners()) compared.add(joiner.partition());
+        running.clear();
+        for (Query query : state.running()) running.add(query.id());
+        awaited = !state.handovers().isEmpty() && state.topology().siteOf(self).consoles();
+        for (Replica replica : state.replicasOn(self))
+            awaited |=
+                    compared.contains(replica.partition()) || !state.handovers().isEmpty();
+    }
+
+    /** Call once a second. */
+    public void noteLateTimer(long lateNanos) {
+        stallNanos += (Math.clamp(lateNanos, 0, LONGEST_STALL_NANOS) - stallNanos) / 8;
+    }
+
+    /** Whether the placer is waiting to hear from this node. */
+    boolean isAwaited() {
+        return awaited;
+    }
+
+    public NodeReport report(boolean detailed) {
+        var sealedBefore = new TreeMap<String, Long>();
+        boolean settled = true;
+        var fenced = new ArrayList<NodeId>();
+        long logFitsFrom = 0;
+        for (TrioState trio : ingest.trios()) {
+            // A member that is still merging knows less than its trio has sealed.
+            sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
+            settled &= trio.ready() && trio.whole();
+            fenced.addAll(trio.fenced());
+            logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
+        }
+        var reports = new ArrayList<Replicas.Report>();
+        for (Replicas.Report report : replicas.reports())
+            reports.add(compared.contains(report.partition()) ? report : withoutDigests(report));
+        var standings = new ArrayList<Results.Standing>();
+        for (Results.Standing standing : results.standings())
+            if (running.contains(standing.query())) standings.add(standing);
+        return new NodeReport(
+                version,
+                platform.loop().wallMillis(),
+                (int) Math.round(100 * platform.loop().load()),
+                ingest.ready() && results.ready(),
+                settled,
+                fenced,
+                logFitsFrom,
+                platform.disk().freeBytes(),
+                results.safeBeforeWindow(),
+                sealedBefore,
+                reports,
+                standings,
+                detailed ? details() : null,
+                Seconds.toMillis(stallNanos),
+                heapBytes,
+                Seconds.toMillis(platform.loop().nanos() - startNanos),
+                witness.testimonies(),
+                replicas.roomForSiteStages());
+    }
+
+    private NodeReport.Details details() {
+        var warnings = new ArrayList<>(ownWarnings.get());
+        warnings.addAll(ingest.warnings());
+        warnings.addAll(replicas.warnings());
+        warnings.addAll(results.warnings());
+        warnings.addAll(routes.warnings());
+        warnings.replaceAll(warning -> new Warning(
+                warning.code(),
+                naming(warning.problem()),
+                warning.sinceMillis(),
+                naming(warning.affects()),
+                naming(warning.advice())));
+        var detours = new ArrayList<Routes.Flow>();
+        for (Routes.Flow flow : routes.flows())
+            if (detours.size() < MOST_DETOURS && flow.paths().stream().anyMatch(path -> !path.isEmpty()))
+                detours.add(flow);
+        return new NodeReport.Details(
+                warnings.subList(0, Math.min(warnings.size(), MOST_WARNINGS)), routes.links(), detours);
+    }
+
+    /** Warnings are read elsewhere, among those of other nodes. */
+    private String naming(String text) {
+        return text.replace("This node", self.name()).replace("this node", self.name());
+    }
+
+    private static Replicas.Report withoutDigests(Replicas.Report report) {
+        return new Replicas.Report(
+                report.partition(),
+                report.nextWindow(),
+                report.caughtUp(),
+                Collections.emptySortedMap(),
+                report.workNanosPerWindow(),
+                report.inputBytesPerWindow(),
+                report.outputBytesPerWindow(),
+                report.stateBytes(),
+                report.safeBeforeWindow(),
+                report.failure());
+    }
+}

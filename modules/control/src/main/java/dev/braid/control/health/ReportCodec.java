@@ -1,0 +1,150 @@
+package dev.braid.control.health;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.Fields;
+import dev.braid.control.witness.Testimony;
+import dev.braid.overlay.Routes;
+import dev.braid.platform.Warning;
+import dev.braid.replica.Failure;
+import dev.braid.replica.Replicas;
+import dev.braid.results.Results;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Encodes a node's report. */
+final class ReportCodec {
+    private static final double PARTS = 1000;
+
+    private ReportCodec() {}
+
+    static byte[] write(NodeReport report) {
+        var out = new WireWriter()
+                .varint(report.version())
+                .varint(report.wallMillis())
+                .varint(report.loadPercent());
+        out.bool(report.ready())
+                .bool(report.settled())
+                .list(report.fenced(), (to, node) -> to.text(node.name()))
+                .varint(report.logFitsFromWindow())
+                .varint(report.freeDiskBytes())
+                .varint(report.resultsSafeBefore());
+        out.list(
+                report.sealedBefore().entrySet(),
+                (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
+        out.list(report.replicas(), ReportCodec::writeReplica);
+        out.list(report.standings(), (_, standing) -> {
+            out.varint(standing.query()).varint(standing.nextWindow()).bool(standing.held());
+            Fields.writeOptional(out, standing.failure(), WireWriter::text);
+        });
+        Fields.writeOptional(out, report.details(), ReportCodec::writeDetails);
+        return out.varint(report.stallMillis())
+                .varint(report.heapBytes())
+                .varint(report.upMillis())
+                .list(report.testimonies(), Testimony::write)
+                .varint(report.roomForSiteStages())
+                .toBytes();
+    }
+
+    static NodeReport read(byte[] bytes) {
+        var in = new WireReader(bytes);
+        return new NodeReport(
+                in.varint(),
+                in.varint(),
+                Fields.readInt(in),
+                in.bool(),
+                in.bool(),
+                in.list(name -> new NodeId(name.text())),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                readMap(in, WireReader::text, WireReader::varint),
+                in.list(ReportCodec::readReplica),
+                in.list(_ -> new Results.Standing(
+                        in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text))),
+                Fields.readOptional(in, ReportCodec::readDetails),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.list(Testimony::read),
+                Fields.readInt(in));
+    }
+
+    private static void writeReplica(WireWriter out, Replicas.Report report) {
+        Fields.writePartition(out, report.partition());
+        out.varint(report.nextWindow()).bool(report.caughtUp());
+        out.list(
+                report.digests().entrySet(),
+                (_, digest) -> out.varint(digest.getKey()).digest(digest.getValue()));
+        out.varint(report.workNanosPerWindow())
+                .varint(report.inputBytesPerWindow())
+                .varint(report.outputBytesPerWindow());
+        out.varint(report.stateBytes()).varint(report.safeBeforeWindow());
+        Fields.writeOptional(
+                out,
+                report.failure(),
+                (_, failure) -> out.varint(failure.kind().ordinal()).text(failure.reason()));
+    }
+
+    private static Replicas.Report readReplica(WireReader in) {
+        return new Replicas.Report(
+                Fields.readPartition(in),
+                in.varint(),
+                in.bool(),
+                readMap(in, WireReader::varint, WireReader::digest),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                Fields.readOptional(in, _ -> new Failure(in.oneOf(Failure.Kind.values()), in.text())));
+    }
+
+    private static void writeDetails(WireWriter out, NodeReport.Details details) {
+        out.list(
+                details.warnings(),
+                (_, warning) -> out.text(warning.code())
+                        .text(warning.problem())
+                        .varint(warning.sinceMillis())
+                        .text(warning.affects())
+                        .text(warning.advice()));
+        out.list(
+                details.links(),
+                (_, link) -> out.text(link.toSite())
+                        .bool(link.up())
+                        .varint(link.roundTripMicros())
+                        .varint(Math.round(link.loss() * PARTS))
+                        .varint(link.ageMillis()));
+        out.list(
+                details.detours(),
+                (_, flow) -> out.text(flow.to().name())
+                        .list(flow.paths(), (_, path) -> out.list(path, Fields::writeNode))
+                        .text(flow.reason())
+                        .varint(flow.sinceMillis())
+                        .varint(flow.changes())
+                        .varint(flow.bytesPerSecond()));
+    }
+
+    private static NodeReport.Details readDetails(WireReader in) {
+        return new NodeReport.Details(
+                in.list(_ -> new Warning(in.text(), in.text(), in.varint(), in.text(), in.text())),
+                in.list(_ ->
+                        new Routes.Link(in.text(), in.bool(), in.varint(), (double) in.varint() / PARTS, in.varint())),
+                in.list(_ -> new Routes.Flow(
+                        Fields.readNode(in),
+                        in.list(_ -> in.list(Fields::readNode)),
+                        in.text(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint())));
+    }
+
+    private static <K, V> SortedMap<K, V> readMap(
+            WireReader in, Function<WireReader, K> key, Function<WireReader, V> value) {
+        var map = new TreeMap<K, V>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) map.put(key.apply(in), value.apply(in));
+        return map;
+    }
+}

@@ -1,0 +1,99 @@
+package dev.braid.control.messaging;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.EncodedCatalog;
+import dev.braid.overlay.Messenger;
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Sends and dispatches control messages. Each names its sender's cluster and version, so any of them spreads news. */
+public final class ControlChannel {
+    private static final int FORMAT = 1;
+    private static final MessageKind[] KINDS = MessageKind.values();
+
+    /** A received message. The version is the sender's, and 0 if it knows no catalog. */
+    public record Message(NodeId from, MessageKind kind, long version, WireReader body) {}
+
+    private final NodeId self;
+    private final Messenger messenger;
+    private final CatalogStore store;
+    private final Map<MessageKind, Consumer<Message>> handlers = new EnumMap<>(MessageKind.class);
+    private final List<Consumer<Message>> observers = new ArrayList<>();
+    private Consumer<NodeId> strangers = _ -> {};
+
+    public ControlChannel(NodeId self, Messenger messenger, CatalogStore store) {
+        this.self = self;
+        this.messenger = messenger;
+        this.store = store;
+        messenger.listen(Messenger.Channel.CONTROL, this::receive);
+    }
+
+    public NodeId self() {
+        return self;
+    }
+
+    public void on(MessageKind kind, Consumer<Message> handler) {
+        handlers.put(kind, handler);
+    }
+
+    /** Shows the observer every message, after its handler. */
+    public void onAny(Consumer<Message> observer) {
+        observers.add(observer);
+    }
+
+    /** Names the senders that belong to another cluster. Their messages are dropped. */
+    public void onStranger(Consumer<NodeId> listener) {
+        strangers = listener;
+    }
+
+    public WireWriter start(MessageKind kind) {
+        EncodedCatalog encoded = store.encoded();
+        return new WireWriter()
+                .u8(FORMAT)
+                .varint(kind.ordinal())
+                .i64(encoded == null ? 0 : encoded.clusterId())
+                .varint(store.version());
+    }
+
+    /** Sends what {@link #start} began. It may be lost, so every protocol here asks again. */
+    public void send(NodeId to, WireWriter message) {
+        EncodedCatalog encoded = store.encoded();
+        if (encoded == null || encoded.state().topology().contains(to))
+            messenger.send(to, Messenger.Channel.CONTROL, Messenger.Priority.CONTROL, message.toBytes());
+    }
+
+    public void send(NodeId to, MessageKind kind) {
+        send(to, start(kind));
+    }
+
+    public void greet(NodeId to) {
+        send(to, MessageKind.HELLO);
+    }
+
+    public long roundTripNanos(NodeId peer) {
+        return messenger.roundTripNanos(peer);
+    }
+
+    private void receive(NodeId from, byte[] message) {
+        var in = new WireReader(message);
+        if (in.u8() != FORMAT) throw new MalformedException("a control message has an unknown format");
+        MessageKind kind = in.oneOf(KINDS);
+        long clusterId = in.i64();
+        var received = new Message(from, kind, in.varint(), in);
+        EncodedCatalog encoded = store.incoming();
+        if (encoded != null && clusterId != 0 && clusterId != encoded.clusterId()) {
+            strangers.accept(from);
+            return;
+        }
+        Consumer<Message> handler = handlers.get(kind);
+        if (handler != null) handler.accept(received);
+        for (Consumer<Message> observer : observers) observer.accept(received);
+    }
+}

@@ -1,0 +1,180 @@
+package dev.braid.control.placement;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.SharedJob;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.Move;
+import dev.braid.control.catalog.ReplicaId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Works out the moves that a snapshot of the cluster calls for. Each takes the earlier ones as made. */
+public final class MovePlanner {
+    /** A smaller gain isn't worth a catch-up, and could be noise. */
+    private static final double LEAST_GAIN_MILLIS = 6;
+
+    private static final double LEAST_GAIN_SHARE = 0.03;
+
+    /** A move, and by how much it would cut the cost of its slot. */
+    public record Improvement(Move move, double gainMillis) {}
+
+    private final PlacementInput facts;
+    private final long nowMillis;
+    private final Layout layout;
+    private final List<Query> running;
+    private final Set<ReplicaId> joining = new HashSet<>();
+
+    public MovePlanner(PlacementInput facts, long nowMillis) {
+        this.facts = facts;
+        this.nowMillis = nowMillis;
+        layout = new Layout(facts);
+        running = Stream.concat(
+                        facts.state().catalog().sharedJobs().stream().map(SharedJob::query),
+                        facts.state().running().stream())
+                .toList();
+        facts.state().moves().forEach(this::note);
+    }
+
+    /** Moves off nodes that must be left, and those that make up for missing replicas. */
+    public List<Move> repairs() {
+        var moves = new ArrayList<Move>();
+        for (Query query : running)
+            for (Slot slot : layout.slotsOf(query)) {
+                if (isBusy(slot)) continue;
+                var kept = new ArrayList<NodeId>();
+                String reason = "it has too few replicas";
+                boolean needed = layout.nodesIn(slot).size() < slot.copies();
+                for (NodeId node : layout.nodesIn(slot)) {
+                    String leaveBecause = facts.condition(node).leaveBecause();
+                    if (leaveBecause == null
+                            && !kept.isEmpty()
+                            && slot.copies() > 1
+                            && !areApart(kept.getFirst(), node)) leaveBecause = "is at its twin's site";
+                    if (leaveBecause == null) kept.add(node);
+                    else reason = node + " " + leaveBecause;
+                    needed |= facts.condition(node).mustLeave();
+                }
+                if (kept.size() >= slot.copies()) continue;
+                List<NodeId> present = layout.takeOut(slot);
+                var chooser = new NodeChooser(layout, slot, present);
+                List<NodeId> chosen = (needed ? chooser.choose(kept) : chooser.chooseWithRoom(kept)).nodes();
+                settle(
+                                slot,
+                                present,
+                                needed || chosen.size() == slot.copies() ? chosen : present,
+                                Move.Cause.REPAIR,
+                                reason)
+                        .ifPresent(moves::add);
+            }
+        return moves;
+    }
+
+    /** Moves that would cut the cost of a slot by enough to matter. */
+    public List<Improvement> improvements() {
+        var found = new ArrayList<Improvement>();
+        for (Query query : running) {
+            if (!query.isOpen()) continue;
+            for (Slot slot : layout.slotsOf(query)) {
+                List<NodeId> present = layout.nodesIn(slot);
+                if (isBusy(slot)
+                        || present.size() < slot.copies()
+                        || !present.stream().allMatch(layout::isUsable)) continue;
+                layout.takeOut(slot);
+                var chooser = new NodeChooser(layout, slot, present);
+                NodeChooser.Choice best = chooser.chooseWithRoom(List.of());
+                double gain = chooser.costOfPresent() - best.costMillis();
+                boolean worthIt = best.nodes().size() == slot.copies()
+                        && gain >= Math.max(LEAST_GAIN_MILLIS, LEAST_GAIN_SHARE * Math.min(500, best.costMillis()));
+                String reason = "it costs " + Math.round(gain) + " ms less there";
+                settle(slot, present, worthIt ? best.nodes() : present, Move.Cause.IMPROVEMENT, reason)
+                        .ifPresent(move -> found.add(new Improvement(move, gain)));
+            }
+        }
+        return found;
+    }
+
+    /** Replicas that no slot wants, because the console sites have changed, once the slots have theirs. */
+    public List<ReplicaId> surplus() {
+        var surplus = new ArrayList<ReplicaId>();
+        for (Query query : running) {
+            Partition last = query.finalPartition();
+            List<Slot> slots = layout.slotsOf(query, last);
+            if (slots.stream().anyMatch(this::isBusy)) continue;
+            var wanted = new ArrayList<NodeId>();
+            for (Slot slot : slots)
+                layout.nodesIn(slot).stream()
+                        .filter(node -> facts.condition(node).leaveBecause() == null)
+                        .limit(slot.copies())
+                        .forEach(wanted::add);
+            if (wanted.stream().filter(layout::isUsable).count() < 2) continue;
+            for (NodeId node : layout.nodesOf(last))
+                if (!wanted.contains(node)
+                        && (layout.isUsable(node) || facts.state().draining().contains(node)))
+                    surplus.add(new ReplicaId(last, node));
+        }
+        return surplus;
+    }
+
+    /**
+     * Runs a partition's zone as so many slices instead, or returns null if too few nodes have room.
+     *
+     * @param required whether busy nodes will do. The slices then keep apart, since sharing a heap would gain nothing.
+     */
+    public @Nullable Move reslice(Query query, Partition old, int slices, String reason, boolean required) {
+        var joiners = new ArrayList<ReplicaId>();
+        var placed = new ArrayList<Slot>();
+        for (int slice = 0; slice < slices; slice++) {
+            var partition = new Partition(old.query(), old.stage(), old.zone(), slice, slices);
+            layout.loads().expect(partition, old);
+            Slot slot = layout.slotsOf(query, partition).getFirst();
+            List<NodeId> taken = joiners.stream().map(ReplicaId::node).toList();
+            var chooser = new NodeChooser(layout, slot, List.of());
+            List<NodeId> chosen =
+                    (required ? chooser.chooseAvoiding(taken) : chooser.chooseWithRoom(List.of())).nodes();
+            if (chosen.size() < slot.copies()) {
+                placed.forEach(layout::takeOut);
+                return null;
+            }
+            placed.add(slot);
+            layout.add(query, partition, chosen);
+            for (NodeId node : chosen) joiners.add(new ReplicaId(partition, node));
+        }
+        return new Move(joiners, List.of(), Move.Cause.RESLICE, reason, nowMillis);
+    }
+
+    private Optional<Move> settle(
+            Slot slot, List<NodeId> present, List<NodeId> chosen, Move.Cause cause, String reason) {
+        List<ReplicaId> joiners = copies(slot, chosen, present);
+        layout.add(slot.query(), slot.partition(), joiners.isEmpty() ? present : chosen);
+        if (joiners.isEmpty()) return Optional.empty();
+        var move = new Move(joiners, copies(slot, present, chosen), cause, reason, nowMillis);
+        note(move);
+        return Optional.of(move);
+    }
+
+    private static List<ReplicaId> copies(Slot slot, List<NodeId> nodes, List<NodeId> except) {
+        return nodes.stream()
+                .filter(node -> !except.contains(node))
+                .map(node -> new ReplicaId(slot.partition(), node))
+                .toList();
+    }
+
+    private boolean areApart(NodeId one, NodeId other) {
+        return layout.mayHoldTwins(
+                layout.topology().siteOf(one), layout.topology().siteOf(other));
+    }
+
+    private void note(Move move) {
+        joining.addAll(move.joiners());
+    }
+
+    private boolean isBusy(Slot slot) {
+        return layout.nodesIn(slot).stream().anyMatch(node -> joining.contains(new ReplicaId(slot.partition(), node)));
+    }
+}

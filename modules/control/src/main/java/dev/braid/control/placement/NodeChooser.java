@@ -1,0 +1,192 @@
+package dev.braid.control.placement;
+
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.operators.plan.Stage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Finds the best nodes for one slot, with all else as it stands. Costs are in milliseconds: the delay at the worst
+ * console, healthy and with either twin lost, plus penalties for traffic, crowding, past failures and twins too close.
+ */
+final class NodeChooser {
+    private static final double WORST_HEALTHY = 0.8;
+    private static final double WORST_AFTER_FAILURE = 0.17;
+    private static final double MEAN_HEALTHY = 0.03;
+    private static final double PER_MILLI_OF_INPUT = 0.02;
+    private static final double OUTSIDE_ITS_REGION = 120;
+    /** A query that avoids a site's rows should also outlive that site's loss. */
+    private static final double AT_AN_AVOIDED_SITE = 150;
+
+    private static final double AWAY_FROM_CONSOLES = 30;
+    private static final double TWINS_IN_ONE_REGION = 15;
+
+    /**
+     * A final replica that dies with one of its producers can't stand in for the final beside the other. So they share a
+     * node only if its site has no other.
+     */
+    private static final double FINAL_WITH_PRODUCER = 20;
+
+    /** Among near equals, a replica stays where it is. */
+    private static final double STAYING = 3;
+
+    /** Some nodes, and what they would cost together. */
+    record Choice(List<NodeId> nodes, double costMillis) {}
+
+    private record Candidate(
+            NodeId node, Site site, double[] throughMillis, int consoleUnserved, double ownMillis, double bonus) {}
+
+    private final Layout layout;
+    private final Slot slot;
+    private final DelayModel paths;
+    private final List<NodeId> present;
+    private final Set<NodeId> neighbours;
+    private final Set<NodeId> otherInputs;
+
+    /** The slot's present replicas must already have been taken out of the loads. */
+    NodeChooser(Layout layout, Slot slot, List<NodeId> present) {
+        this.layout = layout;
+        this.slot = slot;
+        this.present = present;
+        paths = layout.pathsOf(slot.query());
+        neighbours = layout.acrossTheLastHop(slot);
+        otherInputs = layout.otherInputsOfTheFinal(slot);
+    }
+
+    double costOfPresent() {
+        return cost(candidate(present.getFirst()), candidate(present.getLast()));
+    }
+
+    /** The kept nodes, and the best others to go with them: as many as the slot wants, if there are enough. */
+    Choice choose(List<NodeId> kept) {
+        return choose(kept, candidates(_ -> true));
+    }
+
+    /** The same for a move that can be done without: it never goes to a node that is busy. */
+    Choice chooseWithRoom(List<NodeId> kept) {
+        return choose(
+                kept,
+                candidates(node -> present.contains(node) || layout.loads().hasRoom(node, slot.partition())));
+    }
+
+    /** The best nodes that are not among these, or if there are too few, the best of all. */
+    Choice chooseAvoiding(List<NodeId> avoided) {
+        Choice choice = choose(List.of(), candidates(node -> !avoided.contains(node)));
+        return choice.nodes().size() < slot.copies() ? choose(List.of()) : choice;
+    }
+
+    private Choice choose(List<NodeId> kept, List<Candidate> candidates) {
+        List<Candidate> firsts = kept.isEmpty() ? candidates : List.of(candidate(kept.getFirst()));
+        var best = new Choice(kept, Double.MAX_VALUE);
+        double least = Double.MAX_VALUE;
+        for (int i = 0; i < firsts.size() && slot.copies() > 1; i++) {
+            Candidate one = firsts.get(i);
+            for (Candidate other : candidates.subList(kept.isEmpty() ? i + 1 : 0, candidates.size())) {
+                if (one.node().equals(other.node()) || !layout.mayHoldTwins(one.site(), other.site())) continue;
+                double cost = cost(one, other);
+                if (cost - one.bonus() - other.bonus() >= least) continue;
+                least = cost - one.bonus() - other.bonus();
+                best = new Choice(List.of(one.node(), other.node()), cost);
+            }
+        }
+        if (best.nodes().size() > 1) return best;
+        return firsts.stream()
+                .min(Comparator.comparingDouble(one -> cost(one, one) - 2 * one.bonus()))
+                .map(one -> new Choice(List.of(one.node()), cost(one, one)))
+                .orElse(best);
+    }
+
+    private List<Candidate> candidates(Predicate<NodeId> allowed) {
+        List<List<NodeId>> usableBySite = new ArrayList<>();
+        for (int index = slot.sites().nextSetBit(0);
+                index >= 0;
+                index = slot.sites().nextSetBit(index + 1)) {
+            var usable = new ArrayList<NodeId>();
+            for (Node node : layout.delays().sites().get(index).nodes())
+                if (layout.isUsable(node.id()) && allowed.test(node.id())) usable.add(node.id());
+            // A lone site has to hold both twins, so it can't spare any node.
+            if (layout.delays().sites().size() > 1) {
+                if (!neighbours.containsAll(usable)) usable.removeAll(neighbours);
+                if (!otherInputs.containsAll(usable)) usable.removeAll(otherInputs);
+            }
+            if (!usable.isEmpty()) usableBySite.add(usable);
+        }
+        usableBySite = atHome(usableBySite);
+        int perSite = usableBySite.size() > 1 ? 1 : 2;
+        var candidates = new ArrayList<Candidate>();
+        for (List<NodeId> usable : usableBySite) {
+            usable.sort(Comparator.<NodeId>comparingDouble(this::loadMillis).thenComparing(node -> node));
+            for (int i = 0; i < usable.size(); i++)
+                if (i < perSite || present.contains(usable.get(i))) candidates.add(candidate(usable.get(i)));
+        }
+        return candidates;
+    }
+
+    /** A region with sites enough keeps its own stages, which also spares the search most of the world. */
+    private List<List<NodeId>> atHome(List<List<NodeId>> usableBySite) {
+        if (slot.stage().scope() != Stage.Scope.REGION) return usableBySite;
+        var home = new ArrayList<>(usableBySite);
+        home.removeIf(nodes -> !layout.topology()
+                .siteOf(nodes.getFirst())
+                .region()
+                .equals(slot.partition().zone()));
+        return home.size() >= 3 ? home : usableBySite;
+    }
+
+    private double loadMillis(NodeId node) {
+        return layout.loads().costMillis(node, slot.query(), slot.partition())
+                + (neighbours.contains(node) ? FINAL_WITH_PRODUCER : 0);
+    }
+
+    private Candidate candidate(NodeId node) {
+        Site site = layout.topology().siteOf(node);
+        int index = layout.delays().indexOf(site.name());
+        double own = loadMillis(node) + PER_MILLI_OF_INPUT * paths.meanInputMillis(slot.partition(), index);
+        Stage.Scope scope = slot.stage().scope();
+        if (scope == Stage.Scope.REGION
+                && !site.region().equals(slot.partition().zone())) own += OUTSIDE_ITS_REGION;
+        if (scope != Stage.Scope.FINAL
+                && !site.trios().isEmpty()
+                && !slot.query().trios().contains(site.trios().getFirst().name())) own += AT_AN_AVOIDED_SITE;
+        if (scope == Stage.Scope.FINAL && !site.consoles()) own += AWAY_FROM_CONSOLES;
+        return new Candidate(
+                node,
+                site,
+                paths.through(slot.partition(), index),
+                paths.consoleUnserved(slot.partition(), index),
+                own,
+                present.contains(node) ? STAYING : 0);
+    }
+
+    private double cost(Candidate one, Candidate other) {
+        double worstHealthy = 0;
+        double worstAfterFailure = 0;
+        double sumHealthy = 0;
+        for (int console : slot.consoles()) {
+            double a = one.throughMillis()[console];
+            double b = other.throughMillis()[console];
+            double healthy =
+                    console == one.consoleUnserved() ? b : console == other.consoleUnserved() ? a : Math.min(a, b);
+            worstHealthy = Math.max(worstHealthy, healthy);
+            worstAfterFailure = Math.max(worstAfterFailure, Math.max(a, b));
+            sumHealthy += healthy;
+        }
+        return WORST_HEALTHY * worstHealthy
+                + WORST_AFTER_FAILURE * worstAfterFailure
+                + MEAN_HEALTHY * sumHealthy / slot.consoles().length
+                + one.ownMillis()
+                + other.ownMillis()
+                + (slot.copies() == 1 ? 0 : closeness(one.site(), other.site()));
+    }
+
+    private double closeness(Site one, Site other) {
+        return slot.stage().scope() == Stage.Scope.GLOBAL && one.region().equals(other.region())
+                ? TWINS_IN_ONE_REGION
+                : 0;
+    }
+}

@@ -1,0 +1,47 @@
+package dev.braid.control.placement;
+
+import dev.braid.catalog.Partition;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.ClusterState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What placement goes by. Immutable, so that it can leave the loop.
+ *
+ * @param conditions nodes that are not listed are sound
+ * @param weights the measured share of a node that each partition takes, where known
+ * @param loads how busy each node is, from 0 to 1, where known
+ */
+public record PlacementInput(
+        ClusterState state,
+        Delays.Measured delays,
+        Map<NodeId, Condition> conditions,
+        Map<Partition, Double> weights,
+        Map<NodeId, Double> loads) {
+
+    /**
+     * A node's fitness.
+     *
+     * @param usable whether it may get new replicas
+     * @param leaveBecause why its replicas should go elsewhere, or null
+     * @param mustLeave whether they should go even to nodes that have no room
+     * @param failures its score of recent failures
+     */
+    public record Condition(boolean usable, @Nullable String leaveBecause, boolean mustLeave, double failures) {
+        static final Condition SOUND = new Condition(true, null, false, 0);
+    }
+
+    /** Before anything has been measured. */
+    public static PlacementInput guess(ClusterState state) {
+        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of());
+    }
+
+    public PlacementInput of(ClusterState other) {
+        return new PlacementInput(other, delays, conditions, weights, loads);
+    }
+
+    Condition condition(NodeId node) {
+        return conditions.getOrDefault(node, Condition.SOUND);
+    }
+}

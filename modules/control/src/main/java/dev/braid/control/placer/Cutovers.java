@@ -1,0 +1,208 @@
+package dev.braid.control.placer;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Groups;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.witness.Ceilings;
+import dev.braid.control.witness.Testimony;
+import dev.braid.operators.plan.Stage;
+import dev.braid.replica.Replicas;
+import dev.braid.replica.flow.Dataflow;
+import dev.braid.results.Results;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds where a version of a query may end: above every window that any console has had.
+ *
+ * <p>A node is in doubt if it may have passed on the window at the cut without being able to say so: it is silent, or it
+ * has started since, perhaps on an old disk. That is harmless if no console node is in doubt, or if all that their mates
+ * can't vouch for are at one site, since no site finishes a window for its consoles alone (see {@link Dataflow#guards}).
+ */
+final class Cutovers {
+    /** A node that fell silent this long before a window never asked for it, since none asks for over 64 windows ahead. */
+    private static final long LOOK_AHEAD_MILLIS = 66_000;
+
+    private static final int MOST_NAMED = 6;
+
+    private final ClusterView view;
+
+    Cutovers(ClusterView view) {
+        this.view = view;
+    }
+
+    /** Whether all who count have reported since they heard of the hold. A cut-off site counts only if it is awaited. */
+    boolean isConfirmed(ClusterState state, List<Query> chain, Handover handover, Set<String> awaitedSites) {
+        boolean inThePast = handover.urgent() && handover.stoppedBecause() == null;
+        boolean consolesUntold = false;
+        for (Node node : state.topology().nodes()) {
+            Site site = state.topology().siteOf(node.id());
+            Health health = view.health(node.id());
+            boolean cutOff = health == Health.UNREACHABLE && !awaitedSites.contains(site.name());
+            boolean counts = site.consoles()
+                    ? health != Health.DOWN && !cutOff
+                    : health == Health.UP && (inThePast || runsFinalStage(state, chain, node.id()));
+            if (counts && !hasHeard(node.id(), handover)) return false;
+            consolesUntold |= site.consoles() && cutOff;
+        }
+        // Consoles that miss a planned end must starve there, which they do once one trio of the query obeys the hold.
+        return !consolesUntold
+                || handover.urgent()
+                || state.triosOf(chain.getLast()).stream()
+                        .anyMatch(trio -> trio.members().stream()
+                                .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
+    }
+
+    private boolean hasHeard(NodeId node, Handover handover) {
+        NodeReport report = view.lastReport(node);
+        return report != null && report.version() >= handover.sinceVersion();
+    }
+
+    /** The first window, from {@code earliest} on, that no console can have had as far as the reports tell. A {@code broken} query finishes no more. */
+    long end(ClusterState state, List<Query> chain, long earliest, boolean broken) {
+        return end(state, chain, earliest, broken, givenBefore(state));
+    }
+
+    /**
+     * Why some console may yet have had window {@code end}, or null if none can. Testimony holds only if the witnesses
+     * {@linkplain #isConfirmed confirm} the hold.
+     */
+    @Nullable
+    String doubt(ClusterState state, List<Query> chain, long end, boolean byTestimony) {
+        List<Query> ending =
+                chain.stream().filter(query -> query.endWindow() > end).toList();
+        List<Node> inDoubt = state.topology().nodes().stream()
+                .filter(node -> isInDoubt(node.id(), Windows.startMillis(end)))
+                .toList();
+        if (inDoubt.stream()
+                .noneMatch(node -> state.topology().site(node.site()).consoles())) return null;
+        if (areHarmless(state, ending, inDoubt)) return null;
+        var unvouched = new ArrayList<Node>();
+        Map<Partition, Long> mayHaveGiven = givenBefore(state);
+        for (Node node : inDoubt) {
+            List<Testimony> testimonies = byTestimony ? testimonies(state, ending, node.id(), end) : List.of();
+            if (testimonies.isEmpty()) unvouched.add(node);
+            for (Testimony testimony : testimonies)
+                testimony.ceilings().forEach((partition, window) -> mayHaveGiven.merge(partition, window, Math::max));
+        }
+        boolean belowTheCut = end(state, chain, end, false, mayHaveGiven) == end;
+        if (belowTheCut && areHarmless(state, ending, unvouched)) return null;
+        List<String> nodes = (belowTheCut ? unvouched : inDoubt)
+                .stream().map(node -> node.id().name()).toList();
+        String named = String.join(", ", nodes.subList(0, Math.min(MOST_NAMED, nodes.size())));
+        return "consoles may already have had window " + end + " of "
+                + chain.getLast().name() + " through "
+                + (nodes.size() > MOST_NAMED ? named + " and " + (nodes.size() - MOST_NAMED) + " more" : named)
+                + ", which are silent or have restarted since";
+    }
+
+    private long end(ClusterState state, List<Query> chain, long earliest, boolean broken, Map<Partition, Long> given) {
+        long end = earliest;
+        for (Query query : chain) {
+            long reached = finishedBefore(given, query, query.finalStage(), "");
+            for (Node node : state.topology().nodes()) {
+                NodeReport report = view.health(node.id()) == Health.UNREACHABLE ? null : view.lastReport(node.id());
+                Results.Standing standing = report == null ? null : report.standing(query.id());
+                if (standing != null) reached = Math.max(reached, standing.nextWindow());
+            }
+            if (!broken) reached = Math.max(reached, suppliedBefore(state, query, given));
+            if (reached > query.firstWindow()) end = Math.max(end, Math.min(reached, query.endWindow()));
+        }
+        return end;
+    }
+
+    /** How far each partition's foremost replica has come, among the nodes that are up. */
+    private Map<Partition, Long> givenBefore(ClusterState state) {
+        var given = new HashMap<Partition, Long>();
+        for (Node node : state.topology().nodes()) {
+            NodeReport report = view.report(node.id());
+            if (report == null) continue;
+            for (Replicas.Report replica : report.replicas())
+                given.merge(replica.partition(), replica.nextWindow(), Math::max);
+        }
+        return given;
+    }
+
+    private static boolean areHarmless(ClusterState state, List<Query> ending, List<Node> unknown) {
+        List<String> sites = unknown.stream().map(Node::site).distinct().toList();
+        return sites.isEmpty()
+                || (sites.size() == 1
+                        && ending.stream()
+                                .allMatch(query -> Dataflow.guards(state.topology(), query, sites.getFirst())));
+    }
+
+    /** Any one mate may have let the node go on, so it takes the word of all. Empty if that can't be had. */
+    private List<Testimony> testimonies(ClusterState state, List<Query> ending, NodeId node, long window) {
+        if (!ending.stream().allMatch(query -> Ceilings.binds(state.topology(), query, node))) return List.of();
+        var testimonies = new ArrayList<Testimony>();
+        for (NodeId mate : Groups.matesOf(node, state.topology())) {
+            NodeReport report = view.report(mate);
+            Testimony testimony = report == null ? null : report.testimony(node);
+            if (testimony == null || testimony.firstWindow(reportedMillis(mate)) > window) return List.of();
+            testimonies.add(testimony);
+        }
+        return testimonies;
+    }
+
+    private long reportedMillis(NodeId node) {
+        return view.millis() - Seconds.toMillis(view.reportAgeNanos(node));
+    }
+
+    private boolean isInDoubt(NodeId node, long windowMillis) {
+        NodeReport report = view.report(node);
+        if (report == null)
+            return view.millis() - Seconds.toMillis(view.silentNanos(node)) > windowMillis - LOOK_AHEAD_MILLIS;
+        return reportedMillis(node) - report.upMillis() > windowMillis;
+    }
+
+    /** A final replica that can't be asked may have finished whatever all its inputs have given. */
+    private static long suppliedBefore(ClusterState state, Query query, Map<Partition, Long> given) {
+        if (Dataflow.finalStageReadsSites(query.plan())) return 0;
+        long supplied = Long.MAX_VALUE;
+        for (Stage.Edge edge : query.plan().stages().getLast().inputs())
+            for (String zone : Zones.feeding(state.topology(), query, edge, "")) {
+                long finished = Math.max(query.inputFromWindow(), finishedBefore(given, query, edge.from(), zone));
+                supplied = Math.min(supplied, finished + edge.lagWindows());
+            }
+        return supplied == Long.MAX_VALUE ? 0 : supplied;
+    }
+
+    /** How far the best replica of every slice has come, in the best way in which the zone is sliced. */
+    private static long finishedBefore(Map<Partition, Long> given, Query query, int stage, String zone) {
+        var slicings = new TreeMap<Integer, long[]>();
+        given.forEach((partition, window) -> {
+            if (partition.query() == query.id()
+                    && partition.stage() == stage
+                    && partition.zone().equals(zone))
+                slicings.computeIfAbsent(partition.slices(), long[]::new)[partition.slice()] = window;
+        });
+        long finished = 0;
+        for (long[] slices : slicings.values())
+            finished = Math.max(finished, Arrays.stream(slices).min().orElse(0));
+        return finished;
+    }
+
+    private static boolean runsFinalStage(ClusterState state, List<Query> chain, NodeId node) {
+        for (Replica replica : state.replicasOn(node))
+            for (Query query : chain) if (replica.partition().equals(query.finalPartition())) return true;
+        return false;
+    }
+}

@@ -1,0 +1,98 @@
+package dev.braid.control.placer;
+
+import dev.braid.catalog.Query;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.replica.Replicas;
+import dev.braid.results.Results;
+import dev.braid.wire.Windows;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+
+/** Reads from the reports how far behind things are. Empty means that nobody who would know has reported. */
+public final class Lag {
+    static final int ON_TIME_WINDOWS = 2;
+
+    private static final long TOGETHER_NANOS = Seconds.nanos(1);
+
+    private Lag() {}
+
+    /** How many ended windows the trio's foremost member has not sealed. */
+    public static OptionalLong sealsBehind(ClusterView view, Trio trio) {
+        LongStream.Builder behind = LongStream.builder();
+        ToLongFunction<NodeId> sealedBefore = member -> view.report(member) instanceof NodeReport report
+                ? report.sealedBefore().getOrDefault(trio.name(), 0L)
+                : 0;
+        List<NodeId> knowing = trio.members().stream()
+                .filter(member -> sealedBefore.applyAsLong(member) > 0)
+                .toList();
+        for (NodeId member : freshest(view, knowing))
+            behind.add(view.windowsBehind(member, sealedBefore.applyAsLong(member)));
+        return behind.build().min();
+    }
+
+    public static boolean sealsOnTime(ClusterView view, Trio trio) {
+        return !trio.members().stream().allMatch(view::isOverdue)
+                && sealsBehind(view, trio).orElse(Long.MAX_VALUE) <= ON_TIME_WINDOWS;
+    }
+
+    /** For how long the trio is not known to have sealed a window, or 0 while it seals on time. */
+    static long silentMillis(ClusterView view, Trio trio) {
+        if (sealsOnTime(view, trio)) return 0;
+        long sealedBefore = sealedBefore(view, trio);
+        return sealedBefore == 0
+                ? Seconds.toMillis(view.watchedNanos())
+                : view.millis() - Windows.endMillis(sealedBefore);
+    }
+
+    /** The first window that no member has reported as sealed, or 0. */
+    static long sealedBefore(ClusterView view, Trio trio) {
+        long window = 0;
+        for (NodeId member : trio.members())
+            if (view.lastReport(member) instanceof NodeReport report)
+                window = Math.max(window, report.sealedBefore().getOrDefault(trio.name(), 0L));
+        return window;
+    }
+
+    /** How many ended windows of a version the site's foremost gateway lacks. */
+    public static OptionalLong resultsBehind(ClusterView view, Site site, Query query) {
+        LongStream.Builder behind = LongStream.builder();
+        for (NodeId node : freshest(view, site.nodes().stream().map(Node::id).toList())) {
+            Results.Standing standing =
+                    Objects.requireNonNull(view.report(node)).standing(query.id());
+            if (standing != null)
+                behind.add(
+                        standing.nextWindow() >= query.endWindow()
+                                ? 0
+                                : view.windowsBehind(node, standing.nextWindow()));
+        }
+        return behind.build().min();
+    }
+
+    /** How many ended windows a replica has not finished. */
+    public static OptionalLong replicaBehind(ClusterView view, Query query, ReplicaId copy) {
+        Replicas.Report report = view.report(copy);
+        if (report == null || report.nextWindow() == 0) return OptionalLong.empty();
+        return OptionalLong.of(
+                report.nextWindow() >= query.endWindow() ? 0 : view.windowsBehind(copy.node(), report.nextWindow()));
+    }
+
+    /** An older report that all was well must not hide a newer one that it isn't. */
+    private static List<NodeId> freshest(ClusterView view, List<NodeId> nodes) {
+        List<NodeId> reporting =
+                nodes.stream().filter(node -> view.report(node) != null).toList();
+        long least = reporting.stream().mapToLong(view::reportAgeNanos).min().orElse(0);
+        return reporting.stream()
+                .filter(node -> view.reportAgeNanos(node) <= least + TOGETHER_NANOS)
+                .toList();
+    }
+}

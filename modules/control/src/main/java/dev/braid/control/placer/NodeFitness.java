@@ -1,0 +1,189 @@
+package dev.braid.control.placer;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.FailureScore;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.control.placement.PlacementInput;
+import dev.braid.platform.Loop;
+import dev.braid.replica.Replicas;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Judges which nodes can be trusted with replicas. */
+public final class NodeFitness {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeFitness.class);
+    private static final long STARTING_NANOS = Seconds.nanos(30);
+
+    private static final long LIMP_NANOS = Seconds.nanos(30);
+    private static final long REST_NANOS = Seconds.nanos(600);
+
+    private static final double FORGOTTEN_SCORE = 0.05;
+    private static final int MOST_MISHAPS = 200;
+
+    /** A node has this much time for stages in each window, and this share of its heap. */
+    private static final double CAPACITY_NANOS = 5e8;
+
+    private static final double CAPACITY_SHARE_OF_HEAP = 0.5;
+
+    private final Loop loop;
+    private final CatalogStore store;
+    private final ClusterView view;
+    private final Incidents incidents;
+    private final StragglerDetector stragglers;
+    private final Map<NodeId, Long> slowSince = new HashMap<>();
+    private final SortedMap<NodeId, Long> limpingSince = new TreeMap<>();
+    private final SortedMap<NodeId, FailureScore> failureScores = new TreeMap<>();
+    private final Set<NodeId> failed = new HashSet<>();
+
+    NodeFitness(Loop loop, CatalogStore store, ClusterView view, Incidents incidents, CatchUpTracker catchUps) {
+        this.loop = loop;
+        this.store = store;
+        this.view = view;
+        this.incidents = incidents;
+        stragglers = new StragglerDetector(view, catchUps);
+        for (FailureScore score : store.state().failureScores()) failureScores.put(score.node(), score);
+    }
+
+    void tick() {
+        ClusterState state = store.state();
+        failed.removeIf(node -> view.isUp(node) || !state.topology().contains(node));
+        for (Node node : state.topology().nodes())
+            // A node that was down before this term was counted then.
+            if (isLost(node.id())
+                    && failed.add(node.id())
+                    && view.silentNanos(node.id()) < view.watchedNanos() + STARTING_NANOS) noteFailure(node.id());
+        findLimpers(state);
+    }
+
+    /** Whether a node is to be taken for dead. */
+    boolean isLost(NodeId node) {
+        // When a cluster forms, some nodes are still starting.
+        if (store.version() == 1 && view.lastReport(node) == null && view.watchedNanos() < STARTING_NANOS) return false;
+        return switch (view.health(node)) {
+            case DOWN -> true;
+            case UNREACHABLE ->
+                !incidents.isStorm()
+                        || store.state()
+                                .suspendedSites()
+                                .contains(store.state().topology().node(node).site());
+            case UP, UNKNOWN -> false;
+        };
+    }
+
+    public SortedMap<NodeId, Long> limpingSinceNanos() {
+        return Collections.unmodifiableSortedMap(limpingSince);
+    }
+
+    boolean isUsable(NodeId node) {
+        return view.isUp(node) && !view.isOverdue(node) && leaveBecause(node) == null;
+    }
+
+    private @Nullable String leaveBecause(NodeId node) {
+        if (store.state().draining().contains(node)) return "is being drained";
+        if (isLost(node)) return "is down";
+        return limpingSince.containsKey(node) ? "is limping" : null;
+    }
+
+    /** The nodes that differ from a sound one. */
+    Map<NodeId, PlacementInput.Condition> conditions() {
+        var conditions = new HashMap<NodeId, PlacementInput.Condition>();
+        for (Node node : store.state().topology().nodes()) {
+            FailureScore score = failureScores.get(node.id());
+            // In steps, so that a fading score doesn't count as news.
+            double failures = score == null ? 0 : Math.round(4 * score.scoreAt(view.millis())) / 4.0;
+            if (failures > 0 || !isUsable(node.id()))
+                conditions.put(
+                        node.id(),
+                        new PlacementInput.Condition(
+                                isUsable(node.id()),
+                                leaveBecause(node.id()),
+                                isLost(node.id()) || store.state().draining().contains(node.id()),
+                                failures));
+        }
+        return conditions;
+    }
+
+    PlacementInput facts() {
+        ClusterState state = store.state();
+        var weights = new HashMap<Partition, Double>();
+        for (Replica replica : state.catalog().replicas()) {
+            NodeReport node = view.report(replica.node());
+            Replicas.Report report = node == null ? null : node.replica(replica.partition());
+            if (node == null || report == null || !report.caughtUp()) continue;
+            double weight = Math.max(
+                    (double) report.workNanosPerWindow() / CAPACITY_NANOS,
+                    (double) report.stateBytes() / (double) node.heapBytes() / CAPACITY_SHARE_OF_HEAP);
+            weights.merge(replica.partition(), Math.min(1, weight), Math::min);
+        }
+        var loads = new HashMap<NodeId, Double>();
+        for (Node node : state.topology().nodes()) loads.put(node.id(), view.load(node.id()));
+        return new PlacementInput(state, view.links().snapshot(state.topology()), conditions(), weights, loads);
+    }
+
+    /** The failures worth remembering, worst first. */
+    List<FailureScore> failureScores() {
+        long now = view.millis();
+        failureScores
+                .values()
+                .removeIf(score -> score.scoreAt(now) < FORGOTTEN_SCORE
+                        || !store.state().topology().contains(score.node()));
+        return failureScores.values().stream()
+                .sorted(Comparator.comparingDouble(score -> -score.scoreAt(now)))
+                .limit(MOST_MISHAPS)
+                .toList();
+    }
+
+    private void noteFailure(NodeId node) {
+        incidents.noteFailure(node);
+        // When many fail together, it says little about any of them.
+        if (store.state().draining().contains(node) || incidents.isStrained()) return;
+        FailureScore earlier = failureScores.get(node);
+        failureScores.put(
+                node,
+                new FailureScore(node, 1 + (earlier == null ? 0 : earlier.scoreAt(view.millis())), view.millis()));
+    }
+
+    private void findLimpers(ClusterState state) {
+        Set<NodeId> slow = stragglers.nodes(state);
+        slow.addAll(incidents.stallingNodes());
+        slowSince.keySet().retainAll(slow);
+        limpingSince
+                .entrySet()
+                .removeIf(limper -> loop.nanos() - limper.getValue() > REST_NANOS
+                        || !state.topology().contains(limper.getKey()));
+        // If many nodes look slow, the fault is not theirs, and emptying them would slow the rest.
+        int most = Math.max(1, state.topology().nodes().size() / 10);
+        for (NodeId node : slow) {
+            long since = slowSince.computeIfAbsent(node, _ -> loop.nanos());
+            if (loop.nanos() - since < LIMP_NANOS
+                    || incidents.isStorm()
+                    || incidents.isStrained()
+                    || slow.size() > most
+                    || limpingSince.size() >= most
+                    || limpingSince.containsKey(node)) continue;
+            LOG.warn(
+                    "{} has been slower than its peers for {} s, so its replicas will move to nodes that have room",
+                    node,
+                    Seconds.toMillis(LIMP_NANOS) / 1000);
+            limpingSince.put(node, loop.nanos());
+            noteFailure(node);
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** How each node's health reaches the placer, and what the placer makes of it. */
-package dev.braid.control.report;
