@@ -8,6 +8,8 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.check.WaitCheck;
+import dev.braid.simulator.client.Churn;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.Source;
@@ -131,11 +133,14 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
 
         var nemesis = new Nemesis(cluster);
         var onCall = new OnCall(cluster, sources);
+        var churn = new Churn(cluster, sources, traffic);
+        if (prelude == Prelude.ORDINARY_DAY) new WaitCheck(cluster, churn, nemesis).run();
         Runnable endPrelude = prelude.play(cluster, deliveries);
         if (prelude == Prelude.EXPIRY) firstWindow = Windows.of(world.millis()) - Prelude.UNEXPIRED_WINDOWS;
         if (settings.storms() == 0) world.runFor(settings.stormLength());
         for (int storm = 0; storm < settings.storms(); storm++) {
             onCall.actDuring(settings.stormLength());
+            churn.during(settings.stormLength());
             nemesis.storm(settings.stormLength());
             if (storm == 0) endPrelude.run();
             await("operation-stuck", onCall::isIdle, () -> "a change of machines does not finish");
@@ -174,8 +179,8 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
 
     /** Few sources fall silent, since a site waits for half of them; and none in a prelude, which needs calm. */
     private Source.Manner manner(int number) {
-        if (settings.storms() == 0 || prelude == Prelude.ROLLING_RESTART || random.nextInt(3) > 0)
-            return Source.Manner.HEDGING;
+        if (settings.storms() == 0 || prelude == Prelude.ROLLING_RESTART || prelude == Prelude.ORDINARY_DAY || random.nextInt(3) > 0)
+            return number % 2 == 0 ? Source.Manner.DECLARING : Source.Manner.HEDGING;
         return number == PROBES_PER_SITE - 1 && prelude == Prelude.NONE ? Source.Manner.FLAKY : Source.Manner.NAIVE;
     }
 

@@ -30,12 +30,14 @@ public final class ResultCheck {
     private record Feeder(Site site, String stream) {}
 
     private final Catalog catalog;
+    private final List<Source> sources;
     private final Deliveries deliveries;
     private final Map<Long, Set<String>> lateSources = new HashMap<>();
     private final Map<Long, Map<Feeder, List<Batch>>> counted = new HashMap<>();
 
     public ResultCheck(SimulatedCluster cluster, List<Source> sources, Deliveries deliveries) {
         catalog = cluster.catalog();
+        this.sources = sources;
         this.deliveries = deliveries;
         for (Source source : sources)
             for (SentBatch sent : source.batches)
@@ -97,11 +99,12 @@ public final class ResultCheck {
                 throw new Violation(
                         "wrong-sites",
                         what + " leaves out " + query.leftOutSites() + " but named " + got.leftOutSites());
-            int late = lateSources.getOrDefault(got.window(), Set.of()).size();
+            long late = lateSources.getOrDefault(got.window(), Set.of()).size()
+                    + sources.stream().filter(source -> source.diedBefore(got.window())).count();
             if (got.missingSources() > late)
                 throw new Violation(
                         "gave-up-wrongly",
-                        what + " misses " + got.missingSources() + " sources, and only " + late + " were late for it");
+                        what + " misses " + got.missingSources() + " sources, and only " + late + " were late for it or dead");
         }
     }
 

@@ -2,9 +2,11 @@ package dev.braid.simulator.client;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Trios;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
@@ -29,6 +31,8 @@ public final class Source {
     public enum Manner {
         /** Tries another node after 50 ms, with several batches under way. */
         HEDGING,
+        /** Hedges, and declares that it does. */
+        DECLARING,
         /** Sends one batch at a time to one node, until that fails or takes 3 s. */
         NAIVE,
         /** Hedges, and falls silent now and then. */
@@ -37,11 +41,17 @@ public final class Source {
 
     public final String name;
     public final Site site;
+    public final Manner manner;
+
+    /** What it declares, or 0. */
+    public final int failoverMillis;
+
     public final List<SentBatch> batches = new ArrayList<>();
+
+    final int number;
 
     private final SimulatedCluster cluster;
     private final World world;
-    private final Manner manner;
     private final StreamDefinition stream;
     private final SplittableRandom random;
     private final Deque<SentBatch> backlog = new ArrayDeque<>();
@@ -56,6 +66,7 @@ public final class Source {
     private boolean introduced;
     private boolean stopping;
     private boolean stopped;
+    private boolean dead;
 
     public Source(SimulatedCluster cluster, Site site, StreamDefinition stream, int number, Manner manner) {
         this(cluster, site, stream, number, manner, Traffic.USUAL);
@@ -72,7 +83,10 @@ public final class Source {
         random = world.forkRandom();
         this.traffic = traffic;
         nodes = cluster.ingestNodes(site).size();
-        preferred = number;
+        this.number = preferred = number;
+        // It takes every node of the site in turn, so with several trios it needs longer to reach two of its own.
+        failoverMillis = manner != Manner.DECLARING ? 0 : nodes > Trios.SIZE ? Ingest.MOST_FAILOVER_MILLIS / 2 : 100;
+
     }
 
     public void start() {
@@ -83,6 +97,20 @@ public final class Source {
 
     public void stop() {
         stopping = true;
+    }
+
+    /** Makes no more batches, and doesn't say so. */
+    public void die() {
+        stopping = stopped = dead = true;
+    }
+
+    /** Whether it has died, and this is the first window that the site waited for it in vain. */
+    public boolean diedBefore(long window) {
+        if (!dead) return false;
+        SentBatch last = batches.getLast();
+        long awaitedFrom = Windows.of(Objects.requireNonNull(last.receipt).openFromMillis());
+        long first = Windows.of(last.batch.until());
+        return window >= first && window <= Math.max(first, awaitedFrom);
     }
 
     public boolean isStopping() {
@@ -117,6 +145,7 @@ public final class Source {
     private void coverFrom(long from) {
         long until = from + traffic.batchMillis();
         world.afterNanos((until - world.millis()) * 1_000_000 + random.nextLong(3_000_000), () -> {
+            if (dead) return;
             stopped = stopping;
             if (manner == Manner.FLAKY && random.nextInt(30) == 0)
                 fallSilent(Duration.ofMillis(random.nextLong(300, 4000)));
@@ -163,7 +192,7 @@ public final class Source {
         NodeId node = cluster.ingestNodes(site).get(member % nodes);
         cluster.<SaveOutcome>call(
                 node,
-                (running, reply) -> running.ingest().save(site.name(), sent.stream, sent.batch, reply),
+                (running, reply) -> running.ingest().save(site.name(), sent.stream, sent.batch, failoverMillis, reply),
                 outcome -> settled.accept(sent.record(node, outcome)),
                 () -> settled.accept(false));
     }

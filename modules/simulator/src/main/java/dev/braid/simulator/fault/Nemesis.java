@@ -85,6 +85,14 @@ public final class Nemesis {
                     () -> inject(() -> nodeFaults.restartBesideADeadMember(dice.one(mates))));
     }
 
+    /** Makes one node fail in any way, outside a storm. */
+    public void strikeOnly(NodeId node, Duration length) {
+        Fault fault = random.nextInt(3) == 0 ? networkFaults.isolate(node) : nodeFaults.harm(node);
+        if (fault == null) return;
+        begin(fault);
+        world.after(length, () -> undo(fault));
+    }
+
     private @Nullable Fault strikePlacer() {
         List<NodeId> placers = cluster.placers();
         if (placers.isEmpty()) return null;
@@ -102,13 +110,17 @@ public final class Nemesis {
     private void inject(Supplier<@Nullable Fault> kind) {
         Fault fault = kind.get();
         if (fault == null) return;
+        begin(fault);
+        world.after(
+                Duration.ofMillis(1 + random.nextLong(random.nextBoolean() ? 1000 : LONGEST_MILLIS)),
+                () -> undo(fault));
+    }
+
+    private void begin(Fault fault) {
         world.label("fault");
         LOG.info("{}", fault);
         cluster.census.add(Census.FAULT, fault.kind());
         active.add(fault);
-        world.after(
-                Duration.ofMillis(1 + random.nextLong(random.nextBoolean() ? 1000 : LONGEST_MILLIS)),
-                () -> undo(fault));
     }
 
     private void undo(Fault fault) {

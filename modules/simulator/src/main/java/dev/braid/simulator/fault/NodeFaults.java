@@ -56,9 +56,9 @@ final class NodeFaults {
                         (_, disk) ->
                                 IntStream.range(0, 3).forEach(_ -> disk.flipBit(dice.one(List.of("", "ingest/"))))),
                 this::flipBitWhileRunning,
-                this::wrongClock,
-                this::fullDisk,
-                this::limp);
+                () -> wrongClock(dice.one(unlucky)),
+                () -> fullDisk(dice.one(everyNode())),
+                () -> limp(dice.one(everyNode())));
     }
 
     /** Kills, powers off or pauses one node. */
@@ -81,6 +81,17 @@ final class NodeFaults {
                     .disk()
                     .restore(random.nextBoolean() ? Map.of() : Objects.requireNonNull(backups.get(node)));
         return fault;
+    }
+
+    /** The same, or leaves it running with a wrong clock, a full disk or a slow one. */
+    @Nullable
+    Fault harm(NodeId node) {
+        return switch (random.nextInt(7)) {
+            case 0 -> wrongClock(node);
+            case 1 -> fullDisk(node);
+            case 2 -> limp(node);
+            default -> strike(node);
+        };
     }
 
     /** Call only when every earlier loss has been repaired. */
@@ -160,24 +171,24 @@ final class NodeFaults {
         return new Fault("flipped bit while running", node.name(), () -> {});
     }
 
-    private Fault wrongClock() {
-        Machine machine = cluster.machine(dice.one(unlucky));
+    private Fault wrongClock(NodeId node) {
+        Machine machine = cluster.machine(node);
         long stepMillis = random.nextLong(-1000, 1000) * dice.one(List.of(1L, 30L, 200_000L));
         machine.stepClock(stepMillis);
         machine.driftClock(random.nextDouble(-50_000, 50_000));
         return new Fault("clock step and drift", machine + " by " + stepMillis + " ms", machine::mendClock);
     }
 
-    private @Nullable Fault fullDisk() {
-        Machine machine = cluster.machine(dice.one(everyNode()));
+    private @Nullable Fault fullDisk(NodeId node) {
+        Machine machine = cluster.machine(node);
         long capacity = machine.disk().capacityBytes;
         if (capacity < Integer.MAX_VALUE) return null;
         machine.disk().capacityBytes = machine.disk().usedBytes() + random.nextInt(20_000);
         return new Fault("full disk", machine.name(), () -> machine.disk().capacityBytes = capacity);
     }
 
-    private Fault limp() {
-        Machine machine = cluster.machine(dice.one(everyNode()));
+    private Fault limp(NodeId node) {
+        Machine machine = cluster.machine(node);
         long extraNanos = random.nextLong(5_000_000, 300_000_000);
         machine.disk().syncNanos += extraNanos;
         machine.workNanos += extraNanos;

@@ -30,6 +30,8 @@ public enum Prelude {
     HOT_STAGE,
     LIMPING_MACHINE,
     ROLLING_RESTART,
+    /** Probes fall silent beside single faults, and the waits are timed. */
+    ORDINARY_DAY,
     /** The first input expires under a short retention, which is then raised again. */
     EXPIRY;
 
@@ -46,6 +48,7 @@ public enum Prelude {
             case 3, 4 -> LIMPING_MACHINE;
             case 5 -> ROLLING_RESTART;
             case 6, 7, 8, 9 -> EXPIRY;
+            case 10, 11, 12, 13 -> ORDINARY_DAY;
             default -> NONE;
         };
     }
@@ -54,7 +57,7 @@ public enum Prelude {
     public Runnable play(SimulatedCluster cluster, Deliveries deliveries) {
         var client = new ControlClient(cluster);
         return switch (this) {
-            case NONE -> () -> {};
+            case NONE, ORDINARY_DAY -> () -> {};
             case HOT_STAGE -> heat(cluster, client.dice);
             case LIMPING_MACHINE -> limp(cluster, client.dice);
             case EXPIRY -> {

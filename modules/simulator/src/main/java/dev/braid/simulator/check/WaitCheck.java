@@ -1,0 +1,112 @@
+package dev.braid.simulator.check;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.ingest.SealedLog;
+import dev.braid.simulator.client.Churn;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.fault.Nemesis;
+import dev.braid.wire.Windows;
+import dev.braid.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/**
+ * An ordinary day: a probe dies or drops out while one member of its trio fails in any way, or none does. No window of
+ * that trio may wait for longer than the rules allow.
+ */
+public final class WaitCheck {
+    private static final int ROUNDS = 4;
+    private static final Duration STEP = Duration.ofMillis(20);
+    private static final Duration SETTLING = Duration.ofSeconds(3);
+
+    /** For the seal, and for noticing a failure. */
+    private static final long SLACK_MILLIS = 250;
+
+    /** Polls, votes and catching up with a member that has returned, in a trio that borrows a distant node. */
+    private static final int SLACK_TRIPS = 12;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Churn churn;
+    private final Nemesis nemesis;
+    private final SplittableRandom random;
+
+    public WaitCheck(SimulatedCluster cluster, Churn churn, Nemesis nemesis) {
+        this.cluster = cluster;
+        this.churn = churn;
+        this.nemesis = nemesis;
+        world = cluster.world;
+        random = world.forkRandom();
+    }
+
+    public void run() {
+        for (int round = 0; round < ROUNDS; round++) {
+            boolean declares = random.nextInt(3) > 0;
+            Source probe = churn.join(churn.anySite(), declares ? Source.Manner.DECLARING : Source.Manner.HEDGING);
+            Trio trio = churn.trioOf(probe);
+            if (churn.steadySources(trio) > 1) play(probe, trio, random.nextInt(5) > 0);
+            else probe.stop();
+        }
+    }
+
+    private void play(Source probe, Trio trio, boolean memberFails) {
+        StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(Geography.MEASUREMENTS));
+        // A member that has just started holds up sources that declare nothing.
+        world.runFor(SETTLING.plusMillis(stream.failoverGraceMillis()));
+        world.after(Duration.ofMillis(random.nextLong(3000)), () -> {
+            if (random.nextBoolean()) probe.die();
+            else {
+                probe.fallSilent(Duration.ofSeconds(12));
+                probe.stop();
+            }
+        });
+        if (memberFails) {
+            NodeId member = new Dice(random).one(trio.members());
+            Duration length = Duration.ofMillis(random.nextLong(random.nextBoolean() ? 1000 : 8000));
+            world.after(Duration.ofMillis(random.nextLong(2000)), () -> nemesis.strikeOnly(member, length));
+        }
+        // At a site with several trios, any of its batches may be forwarded.
+        boolean declared = probe.failoverMillis > 0
+                && cluster.topology.site(probe.site.name()).trios().size() == 1;
+        long allowedMillis = !memberFails
+                ? stream.graceMillis()
+                : declared ? stream.graceMillis() + probe.failoverMillis : stream.failoverGraceMillis();
+        watch(trio, allowedMillis + SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio), probe);
+        cluster.census.add("wait checked", !memberFails ? "grace" : declared ? "declared failover" : "failover grace");
+    }
+
+    private void watch(Trio trio, long allowedMillis, Source probe) {
+        long sealedBefore = 0;
+        for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
+            for (NodeId member : trio.members()) {
+                SimulatedCluster.Running running = cluster.running(member);
+                SealedLog log = running == null ? null : running.member().ingest().sealedLog(trio.name());
+                if (log != null) sealedBefore = Math.max(sealedBefore, log.sealedBefore());
+            }
+            if (world.millis() - Windows.endMillis(sealedBefore) > allowedMillis)
+                throw new Violation(
+                        "waited-too-long",
+                        "window " + sealedBefore + " of " + trio.name() + " has waited over " + allowedMillis
+                                + " ms, as " + probe.name + " (" + probe.manner + ") fell silent");
+        }
+    }
+
+    private long longestTripMillis(Trio trio) {
+        List<String> names = trio.members().stream().map(NodeId::name).toList();
+        long[] longestNanos = {0};
+        world.network()
+                .change(
+                        from -> names.contains(from.name()),
+                        to -> names.contains(to.name()),
+                        path -> longestNanos[0] = Math.max(longestNanos[0], path.delayNanos));
+        return longestNanos[0] / 1_000_000;
+    }
+}

@@ -1,0 +1,94 @@
+package dev.braid.simulator.client;
+
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.ingest.Ingest;
+import dev.braid.simulator.cluster.Dice;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+
+/** Probes that join, and later die, drop out or leave. */
+public final class Churn {
+    private static final int FIRST_NUMBER = 1000;
+    private static final int MOST_VISITORS_A_STORM = 8;
+
+    private final SimulatedCluster cluster;
+    private final List<Source> sources;
+    private final Traffic traffic;
+    private final SplittableRandom random;
+    private final Dice dice;
+    private final Map<String, Integer> deathsByTrio = new HashMap<>();
+    private int joined;
+
+    public Churn(SimulatedCluster cluster, List<Source> sources, Traffic traffic) {
+        this.cluster = cluster;
+        this.sources = sources;
+        this.traffic = traffic;
+        random = cluster.world.forkRandom();
+        dice = new Dice(random);
+    }
+
+    /** Call only when the sites have given up on all that died earlier. */
+    public void during(Duration storm) {
+        deathsByTrio.clear();
+        for (int left = random.nextInt(MOST_VISITORS_A_STORM + 1); left > 0; left--) {
+            long joinsIn = random.nextLong(storm.toMillis());
+            Duration stay = Duration.ofMillis(random.nextLong(storm.toMillis() - joinsIn));
+            cluster.world.after(Duration.ofMillis(joinsIn), () -> {
+                Source visitor = join(
+                        anySite(),
+                        dice.one(List.of(Source.Manner.DECLARING, Source.Manner.HEDGING, Source.Manner.NAIVE)));
+                cluster.world.after(stay, () -> depart(visitor));
+            });
+        }
+    }
+
+    public Site anySite() {
+        return dice.one(cluster.topology.sites().stream()
+                .filter(site -> site.streams().contains(Geography.MEASUREMENTS))
+                .toList());
+    }
+
+    public Source join(Site site, Source.Manner manner) {
+        StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(Geography.MEASUREMENTS));
+        var source = new Source(cluster, site, stream, FIRST_NUMBER + joined++, manner, traffic);
+        sources.add(source);
+        source.start();
+        cluster.census.add("churn", "joins");
+        return source;
+    }
+
+    public Trio trioOf(Source source) {
+        return Ingest.trioOf(cluster.topology.site(source.site.name()).trios(), source.name);
+    }
+
+    /** How many of a trio's sources never fall silent by themselves. It waits for minutes if no more than that die. */
+    public long steadySources(Trio trio) {
+        return sources.stream()
+                .filter(source -> source.number < FIRST_NUMBER && source.manner != Source.Manner.FLAKY)
+                .filter(source -> trioOf(source).name().equals(trio.name()))
+                .count();
+    }
+
+    private void depart(Source visitor) {
+        Trio trio = trioOf(visitor);
+        int way = random.nextInt(4);
+        if (way < 2 && deathsByTrio.merge(trio.name(), 1, Integer::sum) < steadySources(trio)) {
+            visitor.die();
+            cluster.census.add("churn", "dies, " + visitor.manner);
+        } else if (way == 2) {
+            visitor.fallSilent(Duration.ofMillis(random.nextLong(300, 12_000)));
+            cluster.census.add("churn", "drops out, " + visitor.manner);
+        } else {
+            visitor.stop();
+            cluster.census.add("churn", "leaves");
+        }
+    }
+}
