@@ -98,6 +98,16 @@ class DeclaredFailoverTest {
     }
 
     @Test
+    void aSourceWhoseOffersWereAllLostInAnOutageIsWaitedForOnceTheOthersAreBack() {
+        TestSite site = new TestSite(1).start();
+        List<Probe> probes = site.addProbes(3, false);
+        probes.forEach(probe -> probe.declare(100));
+        site.run(3000).runToPhase(850).probes.forEach(probe -> probe.fallSilent(900));
+        probes.getFirst().fallSilent(3500);
+        assertThat(site.run(8000).probes.getFirst().lateWindows()).isEmpty();
+    }
+
+    @Test
     void aWaitNamesItsRule() {
         TestSite site = declaring(1, 9);
         Probe slowToFailOver = site.addProbe(0, false).declare(5000);

@@ -179,8 +179,10 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
 
     /** Few sources fall silent, since a site waits for half of them; and none in a prelude, which needs calm. */
     private Source.Manner manner(int number) {
-        if (settings.storms() == 0 || prelude == Prelude.ROLLING_RESTART || prelude == Prelude.ORDINARY_DAY || random.nextInt(3) > 0)
-            return number % 2 == 0 ? Source.Manner.DECLARING : Source.Manner.HEDGING;
+        if (settings.storms() == 0
+                || prelude == Prelude.ROLLING_RESTART
+                || prelude == Prelude.ORDINARY_DAY
+                || random.nextInt(3) > 0) return number % 2 == 0 ? Source.Manner.DECLARING : Source.Manner.HEDGING;
         return number == PROBES_PER_SITE - 1 && prelude == Prelude.NONE ? Source.Manner.FLAKY : Source.Manner.NAIVE;
     }
 

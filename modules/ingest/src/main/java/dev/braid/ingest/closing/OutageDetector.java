@@ -35,7 +35,8 @@ final class OutageDetector {
             // A source that is far ahead may be silent because the wait for this window has filled the index.
             boolean isFarAhead = source.newestUntil > Windows.startMillis(window + Page.WINDOWS);
             long overdue = isFarAhead ? 0 : Math.min(source.overdueMillis(at), at - availability.refusedDueAt());
-            if (overdue > 2 * grace) silent++;
+            // While requests still come here, a peer's queue is the likelier cause of a brief silence.
+            if (overdue > 2 * grace || Math.min(overdue, at - availability.requestAt()) > grace - grace / 5) silent++;
             if (at > endedAt && source.newestUntil < Windows.endMillis(window) && !source.covers(window)) missing++;
             if (!source.reliesOn(Roster.SELF)) continue;
             own++;

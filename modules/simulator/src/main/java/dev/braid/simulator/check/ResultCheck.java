@@ -100,11 +100,14 @@ public final class ResultCheck {
                         "wrong-sites",
                         what + " leaves out " + query.leftOutSites() + " but named " + got.leftOutSites());
             long late = lateSources.getOrDefault(got.window(), Set.of()).size()
-                    + sources.stream().filter(source -> source.diedBefore(got.window())).count();
+                    + sources.stream()
+                            .filter(source -> source.diedBefore(got.window()))
+                            .count();
             if (got.missingSources() > late)
                 throw new Violation(
                         "gave-up-wrongly",
-                        what + " misses " + got.missingSources() + " sources, and only " + late + " were late for it or dead");
+                        what + " misses " + got.missingSources() + " sources, and only " + late
+                                + " were late for it or dead");
         }
     }
 

@@ -88,7 +88,8 @@ public final class WaitCheck {
         for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
             for (NodeId member : trio.members()) {
                 SimulatedCluster.Running running = cluster.running(member);
-                SealedLog log = running == null ? null : running.member().ingest().sealedLog(trio.name());
+                SealedLog log =
+                        running == null ? null : running.member().ingest().sealedLog(trio.name());
                 if (log != null) sealedBefore = Math.max(sealedBefore, log.sealedBefore());
             }
             if (world.millis() - Windows.endMillis(sealedBefore) > allowedMillis)

@@ -86,7 +86,6 @@ public final class Source {
         this.number = preferred = number;
         // It takes every node of the site in turn, so with several trios it needs longer to reach two of its own.
         failoverMillis = manner != Manner.DECLARING ? 0 : nodes > Trios.SIZE ? Ingest.MOST_FAILOVER_MILLIS / 2 : 100;
-
     }
 
     public void start() {
