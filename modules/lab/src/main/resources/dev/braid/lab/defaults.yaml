@@ -21,6 +21,7 @@ probes:
   spread_ms: 0
   join_over: 0
   binary: false
+  binary_pct: 0
   hedge_ms: 50
   failover_ms: 500
   naive_pct: 10

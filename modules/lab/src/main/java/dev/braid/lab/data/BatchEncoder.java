@@ -30,7 +30,7 @@ public final class BatchEncoder {
 
     private final RowMaker maker;
     private final long startMillis;
-    private final boolean binaryProbes;
+    private final int binaryPct;
     private final MadeRows made = new MadeRows();
     private final Rows columns = new Rows(MEASUREMENT);
     private byte[] out = new byte[0];
@@ -39,7 +39,7 @@ public final class BatchEncoder {
     public BatchEncoder(Scenario scenario, Clock clock, RowMaker maker) {
         this.maker = maker;
         startMillis = clock.startMillis();
-        binaryProbes = scenario.probes().binary();
+        binaryPct = scenario.probes().binary() ? 100 : scenario.probes().binaryPct();
     }
 
     public String contentType(Source source) {
@@ -54,7 +54,7 @@ public final class BatchEncoder {
     }
 
     private boolean isBinary(Source source) {
-        return binaryProbes && !source.feed();
+        return source.index() % 100 < binaryPct && !source.feed();
     }
 
     private byte[] binary(Source source, long from, long until, boolean last) {

@@ -50,7 +50,7 @@ public record Scenario(
             int batchMs,
             int spreadMs,
             int joinOver,
-            boolean binary,
+            boolean binary, int binaryPct,
             int hedgeMs,
             int failoverMs,
             double naivePct,
