@@ -36,7 +36,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Scheduler scheduler = new Scheduler(Runtime.getRuntime().availableProcessors());
     private final LoadMeter loadMeter = new LoadMeter(Path.of("/"));
     private final RandomGenerator random = new BufferedRandom(new SecureRandom());
-    private final Rests rests = new Rests(System.nanoTime());
+    private final PassPacer pacer = new PassPacer(System.nanoTime());
     private Runnable endOfPass = () -> {};
     private boolean schedulerTicking;
     private volatile double load;
@@ -180,7 +180,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         io.run(0);
         if (!deferred.isEmpty()) runDeferred();
         endOfPass.run();
-        long restNanos = deferred.isEmpty() ? rests.restNanos(System.nanoTime()) : 0;
+        long restNanos = deferred.isEmpty() ? pacer.restNanos(System.nanoTime()) : 0;
         if (restNanos > 0) LockSupport.parkNanos(restNanos);
     }
 

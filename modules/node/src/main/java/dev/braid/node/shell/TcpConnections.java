@@ -40,8 +40,8 @@ public final class TcpConnections implements Connections {
                     @Override
                     protected void initChannel(Channel channel) {
                         var end = new End(channel);
-                        if (acceptor == null) end.close();
-                        else end.listener = acceptor.apply(end);
+                        // Not here, where Netty would log a client that has already gone as a failure.
+                        loop.defer(end::accepted);
                     }
                 })
                 .bind(address);
@@ -56,8 +56,8 @@ public final class TcpConnections implements Connections {
     public Connection connect(String address, Listener listener) {
         Channel channel = loop.sockets().newSocketChannel();
         var end = new End(channel);
-        end.listener = listener;
         loop.eventLoop().register(channel);
+        end.begin(listener);
         loop.offload(resolver, () -> HostPort.resolve(address), found -> {
             if (found.isUnresolved()) channel.close();
             else channel.connect(found).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
@@ -77,11 +77,22 @@ public final class TcpConnections implements Connections {
             // A stalled connection's data has gone another way, and must not linger.
             channel.config().setOption(ChannelOption.SO_LINGER, 0);
             channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16_384, MOST_READ_BYTES));
+            channel.config().setAutoRead(false);
             channel.pipeline().addLast(this);
             channel.closeFuture()
                     .addListener(_ -> loop.defer(() -> {
                         if (listener != null) listener.closed();
                     }));
+        }
+
+        void accepted() {
+            if (acceptor == null || !channel.isActive()) close();
+            else begin(acceptor.apply(this));
+        }
+
+        void begin(Listener first) {
+            listener = first;
+            channel.config().setAutoRead(true);
         }
 
         @Override

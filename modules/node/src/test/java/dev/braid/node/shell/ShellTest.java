@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.platform.Connections;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.DiskFullException;
 import dev.braid.platform.Loop;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -78,6 +80,48 @@ class ShellTest {
         });
         assertThat(seen.take()).isEqualTo("live");
         stop.complete(null);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void recordsCrossAConnectionWholeAndItsEndIsHeard(Sockets sockets) throws Exception {
+        loop.close();
+        loop = new NettyLoop(sockets == Sockets.EPOLL ? Sockets.best() : sockets, seen::add);
+        int port;
+        try (var probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = probe.getLocalPort();
+        }
+        var listener = new Connections.Listener() {
+            @Override
+            public void received(byte[] buffer, int offset, int length) {
+                seen.add(length + " ending in " + buffer[offset + length - 1]);
+            }
+
+            @Override
+            public void closed() {
+                seen.add("closed");
+            }
+        };
+        List<Integer> sizes = List.of(1, 700_000, 5, Connections.MAX_RECORD_BYTES);
+        var dialled = new CompletableFuture<Connections.Connection>();
+        loop.execute(() -> {
+            var connections = new TcpConnections(loop, new WorkerPool("dns", 1));
+            connections.accept(_ -> listener);
+            connections
+                    .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port))
+                    .addListener(_ -> {
+                        Connections.Connection connection = connections.connect("127.0.0.1:" + port, listener);
+                        for (int size : sizes) {
+                            var record = new byte[size];
+                            record[size - 1] = 7;
+                            connection.send(record, 0, size);
+                        }
+                        dialled.complete(connection);
+                    });
+        });
+        for (int size : sizes) assertThat(seen.take()).isEqualTo(size + " ending in 7");
+        loop.execute(dialled.join()::close);
+        assertThat(seen.take()).isEqualTo("closed");
     }
 
     @ParameterizedTest

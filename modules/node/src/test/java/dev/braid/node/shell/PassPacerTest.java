@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class RestsTest {
-    private final Rests rests = new Rests(0);
+class PassPacerTest {
+    private final PassPacer pacer = new PassPacer(0);
     private long now;
 
     @Test
@@ -19,19 +19,19 @@ class RestsTest {
     @Test
     void aBusyLoopSettlesAtItsCycle() {
         for (int i = 0; i < 1000; i++) pass(200_000);
-        assertThat(pass(200_000) + 200_000).isBetween(Rests.CYCLE_NANOS - 10_000, Rests.CYCLE_NANOS + 10_000);
+        assertThat(pass(200_000) + 200_000).isBetween(PassPacer.CYCLE_NANOS - 10_000, PassPacer.CYCLE_NANOS + 10_000);
     }
 
     @Test
     void aSaturatedLoopStopsResting() {
         for (int i = 0; i < 1000; i++) pass(200_000);
-        for (int i = 0; i < 100; i++) pass(2 * Rests.CYCLE_NANOS);
-        assertThat(pass(2 * Rests.CYCLE_NANOS)).isZero();
+        for (int i = 0; i < 100; i++) pass(2 * PassPacer.CYCLE_NANOS);
+        assertThat(pass(2 * PassPacer.CYCLE_NANOS)).isZero();
     }
 
     private long pass(long workNanos) {
         now += workNanos;
-        long rest = rests.restNanos(now);
+        long rest = pacer.restNanos(now);
         now += rest;
         return rest;
     }

@@ -5,7 +5,7 @@ package dev.braid.node.shell;
  * sync, which costs as much CPU as parsing several batches, and in a datagram to each peer. A quiet loop never rests,
  * and neither does one whose passes are long already, so this costs no throughput and an idle node no delay.
  */
-final class Rests {
+final class PassPacer {
     /** A loop that stays busy settles at one pass in this time. */
     static final long CYCLE_NANOS = 3_000_000;
 
@@ -18,7 +18,7 @@ final class Rests {
     private long lastPassNanos;
     private long aheadNanos;
 
-    Rests(long nowNanos) {
+    PassPacer(long nowNanos) {
         lastPassNanos = nowNanos;
     }
 
