@@ -3,13 +3,13 @@ package dev.braid.overlay;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.overlay.datagram.Keyring;
-import dev.braid.overlay.link.Geography;
+import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Peer;
 import dev.braid.overlay.message.Messages;
 import dev.braid.overlay.routing.RelayPicker;
+import dev.braid.overlay.routing.RouteWarnings;
 import dev.braid.overlay.routing.Survey;
-import dev.braid.overlay.routing.Troubles;
 import dev.braid.overlay.stream.Publications;
 import dev.braid.overlay.stream.Subscriptions;
 import dev.braid.platform.Loop;
@@ -122,6 +122,6 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
 
     @Override
     public List<Warning> warnings() {
-        return Troubles.of(links, geography, loop.wallMillis());
+        return RouteWarnings.of(links, geography, loop.wallMillis());
     }
 }

@@ -1,6 +1,16 @@
 package dev.braid.overlay.link;
 
-import dev.braid.overlay.link.Chunk.Guard;
+import dev.braid.overlay.congestion.Pacer;
+import dev.braid.overlay.congestion.SentPacket;
+import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.packet.AckDelay;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.Chunk.Guard;
+import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.SendQueue;
+import dev.braid.overlay.path.Path;
+import dev.braid.overlay.path.PathSet;
+import dev.braid.overlay.time.Nanos;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
     private final Pacer pacer;
     private final Reach reach;
-    private final Outbox outbox;
-    private final Paths paths;
-    private final Packets packets;
-    private final Bundling bundling;
+    private final SendQueue sendQueue;
+    private final PathSet paths;
+    private final PacketWriter packets;
+    private final Coalescer coalescer;
     private final Runnable afterPacedSend;
     private List<Path> stripes = List.of();
     /** What a window of the streams that insist on catching up comes to. */
@@ -20,20 +30,26 @@ final class Dispatcher {
     private long sentBytes;
 
     Dispatcher(
-            Pacer pacer, Reach reach, Outbox outbox, Paths paths, Packets packets, Runnable afterPacedSend, long now) {
+            Pacer pacer,
+            Reach reach,
+            SendQueue sendQueue,
+            PathSet paths,
+            PacketWriter packets,
+            Runnable afterPacedSend,
+            long now) {
         this.pacer = pacer;
         this.reach = reach;
-        this.outbox = outbox;
+        this.sendQueue = sendQueue;
         this.paths = paths;
         this.packets = packets;
         this.afterPacedSend = afterPacedSend;
-        bundling = new Bundling(now);
+        coalescer = new Coalescer(now);
     }
 
     /** Sends what may go now, and returns when the urgent chunks that wait for company must go. */
     long send(long now) {
         long dueAt = sendUrgent(now);
-        stripes = outbox.nextPaced() == null ? List.of() : paths.choice.stripes(now);
+        stripes = sendQueue.nextPaced() == null ? List.of() : paths.selector.stripes(now);
         for (Path path : stripes) pacer.offer(path.bottleneck, new Stripe(this, path));
         return dueAt;
     }
@@ -51,13 +67,13 @@ final class Dispatcher {
     }
 
     private long sendUrgent(long now) {
-        Path lead = outbox.hasUrgent() ? paths.choice.lead(now) : null;
-        while (lead != null && outbox.hasUrgent() && lead.hasRoom(Lane.URGENT)) {
-            if (outbox.mayBundle()) {
-                if (bundling.readyAt() - now > 0) return bundling.readyAt();
-                bundling.sent(now);
+        Path lead = sendQueue.hasUrgent() ? paths.selector.lead(now) : null;
+        while (lead != null && sendQueue.hasUrgent() && lead.hasRoom(Lane.URGENT)) {
+            if (sendQueue.mayBundle()) {
+                if (coalescer.readyAt() - now > 0) return coalescer.readyAt();
+                coalescer.sent(now);
             }
-            List<Chunk> chunks = outbox.take(Lane.URGENT);
+            List<Chunk> chunks = sendQueue.take(Lane.URGENT);
             Guard guard = Guard.NONE;
             for (int i = 0; i < chunks.size(); i++)
                 if (chunks.get(i).guard().compareTo(guard) > 0)
@@ -66,34 +82,34 @@ final class Dispatcher {
             write(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
             if (!raced) continue;
             if (reach == Reach.WORLD) pacer.quiet.sentSmallFrames(now);
-            for (Path path : paths.choice.copies(lead, guard, now))
+            for (Path path : paths.selector.copies(lead, guard, now))
                 write(path, Lane.URGENT, chunks, urgentAnswer(path, true), true, now);
         }
         return now + Nanos.AGES;
     }
 
     /** A raced frame has other ways to arrive. So has what a trio says, and a site's network seldom loses anything. */
-    private Answer urgentAnswer(Path path, boolean raced) {
-        if (path.crowded(Lane.URGENT)) return Answer.NOW;
-        return (reach == Reach.SITE ? path.packetsInFlight() < 2 : raced) ? Answer.LEISURELY : Answer.SOON;
+    private AckDelay urgentAnswer(Path path, boolean raced) {
+        if (path.crowded(Lane.URGENT)) return AckDelay.NOW;
+        return (reach == Reach.SITE ? path.packetsInFlight() < 2 : raced) ? AckDelay.LEISURELY : AckDelay.SOON;
     }
 
-    private Packet write(Path path, Lane lane, List<Chunk> chunks, Answer answer, boolean copy, long now) {
-        Packet packet = packets.data(path, lane, chunks, answer, copy, now);
-        sentBytes += packet.bytes + Packets.ENVELOPE_BYTES;
+    private SentPacket write(Path path, Lane lane, List<Chunk> chunks, AckDelay answer, boolean copy, long now) {
+        SentPacket packet = packets.data(path, lane, chunks, answer, copy, now);
+        sentBytes += packet.bytes + PacketWriter.ENVELOPE_BYTES;
         return packet;
     }
 
     private record Stripe(Dispatcher owner, Path path) implements Pacer.Flow {
         @Override
         public @Nullable Chunk next() {
-            Chunk chunk = owner.stripes.contains(path) ? owner.outbox.nextPaced() : null;
+            Chunk chunk = owner.stripes.contains(path) ? owner.sendQueue.nextPaced() : null;
             return chunk != null && path.hasRoom(chunk.queuedIn) ? chunk : null;
         }
 
         @Override
         public long waitingBytes(Lane lane) {
-            return owner.outbox.bytes(lane) / Math.max(1, owner.stripes.size());
+            return owner.sendQueue.bytes(lane) / Math.max(1, owner.stripes.size());
         }
 
         @Override
@@ -103,17 +119,17 @@ final class Dispatcher {
 
         @Override
         public long newestWindow() {
-            return owner.outbox.newestWindow();
+            return owner.sendQueue.newestWindow();
         }
 
         @Override
-        public Packet send(Lane lane, long now) {
+        public SentPacket send(Lane lane, long now) {
 
-            List<Chunk> chunks = owner.outbox.take(lane);
-            boolean last = owner.outbox.nextPaced() == null;
+            List<Chunk> chunks = owner.sendQueue.take(lane);
+            boolean last = owner.sendQueue.nextPaced() == null;
             boolean ackNow = path.crowded(lane) ? last || !path.sound() : last && owner.reach != Reach.SITE;
             if (path.idle()) owner.afterPacedSend.run();
-            return owner.write(path, lane, chunks, ackNow ? Answer.NOW : Answer.SOON, false, now);
+            return owner.write(path, lane, chunks, ackNow ? AckDelay.NOW : AckDelay.SOON, false, now);
         }
     }
 }

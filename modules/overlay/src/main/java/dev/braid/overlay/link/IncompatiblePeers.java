@@ -2,6 +2,7 @@ package dev.braid.overlay.link;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.datagram.Protocol;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;

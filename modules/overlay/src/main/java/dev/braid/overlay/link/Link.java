@@ -1,6 +1,8 @@
 package dev.braid.overlay.link;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.packet.Chunk;
 
 /** The way to one node, which may be this one. A link is forgotten when idle, so look it up for each use. */
 public interface Link {

@@ -2,10 +2,16 @@ package dev.braid.overlay.link;
 
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.overlay.congestion.NodeConditions;
+import dev.braid.overlay.congestion.Pacer;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Keyring;
 import dev.braid.overlay.datagram.Protocol;
-import dev.braid.overlay.datagram.Route;
+import dev.braid.overlay.geography.Geography;
+import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.path.Detours;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
@@ -76,8 +82,8 @@ public final class Links {
         self = geography.self().id().code();
         tickedAt = loop.nanos();
         wokeAt = tickedAt - Nanos.AGES;
-        conditions = new NodeConditions(loop.nanos());
         pacer = new Pacer(loop);
+        conditions = pacer.conditions;
         loopback = new Loopback(this);
 
         Metrics metrics = platform.metrics();
@@ -210,17 +216,6 @@ public final class Links {
         long now = loop.nanos();
         pacer.share(relay.code()).grant(share, exhausted, now);
         for (Peer peer : peers()) peer.refusedBy(relay.code(), exhausted, now);
-    }
-
-    /** Paths to the same region, by the same relays, are taken to share their narrowest link. */
-    Bottleneck bottleneck(Route route, Node peer) {
-        Reach reach = geography.reach(peer);
-        String place = switch (reach) {
-            case SITE -> peer.id().name();
-            case REGION -> peer.site();
-            case WORLD -> geography.region(peer);
-        };
-        return pacer.bottleneck(route, reach, place);
     }
 
     void dispatch(Link from, Chunk.Type type, WireReader in) {

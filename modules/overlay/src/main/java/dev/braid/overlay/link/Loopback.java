@@ -1,6 +1,8 @@
 package dev.braid.overlay.link;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.packet.Chunk;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;

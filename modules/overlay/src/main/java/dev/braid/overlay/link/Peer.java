@@ -5,6 +5,17 @@ import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Route;
+import dev.braid.overlay.datagram.Session;
+import dev.braid.overlay.geography.Reach;
+import dev.braid.overlay.packet.Ack;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PathHeader;
+import dev.braid.overlay.packet.SendQueue;
+import dev.braid.overlay.path.Path;
+import dev.braid.overlay.path.PathSet;
+import dev.braid.overlay.path.PrimaryPath;
+import dev.braid.overlay.time.Alarm;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.wire.WireReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +38,9 @@ public final class Peer implements Link {
     private final Node node;
     private final Reach reach;
     private final Session session;
-    private final Outbox outbox;
-    private final Paths paths;
-    private final Packets packets;
+    private final SendQueue sendQueue;
+    private final PathSet paths;
+    private final PacketWriter packets;
     private final Dispatcher dispatcher;
     private final Runnable flushTask = this::flush;
     private final Alarm alarm;
@@ -49,10 +60,10 @@ public final class Peer implements Link {
                 links.loop.random(),
                 links.geography.self().id().code(),
                 node.id().code());
-        outbox = new Outbox();
-        paths = new Paths(links, node, reach, outbox, now);
-        packets = new Packets(links, session);
-        dispatcher = new Dispatcher(links.pacer, reach, outbox, paths, packets, this::flushSoon, now);
+        sendQueue = new SendQueue();
+        paths = new PathSet(links.loop.random(), links.geography, links.detours, links.pacer, node, sendQueue, now);
+        packets = new PacketWriter(links, session);
+        dispatcher = new Dispatcher(links.pacer, reach, sendQueue, paths, packets, this::flushSoon, now);
         // Through the deferred flush, so that after a pause the waiting acknowledgements are read before any timeout.
         alarm = new Alarm(links.loop, this::flushSoon);
         usedAt = now - Nanos.AGES;
@@ -81,13 +92,13 @@ public final class Peer implements Link {
             paths.resume(now);
         }
         usedAt = now;
-        outbox.add(chunk);
+        sendQueue.add(chunk);
         flushSoon();
     }
 
     @Override
     public void sortAgain() {
-        outbox.sortAgain();
+        sendQueue.sortAgain();
         flushSoon();
     }
 
@@ -115,7 +126,7 @@ public final class Peer implements Link {
 
     @Override
     public double randomLoss() {
-        return paths.choice.randomLoss(links.loop.nanos());
+        return paths.selector.randomLoss(links.loop.nanos());
     }
 
     /** Whether packets wait in a full queue on the way there or back. */
@@ -138,13 +149,13 @@ public final class Peer implements Link {
     public Routes.@Nullable Flow flow() {
         long now = links.loop.nanos();
         if (!inUse(now)) return null;
-        Primary primary = paths.primary;
+        PrimaryPath primary = paths.primary;
         var used = new ArrayList<List<NodeId>>();
-        for (Path path : paths.choice.carriers(now))
+        for (Path path : paths.selector.carriers(now))
             used.add(links.geography.relays(path.forward).stream().map(Node::id).toList());
         long sinceMillis = links.loop.wallMillis() - (now - primary.changedAt()) / Nanos.MILLI;
         return new Routes.Flow(
-                id(), used, paths.choice.reason(now), sinceMillis, primary.changes(), Math.round(bytesPerSecond));
+                id(), used, paths.selector.reason(now), sinceMillis, primary.changes(), Math.round(bytesPerSecond));
     }
 
     void refusedBy(int relay, boolean exhausted, long now) {
@@ -197,7 +208,7 @@ public final class Peer implements Link {
         if (inUse(now)) {
             paths.tick(bytesPerSecond, now);
 
-            if (paths.choice.lead(now) == null) outbox.sortAgain();
+            if (paths.selector.lead(now) == null) sendQueue.sortAgain();
             for (Path path : paths.all())
                 if (paths.dueForProbe(path, now)) packets.probe(path, path == paths.primary.path(), now);
             flushSoon();
@@ -212,7 +223,7 @@ public final class Peer implements Link {
     }
 
     private boolean inUse(long now) {
-        return now - usedAt < IN_USE_NANOS || !outbox.isEmpty();
+        return now - usedAt < IN_USE_NANOS || !sendQueue.isEmpty();
     }
 
     private void flushSoon() {

@@ -20,11 +20,11 @@ final class Incoming {
     /** Reads a fragment, and returns the message if that completes it. */
     byte @Nullable [] read(WireReader in) {
         long id = in.varint();
-        forgetBefore(id - in.bounded(Outgoing.MAX_LETTERS));
+        forgetBefore(id - in.bounded(Outgoing.MAX_MESSAGES));
         int length = in.bounded(Messenger.MAX_MESSAGE_BYTES);
-        int count = Letter.fragments(length);
+        int count = OutgoingMessage.fragments(length);
         int index = in.bounded(count - 1);
-        byte[] fragment = in.raw(Letter.fragmentBytes(length, index));
+        byte[] fragment = in.raw(OutgoingMessage.fragmentBytes(length, index));
         if (id < oldestId || delivered.contains(id)) return null;
         byte[] message = count == 1 ? fragment : join(id, length, index, fragment);
         if (message != null) delivered.add(id);
@@ -39,18 +39,18 @@ final class Incoming {
         }
         if (partial.length != length) throw new MalformedException("a message's fragments disagree on its length");
         partial.fragments.put(index, fragment);
-        if (partial.fragments.size() < Letter.fragments(length)) return null;
+        if (partial.fragments.size() < OutgoingMessage.fragments(length)) return null;
         partials.remove(id);
         byte[] message = new byte[length];
         for (int i = 0; i < partial.fragments.size(); i++) {
             byte[] part = partial.fragments.get(i);
-            System.arraycopy(part, 0, message, i * Letter.FRAGMENT_BYTES, part.length);
+            System.arraycopy(part, 0, message, i * OutgoingMessage.FRAGMENT_BYTES, part.length);
         }
         return message;
     }
 
     private void forgetBefore(long id) {
-        if (id - oldestId > Outgoing.MAX_LETTERS) {
+        if (id - oldestId > Outgoing.MAX_MESSAGES) {
             delivered.removeIf((long old) -> old < id);
             partials.keySet().removeIf((long old) -> old < id);
             oldestId = id;

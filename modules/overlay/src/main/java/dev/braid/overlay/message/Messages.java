@@ -3,12 +3,12 @@ package dev.braid.overlay.message;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
-import dev.braid.overlay.link.Chunk;
-import dev.braid.overlay.link.Geography;
+import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.link.Nanos;
 import dev.braid.overlay.link.Peer;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -111,7 +111,7 @@ public final class Messages implements Messenger {
         for (var entry : peers.int2ObjectEntrySet()) {
             Peer peer = links.existing(entry.getIntKey());
             if (peer != null && peer.unreachableNanos() > 0)
-                drop(entry.getValue(), letter -> now - letter.queuedAt > GIVE_UP_NANOS);
+                drop(entry.getValue(), outgoing -> now - outgoing.queuedAt > GIVE_UP_NANOS);
         }
     }
 
@@ -135,11 +135,11 @@ public final class Messages implements Messenger {
     private void restarted(NodeId id) {
         Correspondence old = links.existing(id.code()) == null ? peers.remove(id.code()) : peers.get(id.code());
         if (old == null) return;
-        drop(old, Letter::started);
+        drop(old, OutgoingMessage::started);
         Arrays.setAll(old.incoming, _ -> new Incoming());
     }
 
-    private void drop(Correspondence correspondence, Predicate<Letter> doomed) {
+    private void drop(Correspondence correspondence, Predicate<OutgoingMessage> doomed) {
         for (Outgoing queue : correspondence.outgoing) if (!queue.isEmpty()) abandoned.add(queue.drop(doomed));
     }
 

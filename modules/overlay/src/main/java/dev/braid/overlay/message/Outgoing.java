@@ -7,44 +7,44 @@ import java.util.function.Predicate;
 
 /** The unacknowledged messages of one priority for one peer, oldest first. */
 final class Outgoing {
-    static final int MAX_LETTERS = 1 << 16;
+    static final int MAX_MESSAGES = 1 << 16;
     private static final long MAX_BYTES = Messenger.MAX_MESSAGE_BYTES * 3L / 2;
 
-    private final ArrayDeque<Letter> letters = new ArrayDeque<>();
+    private final ArrayDeque<OutgoingMessage> messages = new ArrayDeque<>();
     private long nextId;
     private long bytes;
 
     boolean hasRoom(int length) {
-        return letters.size() < MAX_LETTERS && bytes + length <= MAX_BYTES;
+        return messages.size() < MAX_MESSAGES && bytes + length <= MAX_BYTES;
     }
 
-    Letter add(Messenger.Channel channel, Messenger.Priority priority, byte[] message, long now) {
-        var letter = new Letter(this, nextId++, channel, priority, message, now);
-        letters.add(letter);
+    OutgoingMessage add(Messenger.Channel channel, Messenger.Priority priority, byte[] message, long now) {
+        var outgoing = new OutgoingMessage(this, nextId++, channel, priority, message, now);
+        messages.add(outgoing);
         bytes += message.length;
-        return letter;
+        return outgoing;
     }
 
     boolean isEmpty() {
-        return letters.isEmpty();
+        return messages.isEmpty();
     }
 
     /** The receiver may forget every message before this one. */
     long oldestId() {
-        return letters.element().id;
+        return messages.element().id;
     }
 
-    void finished(Letter letter) {
-        bytes -= letter.length;
-        while (!letters.isEmpty() && letters.element().finished()) letters.remove();
+    void finished(OutgoingMessage outgoing) {
+        bytes -= outgoing.length;
+        while (!messages.isEmpty() && messages.element().finished()) messages.remove();
     }
 
     /** Gives up on some messages, and returns how many. */
-    int drop(Predicate<Letter> doomed) {
-        List<Letter> dropped = letters.stream()
-                .filter(letter -> !letter.finished() && doomed.test(letter))
+    int drop(Predicate<OutgoingMessage> doomed) {
+        List<OutgoingMessage> dropped = messages.stream()
+                .filter(outgoing -> !outgoing.finished() && doomed.test(outgoing))
                 .toList();
-        dropped.forEach(Letter::finish);
+        dropped.forEach(OutgoingMessage::finish);
         return dropped.size();
     }
 }

@@ -3,7 +3,7 @@ package dev.braid.overlay.routing;
 import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.ReplayWindow;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.link.Nanos;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;

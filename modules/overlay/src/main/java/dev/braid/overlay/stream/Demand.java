@@ -1,8 +1,8 @@
 package dev.braid.overlay.stream;
 
 import dev.braid.overlay.StreamKey;
-import dev.braid.overlay.link.Chunk;
-import dev.braid.overlay.link.Note;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.Note;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 

@@ -2,12 +2,12 @@ package dev.braid.overlay.stream;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.StreamKey;
-import dev.braid.overlay.link.Chunk;
+import dev.braid.overlay.geography.Reach;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.link.Nanos;
-import dev.braid.overlay.link.Note;
-import dev.braid.overlay.link.Reach;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.Note;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A subscription's dealings with one of its senders. */
 final class Feed {
     final long id;
-    final Race race;
+    final RacingSubscription race;
     final NodeId sender;
     final int strand;
     final long enlistedAt;
@@ -32,7 +32,7 @@ final class Feed {
     private Demand.@Nullable Terms told;
     private @Nullable Note note;
 
-    Feed(Links links, long id, Race race, NodeId sender, int strand, long cursor, long now) {
+    Feed(Links links, long id, RacingSubscription race, NodeId sender, int strand, long cursor, long now) {
         enlistedAt = now;
         advancedAt = now - Nanos.AGES;
         this.links = links;

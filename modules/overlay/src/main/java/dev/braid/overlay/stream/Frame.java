@@ -2,7 +2,7 @@ package dev.braid.overlay.stream;
 
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.coding.ReedSolomon;
-import dev.braid.overlay.link.Chunk;
+import dev.braid.overlay.packet.Chunk;
 import dev.braid.wire.Digest;
 import dev.braid.wire.WireWriter;
 

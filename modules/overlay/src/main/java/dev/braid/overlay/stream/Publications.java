@@ -2,12 +2,12 @@ package dev.braid.overlay.stream;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams.Publisher;
-import dev.braid.overlay.link.Alarm;
-import dev.braid.overlay.link.Chunk;
-import dev.braid.overlay.link.Geography;
+import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.link.Nanos;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.time.Alarm;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;

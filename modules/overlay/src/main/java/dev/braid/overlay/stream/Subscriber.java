@@ -1,10 +1,10 @@
 package dev.braid.overlay.stream;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.overlay.link.Chunk;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.link.Note;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.Note;
 import dev.braid.wire.WireWriter;
 import java.util.Optional;
 import java.util.TreeMap;

@@ -5,10 +5,10 @@ import dev.braid.overlay.FrameStreams.Sink;
 import dev.braid.overlay.FrameStreams.Subscription;
 import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.coding.Layout;
-import dev.braid.overlay.link.Chunk;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.link.Nanos;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
@@ -27,7 +27,7 @@ public final class Subscriptions {
 
     private final Loop loop;
     private final Links links;
-    private final Set<Race> races = new LinkedHashSet<>();
+    private final Set<RacingSubscription> races = new LinkedHashSet<>();
     private final Long2ObjectLinkedOpenHashMap<Feed> feeds = new Long2ObjectLinkedOpenHashMap<>();
     private final Metrics.Counter wholeFrames;
     private final Metrics.Counter repairedFrames;
@@ -53,7 +53,7 @@ public final class Subscriptions {
     public Subscription subscribe(StreamKey key, long from, List<NodeId> senders, Sink sink) {
         if (key.name().getBytes(StandardCharsets.UTF_8).length > Demand.MAX_KEY_BYTES)
             throw new IllegalArgumentException("a stream's key is longer than " + Demand.MAX_KEY_BYTES + " bytes");
-        var race = new Race(this, loop, key, from, sink);
+        var race = new RacingSubscription(this, loop, key, from, sink);
         races.add(race);
         race.senders(senders);
         return race;
@@ -61,7 +61,7 @@ public final class Subscriptions {
 
     public void tick() {
         boolean round = ++ticks % TICKS_PER_ROUND == 0;
-        for (Race race : races) race.tick(round);
+        for (RacingSubscription race : races) race.tick(round);
     }
 
     boolean jammed() {
@@ -73,7 +73,7 @@ public final class Subscriptions {
         return links.awakeNanos(now) < Nanos.SECOND;
     }
 
-    Feed open(Race race, NodeId sender, int strand, long cursor) {
+    Feed open(RacingSubscription race, NodeId sender, int strand, long cursor) {
         var feed = new Feed(links, nextFeed++, race, sender, strand, cursor, loop.nanos());
         feeds.put(feed.id, feed);
         return feed;
@@ -84,7 +84,7 @@ public final class Subscriptions {
         feed.close(loop);
     }
 
-    void closed(Race race) {
+    void closed(RacingSubscription race) {
         races.remove(race);
     }
 

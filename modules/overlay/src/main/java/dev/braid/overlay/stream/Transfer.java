@@ -2,11 +2,11 @@ package dev.braid.overlay.stream;
 
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.coding.ReedSolomon;
-import dev.braid.overlay.link.Chunk;
-import dev.braid.overlay.link.Lane;
 import dev.braid.overlay.link.Link;
-import dev.braid.overlay.link.Nanos;
-import dev.braid.overlay.link.Note;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.Note;
+import dev.braid.overlay.time.Nanos;
 import dev.braid.wire.WireWriter;
 
 /**
@@ -119,7 +119,7 @@ final class Transfer {
         }
 
         @Override
-        protected void write(WireWriter out) {
+        public void write(WireWriter out) {
             heading(out.u8(Type.SYMBOL.ordinal()))
                     .varint(frame.bytes().length)
                     .varint(block)
@@ -142,7 +142,7 @@ final class Transfer {
         }
 
         @Override
-        protected boolean isProtected() {
+        public boolean isProtected() {
             return isProtected;
         }
 
@@ -162,7 +162,7 @@ final class Transfer {
 
         /** Of two far senders, one copy on a detour is enough. */
         @Override
-        protected Guard guard() {
+        public Guard guard() {
             Demand.Terms terms = subscriber.demand().terms();
             return switch (terms.hedged() ? Share.WHOLE : terms.share()) {
                 case NONE -> Guard.NONE;

@@ -1,0 +1,220 @@
+package dev.braid.overlay.congestion;
+
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.time.Nanos;
+import dev.braid.overlay.time.WindowedMax;
+import java.util.function.LongUnaryOperator;
+import java.util.random.RandomGenerator;
+
+/**
+ * The rate for live bulk: what waits, divided by the time over which each second's burst is spread.
+ *
+ * <p>A burst is over before its first acknowledgement returns, so it can only learn from the one before. If all nodes on
+ * a link spread theirs over T and the link needs D for them, the queue peaks at D - T. Every node sees that same peak,
+ * so adding it to T settles them all in one step, each with a share in proportion to its demand.
+ */
+final class BurstRate implements RateController {
+    /** With the head start, a burst that is spread this far ends just before the next. */
+    static final long FULL_NANOS = 780 * Nanos.MILLI;
+
+    private static final long HEAD_START_NANOS = 200 * Nanos.MILLI;
+    private static final long LEAST_TARGET_NANOS = 20 * Nanos.MILLI;
+    private static final long SHORT_QUEUE_NANOS = 90 * Nanos.MILLI;
+    private static final long OUTDATED_NANOS = 3 * Nanos.SECOND;
+    private static final long DEMAND_STEP_BYTES = 16_000;
+    private static final double LEAST_BYTES_PER_SECOND = 2_000;
+
+    private final Congestion congestion;
+    private final LongUnaryOperator headStartLimit;
+    private final boolean detour;
+    /** On a narrow link, one packet of each node at the same moment would fill the queue. */
+    private final double phase;
+
+    private final WindowedMax demand;
+    private long window = Long.MIN_VALUE;
+    private long burstAt;
+    private long opensAt;
+    private long sentAt;
+    /** The spread that this burst began with, and the one before it. */
+    private long spreadNanos, lastSpreadNanos;
+    /** The longest spread that feedback has called for since this burst began, or -1. */
+    private long neededNanos = -1;
+
+    /** Its two parts: what the newest packets call for, and the least that a peak or a loss does. */
+    private long tailNanos = -1, leastNanos = -1;
+
+    private long lastDemandBytes;
+    private long deliveredBytes;
+    private long droppedBytes;
+
+    private int calmBursts;
+    private boolean sawQueue;
+    private long recentQueueNanos;
+    /** Whether the link is known to have no room for a sudden rise in the rate. */
+    private boolean limited;
+
+    private boolean fillsSecond;
+    /** Whether packets were last dropped with no long queue before. */
+    private boolean shortQueue;
+
+    BurstRate(
+            long initialNanos,
+            boolean detour,
+            Congestion congestion,
+            LongUnaryOperator headStartLimit,
+            RandomGenerator random,
+            long now) {
+        this.congestion = congestion;
+        this.headStartLimit = headStartLimit;
+        this.detour = detour;
+        phase = random.nextDouble();
+        spreadNanos = initialNanos;
+        demand = new WindowedMax(Nanos.SECOND, now);
+        burstAt = opensAt = sentAt = now - Nanos.AGES;
+    }
+
+    /** Catch-up makes bursts last until the next small frames, so they must leave no long queue behind. */
+    void fillsSecond(boolean fills) {
+        fillsSecond = fills;
+    }
+
+    long recentQueueNanos() {
+        return recentQueueNanos;
+    }
+
+    boolean metQueue() {
+        return sawQueue;
+    }
+
+    /** How long the link needs for a second's traffic, as far as is known. */
+    long spreadNanos() {
+        return Math.max(spreadNanos, neededNanos);
+    }
+
+    @Override
+    public long opensAt(long waitingBytes, long newestWindow, long now) {
+        demand.add(waitingBytes, now);
+        boolean newWindow = newestWindow > window;
+        window = Math.max(window, newestWindow);
+
+        if (now - burstAt > (newWindow ? 300 : 1300) * Nanos.MILLI) {
+            beginBurst(now);
+            if (newWindow && (sawQueue || detour) && (now - sentAt > 100 * Nanos.MILLI || congestion.present(now)))
+                opensAt = now + headStartNanos(now);
+        }
+
+        return opensAt;
+    }
+
+    /** Small frames are ready at about the same moment as the bulk, at other nodes too, and go first. */
+    private long headStartNanos(long now) {
+        long packetGap = (long) (Chunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond()));
+        if (fillsSecond) return Math.min(spreadNanos, HEAD_START_NANOS / 8);
+        long spare = congestion.present(now)
+                ? HEAD_START_NANOS * 3 / 4
+                : Math.clamp(FULL_NANOS - spreadNanos, HEAD_START_NANOS / 4, HEAD_START_NANOS);
+        return Math.min(Math.min(4 * spreadNanos, headStartLimit.applyAsLong(now)), spare)
+                + (long) (phase * Math.min(packetGap, spreadNanos / 5));
+    }
+
+    private void beginBurst(long now) {
+        lastSpreadNanos = spreadNanos;
+        calmBursts = neededNanos >= 0 && neededNanos < spreadNanos - targetNanos(spreadNanos) / 2 ? calmBursts + 1 : 0;
+        // The longer no queue shows, the likelier it is that the bottleneck has gone.
+        if (neededNanos >= 0) spreadNanos = Math.max(0, neededNanos - calmBursts / 2 * LEAST_TARGET_NANOS);
+        // Loss that never came with a queue was probably no overflow.
+        if (!detour && !sawQueue && calmBursts > 0 && !congestion.lately(now)) spreadNanos /= 2;
+        if (congestion.state(now) == Congestion.State.OVERFLOWING
+                && lastSpreadNanos < FULL_NANOS / 2
+                && deliveredBytes == 0) spreadNanos = Math.max(spreadNanos, FULL_NANOS);
+        if (now - burstAt > OUTDATED_NANOS) {
+            spreadNanos = congestion.present(now) ? FULL_NANOS : Math.min(spreadNanos, FULL_NANOS);
+        }
+
+        limited = spreadNanos > FULL_NANOS * 3 / 4
+                || (sawQueue && spreadNanos > FULL_NANOS / 4 && congestion.lately(now));
+        long demanded = demandBytes();
+        // While a backlog drains or builds, the rate that the link has shown stays.
+        if (spreadNanos > FULL_NANOS && demanded < lastDemandBytes)
+            spreadNanos = Math.max(FULL_NANOS, (long) ((double) spreadNanos * demanded / lastDemandBytes));
+        if (limited && demanded > lastDemandBytes * 5 / 4 && lastDemandBytes > 0)
+            spreadNanos = Math.max(spreadNanos, Math.min(FULL_NANOS, spreadNanos * demanded / lastDemandBytes));
+        lastDemandBytes = demanded;
+        sawQueue = spreadNanos > 0 && (sawQueue || congestion.present(now));
+
+        neededNanos = tailNanos = leastNanos = -1;
+        deliveredBytes = droppedBytes = 0;
+        burstAt = now;
+    }
+
+    /** On a link that has shown its limit, more demand first takes more of the second, and then raises the rate by steps. */
+    private double bytesPerSecond() {
+        double perSecond = (double) Nanos.SECOND / Math.max(1, spreadNanos());
+        long usualBytes = lastDemandBytes * 5 / 4;
+        if (!limited || demand.value() <= usualBytes)
+            return Math.max(LEAST_BYTES_PER_SECOND, demand.value() * perSecond);
+        double stretched = (double) demandBytes() * Nanos.SECOND / Math.max(FULL_NANOS, spreadNanos());
+        return Math.max(usualBytes * perSecond, stretched);
+    }
+
+    private long demandBytes() {
+        return limited ? Math.min(demand.value(), lastDemandBytes * 5 / 4 + DEMAND_STEP_BYTES) : demand.value();
+    }
+
+    @Override
+    public double sent(SentPacket packet) {
+        sentAt = packet.sentAt;
+        return bytesPerSecond();
+    }
+
+    @Override
+    public void delivered(SentPacket packet, long queueNanos, long hiddenNanos, long now) {
+
+        deliveredBytes += packet.bytes;
+        recentQueueNanos = queueNanos + Math.min(hiddenNanos, LEAST_TARGET_NANOS);
+        sawQueue |= queueNanos > LEAST_TARGET_NANOS;
+        shortQueue &= queueNanos < SHORT_QUEUE_NANOS && !congestion.lately(now);
+        long spread = spreadOf(packet);
+        double stretch = Math.max(1, (double) spread / Nanos.SECOND);
+        long needed = Math.max(0, spread + (long) (stretch * (queueNanos - targetNanos(spread))));
+        // The end of a burst counts most. If its queue has drained by then, other nodes were quicker, and this one can
+        // be too.
+        tailNanos = tailNanos < 0 ? needed : tailNanos + (needed - tailNanos) / 3;
+        need(needed - (shortQueue ? 0 : Math.min(spread / 8, 50 * Nanos.MILLI)));
+        neededNanos = Math.max(tailNanos, leastNanos);
+    }
+
+    @Override
+    public void dropped(SentPacket packet, long queueNanos, long now) {
+        droppedBytes += packet.bytes;
+        sawQueue |= queueNanos > 0;
+        shortQueue = !congestion.lately(now) && queueNanos < SHORT_QUEUE_NANOS;
+
+        double passed = Math.max(0.6, 1 - droppedBytes / (droppedBytes + deliveredBytes + 4.0 * Chunk.MAX_BYTES));
+        long spread = spreadOf(packet);
+        // The queue would have grown longer than it could show.
+        long cautious = (long) (Math.max(spread + queueNanos + 100 * Nanos.MILLI, FULL_NANOS / 2) / passed);
+        need(Math.min(cautious, FULL_NANOS));
+        // Frames are made late only by as much as the losses prove, so that random loss beside a queue can't stall
+        // them.
+        if (spread >= FULL_NANOS * 9 / 10 && queueNanos > 0)
+            need((long) ((spread + queueNanos - targetNanos(spread)) / passed));
+    }
+
+    private void need(long nanos) {
+        leastNanos = Math.max(leastNanos, nanos);
+        neededNanos = Math.max(neededNanos, nanos);
+    }
+
+    private long spreadOf(SentPacket packet) {
+        return packet.sentAt - burstAt >= 0 ? spreadNanos : lastSpreadNanos;
+    }
+
+    /** The queue to aim at. It rises with the spread, so nodes that see the same queue come to the same spread. */
+    long targetNanos(long spreadNanos) {
+        long beyond =
+                Math.clamp(spreadNanos - (fillsSecond ? FULL_NANOS * 9 / 8 : FULL_NANOS * 7 / 8), 0, 300 * Nanos.MILLI);
+        return (shortQueue ? LEAST_TARGET_NANOS : LEAST_TARGET_NANOS + Math.min(spreadNanos, FULL_NANOS) / 32)
+                + beyond / 2;
+    }
+}

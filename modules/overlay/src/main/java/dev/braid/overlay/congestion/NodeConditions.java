@@ -1,0 +1,59 @@
+package dev.braid.overlay.congestion;
+
+import dev.braid.overlay.time.Nanos;
+import dev.braid.overlay.time.WindowedMax;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all of a node's paths to other sites have met lately. A flow of two packets a second would take minutes to notice
+ * 1% of loss by itself, and meets a queue at only one moment of the second.
+ */
+public final class NodeConditions {
+    private static final int LOSS_SAMPLES = 1000;
+    /** Two losses in a run of samples reach this, and one doesn't. */
+    private static final double NOTICEABLE_LOSS = 1.5 / LOSS_SAMPLES;
+
+    /** On the way to any other region. */
+    public final Congestion congestion;
+
+    private final WindowedMax stalls;
+    private double loss;
+    private @Nullable DelayEstimator witness;
+    private long witnessedNanos;
+    private long witnessedAt;
+
+    NodeConditions(long now) {
+        congestion = new Congestion(now);
+        witnessedAt = now - Nanos.AGES;
+        stalls = new WindowedMax(5 * Nanos.SECOND, now);
+    }
+
+    void count(boolean lostAtRandom, long now) {
+        loss = congestion.present(now) ? 0 : loss + ((lostAtRandom ? 1 : 0) - loss) / LOSS_SAMPLES;
+    }
+
+    /** One late packet may have met a pause of its receiver, so a queue counts only as far as another path has just met one too. */
+    long confirmedQueueNanos(DelayEstimator path, long queueNanos, long now) {
+        boolean recent = now - witnessedAt < Nanos.SECOND;
+        long confirmed = recent && path != witness ? Math.min(queueNanos, witnessedNanos) : 0;
+        if (!recent || queueNanos > witnessedNanos) {
+            witness = path;
+            witnessedNanos = queueNanos;
+            witnessedAt = now;
+        }
+        return confirmed;
+    }
+
+    boolean lossy() {
+        return loss > NOTICEABLE_LOSS;
+    }
+
+    public void timerRan(long lateNanos, long now) {
+        stalls.add(lateNanos, now);
+    }
+
+    /** How late this node's timers have run lately. Datagrams wait as long to be read. */
+    public int stallMillis() {
+        return Math.clamp(stalls.value() / Nanos.MILLI, 0, 255);
+    }
+}

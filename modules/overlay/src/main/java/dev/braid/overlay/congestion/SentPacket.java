@@ -1,0 +1,37 @@
+package dev.braid.overlay.congestion;
+
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PathHeader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A packet that awaits its acknowledgement. */
+public final class SentPacket {
+    public final long sequence;
+    public final long sentAt;
+    public final int bytes;
+
+    /** When the receiver answers at the latest, if the packet took no time. */
+    public final long answerAt;
+    /** Another path carries the original, and only that one's loss calls for resending. */
+    public boolean copy;
+
+    public List<Chunk> chunks;
+    /** The controller that paced it, if any, and how much that had sent by then. */
+    @Nullable
+    public RateController controller;
+
+    long sentBytes;
+    /** When a catch-up packet was expected to leave the queue. */
+    long drainedAt;
+
+    public SentPacket(PathHeader header, long sentAt, int bytes, List<Chunk> chunks, boolean copy) {
+        this.sequence = header.sequence();
+        this.answerAt = sentAt + header.answer().holdNanos;
+        this.sentAt = sentAt;
+        this.bytes = bytes;
+
+        this.chunks = chunks;
+        this.copy = copy;
+    }
+}

@@ -1,0 +1,2 @@
+/** How far apart nodes are. */
+package dev.braid.overlay.geography;

@@ -1,0 +1,13 @@
+package dev.braid.overlay.packet;
+
+/** What a chunk yields to. The lanes are served in this order. */
+public enum Lane {
+    /** Control, messages and small frames, which are never paced. */
+    URGENT,
+    /** Large messages, and large frames that a receiver waits for. */
+    BULK,
+    /** What another sender should deliver too. It goes as bulk on a clear link, and as catch-up on a congested one. */
+    SPARE,
+    /** Snapshots, and frames that the receiver's twin has passed. */
+    CATCH_UP
+}

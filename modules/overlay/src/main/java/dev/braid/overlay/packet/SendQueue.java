@@ -1,0 +1,108 @@
+package dev.braid.overlay.packet;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks that wait for one peer. Their owners bound them: messages by bytes, and frames by the subscriber's limit. */
+public final class SendQueue {
+    public static final Comparator<Chunk> BY_PRIORITY = (a, b) -> a.queuedIn != b.queuedIn
+            ? a.queuedIn.compareTo(b.queuedIn)
+            : a.rank() != b.rank() ? Long.compare(a.rank(), b.rank()) : Long.compare(a.order, b.order);
+
+    private final Queue<Chunk> urgent = new ArrayDeque<>();
+    private final Queue<Chunk> paced = new PriorityQueue<>(BY_PRIORITY);
+    private final long[] bytes = new long[Lane.values().length];
+    private long newestWindow = Long.MIN_VALUE;
+
+    private int pressing;
+    private long nextOrder;
+
+    public void add(Chunk chunk) {
+        chunk.order = nextOrder++;
+        enqueue(chunk);
+        if (chunk.queuedIn == Lane.BULK) newestWindow = Math.max(newestWindow, chunk.window());
+    }
+
+    public void resend(Chunk chunk) {
+        if (chunk.pending() && !chunk.queued) enqueue(chunk);
+    }
+
+    public boolean hasUrgent() {
+        return head(urgent) != null;
+    }
+
+    @Nullable
+    public Chunk nextPaced() {
+        return head(paced);
+    }
+
+    public boolean isEmpty() {
+        return !hasUrgent() && nextPaced() == null;
+    }
+
+    public long bytes(Lane lane) {
+        return bytes[lane.ordinal()];
+    }
+
+    /** The newest window of any frame that was queued as bulk. */
+    public long newestWindow() {
+        return newestWindow;
+    }
+
+    /** Whether the urgent chunks would leave room in their packet, and can all wait a little. */
+    public boolean mayBundle() {
+        return pressing == 0 && bytes(Lane.URGENT) < Chunk.MAX_BYTES;
+    }
+
+    /** Takes one packet's worth of a lane that is first in its queue. */
+    public List<Chunk> take(Lane lane) {
+        Queue<Chunk> queue = lane == Lane.URGENT ? urgent : paced;
+        var chunks = new ArrayList<Chunk>(2);
+        int room = Chunk.MAX_BYTES;
+        for (Chunk next = head(queue);
+                next != null && next.queuedIn == lane && next.size() <= room;
+                next = head(queue)) {
+            room -= next.size();
+            chunks.add(remove(queue));
+        }
+        return chunks;
+    }
+
+    /** Puts each chunk in its present lane, and drops those that are obsolete. */
+    public void sortAgain() {
+        var all = new ArrayList<Chunk>();
+        while (hasUrgent()) all.add(remove(urgent));
+        while (nextPaced() != null) all.add(remove(paced));
+        all.forEach(this::enqueue);
+    }
+
+    private @Nullable Chunk head(Queue<Chunk> queue) {
+        while (!queue.isEmpty() && !queue.element().pending()) remove(queue);
+        return queue.peek();
+    }
+
+    private void enqueue(Chunk chunk) {
+        chunk.queuedIn = chunk.lane();
+        chunk.queued = true;
+        (chunk.queuedIn == Lane.URGENT ? urgent : paced).add(chunk);
+
+        count(chunk, 1);
+    }
+
+    private Chunk remove(Queue<Chunk> queue) {
+        Chunk chunk = queue.remove();
+        chunk.queued = false;
+        count(chunk, -1);
+        return chunk;
+    }
+
+    private void count(Chunk chunk, int sign) {
+        bytes[chunk.queuedIn.ordinal()] += (long) sign * chunk.size();
+        if (chunk.queuedIn == Lane.URGENT && chunk.pressing()) pressing += sign;
+    }
+}

@@ -1,0 +1,253 @@
+package dev.braid.overlay.stream;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.overlay.FrameStreams;
+import dev.braid.overlay.FrameStreams.Sink;
+import dev.braid.overlay.StreamKey;
+import dev.braid.overlay.coding.Assembly;
+import dev.braid.overlay.coding.Layout;
+import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.time.Alarm;
+import dev.braid.overlay.time.Nanos;
+import dev.braid.platform.Loop;
+import dev.braid.wire.Digest;
+import dev.braid.wire.MalformedException;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One subscription: a cursor, the frames under way beyond it, and a few digests behind it. */
+final class RacingSubscription implements FrameStreams.Subscription {
+    private static final int DIGESTS_KEPT = 8;
+    /** Frames come every second, so a wait this long means that the racers may be stuck where a standby is not. */
+    private static final long STUCK_NANOS = 1500 * Nanos.MILLI;
+
+    /** Until then only one standby is asked, because the cause may be a lack of CPU that more work would make worse. */
+    private static final long ASK_ALL_NANOS = 2500 * Nanos.MILLI;
+
+    private static final long REPEAT_NANOS = 650 * Nanos.MILLI;
+
+    /** A window that some sender has. */
+    private static final class Entry {
+        final Digest digest;
+        final NodeId witness;
+        final long seenAt;
+        boolean disputed;
+        int length;
+
+        @Nullable
+        Assembly assembly;
+
+        Entry(Digest digest, NodeId witness, long seenAt) {
+            this.digest = digest;
+            this.witness = witness;
+            this.seenAt = seenAt;
+        }
+    }
+
+    private final Subscriptions subscriptions;
+    private final Loop loop;
+    private final StreamKey key;
+    private final Sink sink;
+    private final SenderSet senderSet;
+    private final TreeMap<Long, Entry> entries = new TreeMap<>();
+    private final HedgeTimer hedgeTimer;
+    private final Runnable settleTask = this::settle;
+    private long cursor;
+    private long limit;
+    private long neededFrom = Long.MIN_VALUE;
+
+    private long reportedGone = Long.MIN_VALUE;
+    private long waitingSince;
+    private long symbolAt;
+    private boolean insists;
+    private boolean isProtected;
+    private boolean small;
+    private boolean roundDue;
+    private boolean settleDue;
+    private boolean closed;
+
+    RacingSubscription(Subscriptions subscriptions, Loop loop, StreamKey key, long from, Sink sink) {
+        this.subscriptions = subscriptions;
+        this.loop = loop;
+        this.key = key;
+        this.sink = sink;
+        senderSet = new SenderSet(subscriptions, this);
+        hedgeTimer = new HedgeTimer(senderSet, new Alarm(loop, this::settleSoon));
+        cursor = limit = from;
+        waitingSince = symbolAt = loop.nanos();
+    }
+
+    @Override
+    public void allowBefore(long window) {
+        if (window <= limit) return;
+        if (limit <= cursor) waitingSince = loop.nanos();
+        limit = window;
+        settleSoon();
+    }
+
+    @Override
+    public void skipTo(long window) {
+        if (window <= cursor) return;
+        for (Entry entry : entries.headMap(window).values()) entry.assembly = null;
+        for (Feed feed : senderSet.feeds()) feed.skipped(window);
+        advanceTo(window);
+        settleSoon();
+    }
+
+    @Override
+    public void neededFrom(long window) {
+        if (Math.max(window, cursor) != Math.max(neededFrom, cursor)) settleSoon();
+        neededFrom = window;
+    }
+
+    @Override
+    public void insist(boolean insists) {
+        if (insists != this.insists) settleSoon();
+        this.insists = insists;
+    }
+
+    @Override
+    public void protect(boolean isProtected) {
+        if (isProtected != this.isProtected) settleSoon();
+        this.isProtected = isProtected;
+    }
+
+    @Override
+    public void senders(List<NodeId> senders) {
+        if (closed) return;
+        senderSet.senders(senders);
+        settleSoon();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        senderSet.senders(List.of());
+        entries.clear();
+        hedgeTimer.close();
+        subscriptions.closed(this);
+    }
+
+    /** Notes a sender's digest, and returns whether it agrees with the first. */
+    boolean digest(Feed feed, long window, Digest digest) {
+        if (window < cursor - DIGESTS_KEPT || window >= Math.max(limit, cursor)) return false;
+        feed.showed(window, loop.nanos());
+        Entry entry = entries.get(window);
+        if (entry == null) {
+            entries.put(window, new Entry(digest, feed.sender, loop.nanos()));
+            settleSoon();
+            return true;
+        }
+        if (entry.digest.equals(digest)) return true;
+        if (!entry.disputed) {
+            entry.disputed = true;
+            sink.mismatch(window, entry.witness, feed.sender);
+        }
+        return false;
+    }
+
+    void symbol(long window, Layout layout, int block, int index, byte[] buffer, int offset) {
+        Entry entry = entries.get(window);
+        if (entry == null || window < cursor) return;
+        if (entry.assembly == null) {
+            entry.assembly = new Assembly(layout);
+            entry.length = layout.frameBytes();
+        }
+        if (entry.length != layout.frameBytes()) throw new MalformedException("one digest came with two lengths");
+        entry.assembly.add(block, index, buffer, offset);
+        symbolAt = loop.nanos();
+        if (window == cursor && entry.assembly.complete()) settleSoon();
+    }
+
+    void gone(Feed feed, long window) {
+        if (window < cursor || window >= limit) return;
+        feed.gone.add(window);
+        settleSoon();
+    }
+
+    /** In a round, every sender hears from the subscription, which renews its lease. */
+    void tick(boolean round) {
+        roundDue |= round;
+        settleSoon();
+    }
+
+    void settleSoon() {
+        if (!settleDue) loop.defer(settleTask);
+        settleDue = true;
+    }
+
+    /** Delivers what is ready, then tells the senders where that leaves things. */
+    private void settle() {
+        deliver();
+        settleDue = false;
+        if (closed) return;
+        long now = loop.nanos();
+        Entry awaited = entries.get(cursor);
+        // Catch-up that a sender has begun may be slow by design, and more senders would only share its cable.
+        boolean begun = awaited != null && cursor < needed(now) && senderSet.hasSource(cursor);
+        long waited = cursor < limit && !begun ? now - Nanos.later(waitingSince, symbolAt) : 0;
+        senderSet.review(
+                cursor,
+                waited > ASK_ALL_NANOS && !subscriptions.jammed() ? SenderSet.ALL : waited > STUCK_NANOS ? 1 : 0,
+                now);
+        boolean hurried = cursor >= needed(now) && !subscriptions.jammed();
+        if (awaited != null) hedgeTimer.watch(cursor, hurried, awaited.seenAt, symbolAt, now);
+        tellSenders(waited > STUCK_NANOS, now);
+        if (reportedGone != cursor && senderSet.allSayGone(cursor)) {
+            reportedGone = cursor;
+            sink.gone(cursor);
+        }
+    }
+
+    /** While small frames come on time, the news waits for the node's next round, in which all streams share packets. */
+    private void tellSenders(boolean stuck, long now) {
+        long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
+        long needed = Math.clamp(needed(now), cursor, end);
+        for (Feed feed : senderSet.feeds()) {
+            Share share = senderSet.share(feed, cursor);
+            // A near sender that is alive but behind may be waiting for the very link that the far one's copy would
+            // load.
+            boolean standsIn = !small && share != Share.NONE && senderSet.hasLiveNearer(feed, cursor, now);
+            boolean hedged = standsIn || (share != Share.WHOLE && hedgeTimer.hedges(cursor));
+            var terms =
+                    new Demand.Terms(cursor, end, needed, standsIn ? Share.NONE : share, hedged, insists, isProtected);
+            boolean doubt = stuck || !feed.keepsUp(cursor);
+            boolean routine = small && !doubt && !insists && feed.canWait(cursor, end) && feed.wasTold(terms);
+            // Asking again is also what uncovers a sender's restart.
+            long repeatNanos = doubt && !subscriptions.jammed() ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
+            if (roundDue || !routine) feed.tell(key, terms, repeatNanos, now);
+        }
+
+        roundDue = false;
+    }
+
+    /** After a pause the twin is probably ahead, and the subscription's owner needs a moment to find that out. */
+    private long needed(long now) {
+        return subscriptions.justWoke(now) ? Long.MAX_VALUE : neededFrom;
+    }
+
+    private void deliver() {
+        while (!closed) {
+            Entry entry = entries.get(cursor);
+            if (entry == null || entry.disputed || entry.assembly == null || !entry.assembly.complete()) return;
+            byte[] frame = entry.assembly.frame();
+            if (!Digest.of(frame).equals(entry.digest)) {
+                entry.disputed = true;
+                sink.mismatch(cursor, entry.witness, entry.witness);
+                return;
+            }
+            subscriptions.delivered(entry.assembly.repaired());
+            entry.assembly = null;
+            small = frame.length <= Chunk.SMALL_BYTES;
+            advanceTo(cursor + 1);
+            sink.frame(cursor - 1, frame);
+        }
+    }
+
+    private void advanceTo(long window) {
+        cursor = window;
+        waitingSince = loop.nanos();
+        entries.headMap(cursor - DIGESTS_KEPT).clear();
+    }
+}

@@ -1,0 +1,111 @@
+package dev.braid.overlay.stream;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.overlay.time.Nanos;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a subscription's senders are asked, and for what share. */
+final class SenderSet {
+    static final int ALL = Integer.MAX_VALUE;
+
+    private static final int RACERS = 2;
+    private static final long ALIVE_NANOS = 6 * Nanos.SECOND;
+    private static final long LEAST_STAY_NANOS = 5 * Nanos.SECOND;
+
+    private final Subscriptions subscriptions;
+    private final RacingSubscription race;
+    private final List<Feed> feeds = new ArrayList<>();
+    private List<NodeId> senders = List.of();
+
+    SenderSet(Subscriptions subscriptions, RacingSubscription race) {
+        this.subscriptions = subscriptions;
+        this.race = race;
+    }
+
+    List<Feed> feeds() {
+        return feeds;
+    }
+
+    void senders(List<NodeId> next) {
+        senders = List.copyOf(new LinkedHashSet<>(next));
+        for (Feed feed : List.copyOf(feeds)) if (!senders.contains(feed.sender)) dismiss(feed);
+    }
+
+    /**
+     * Asks senders from the best down until two keep up. Those that don't stay asked, so that they can come back, and
+     * a stand-in leaves only when two better ones have delivered lately.
+     *
+     * @param extra how many more to ask, because the stream is stuck
+     */
+    void review(long cursor, int extra, long now) {
+        int keepingUp = 0;
+        int proven = 0;
+        for (NodeId sender : senders) {
+            Feed feed = find(sender);
+            if (feed == null && keepingUp - RACERS < extra) feed = enlist(sender, cursor);
+            if (feed == null) continue;
+            if (proven >= RACERS && extra == 0 && now - feed.enlistedAt > LEAST_STAY_NANOS) dismiss(feed);
+            else if (feed.keepsUp(cursor)) {
+                keepingUp++;
+                if (feed.hasShown(cursor - 2)) proven++;
+            }
+        }
+    }
+
+    /** Inside a region both racers send everything, so the faster wins. Across an ocean, bytes count for more. */
+    Share share(Feed feed, long cursor) {
+        if (!feed.far()) return Share.WHOLE;
+        Share share = Share.WHOLE;
+        for (Feed other : feeds) {
+            if (other == feed || !other.keepsUp(cursor)) continue;
+            if (!other.far()) return Share.NONE;
+            if (other.strand % 2 != feed.strand % 2) share = Share.HALF;
+        }
+        return share;
+    }
+
+    /** Whether this sender is far, and one in the receiver's region answers and has lately had a new frame. */
+    boolean hasLiveNearer(Feed feed, long cursor, long now) {
+        if (!feed.far()) return false;
+        for (Feed other : feeds)
+            if (!other.far() && other.mayHave(cursor) && now - other.advancedAt() < ALIVE_NANOS) return true;
+        return false;
+    }
+
+    boolean hasSource(long window) {
+        for (Feed feed : feeds) if (feed.hasShown(window) && feed.mayHave(window)) return true;
+        return false;
+    }
+
+    boolean allSayGone(long window) {
+        for (Feed feed : feeds) if (!feed.gone.contains(window)) return false;
+        return !feeds.isEmpty() && feeds.size() == senders.size();
+    }
+
+    private @Nullable Feed find(NodeId sender) {
+        for (Feed feed : feeds) if (feed.sender.code() == sender.code()) return feed;
+        return null;
+    }
+
+    /** Takes a free strand, on the side of the block that fewer working senders start from. */
+    private Feed enlist(NodeId sender, long cursor) {
+        int[] crowding = new int[Demand.STRANDS];
+        for (Feed feed : feeds) {
+            crowding[feed.strand] += 8;
+            if (feed.keepsUp(cursor)) crowding[feed.strand ^ 2]++;
+        }
+        int strand = 0;
+        for (int i = 1; i < crowding.length; i++) if (crowding[i] < crowding[strand]) strand = i;
+        Feed feed = subscriptions.open(race, sender, strand, cursor);
+        feeds.add(feed);
+        return feed;
+    }
+
+    private void dismiss(Feed feed) {
+        feeds.remove(feed);
+        subscriptions.close(feed);
+    }
+}

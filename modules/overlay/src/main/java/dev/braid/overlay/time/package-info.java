@@ -1,0 +1,2 @@
+/** Units, timers and maxima over time. */
+package dev.braid.overlay.time;
