@@ -53,6 +53,9 @@ public final class SimulateCommand implements Tool {
     @Option(names = "--minutes", description = "Start no more seeds after this long; 0 for no limit.")
     double minutes;
 
+    @Option(names = "--until-failure", description = "Start no more seeds once one has failed.")
+    boolean untilFailure;
+
     private final LongAdder passed = new LongAdder();
     private final Map<String, Long> failures = new ConcurrentHashMap<>();
     private final Census census = new Census();
@@ -74,7 +77,7 @@ public final class SimulateCommand implements Tool {
                 pool.execute(() -> {
                     while (minutes == 0 || System.nanoTime() - startNanos < minutes * 60e9) {
                         long seed = nextSeed.getAndIncrement();
-                        if (seed >= firstSeed + seeds) return;
+                        if (seed >= firstSeed + seeds || (untilFailure && !failures.isEmpty())) return;
                         run(seed, settings, planner);
                     }
                 });
