@@ -61,6 +61,8 @@ test('the clock alone makes a page stale', () => {
   assert.deepEqual(freshness(feed, 104_001), { state: 'stale', cause: 'The cluster is behind' });
   assert.equal(freshness({ ...feed, heard: [] }, 104_001).cause, 'No gateway answers');
   assert.equal(freshness({ ...feed, heard: [{ waitingFor: ['syd'] }] }, 104_001).cause, 'Waiting for syd');
+  const paused = [{ waitingFor: ['syd'], pausedBecause: 'it needs too much memory' }];
+  assert.match(freshness({ ...feed, heard: paused }, 104_001).cause, /given way.*too much memory/);
 });
 
 test('late and empty windows are told from live ones', () => {

@@ -10,7 +10,8 @@ const LONGEST_REPLAY_SECONDS = 300;
 /**
  * What one gateway says of this query. A subscription that doesn't resume begins with a window that was ready before
  * the page asked, so that window is not timed.
- * @typedef {{gateway: Gateway, heardAt: number, waitingFor: string[], timed: boolean, after: number}} Subscription
+ * @typedef {{gateway: Gateway, heardAt: number, waitingFor: string[], pausedBecause?: string,
+ *   timed: boolean, after: number}} Subscription
  */
 
 /** A query's results: the live ones that `Connections` hands it from two gateways, and the history that is wanted. */
@@ -90,7 +91,8 @@ export class Feed {
     const subscription = this.#subscriptions.get(gateway);
     if (!subscription) return;
     subscription.heardAt = this.#cluster.now();
-    if (type === 'status') subscription.waitingFor = data.waiting_for;
+    if (type === 'status')
+      Object.assign(subscription, { waitingFor: data.waiting_for, pausedBecause: data.paused_because });
     if (type === 'end') this.#end(gateway, data.error);
     if (type !== 'window') return;
     if (data.window > subscription.after) this.refusal = '';

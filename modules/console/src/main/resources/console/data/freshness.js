@@ -5,7 +5,8 @@ import { DEADLINE_MS, endOf } from './windows.js';
 
 /**
  * @typedef {'connecting' | 'live' | 'late' | 'stale' | 'empty'} State
- * @typedef {{windows: Windows, refusal: string, startedAt: number, heard: {waitingFor: string[]}[]}} Listener
+ * @typedef {{windows: Windows, refusal: string, startedAt: number,
+ *   heard: {waitingFor: string[], pausedBecause?: string}[]}} Listener
  */
 
 /**
@@ -27,6 +28,8 @@ export function freshness(feed, now, emptyIsGood = false) {
 
 /** @param {Listener} feed @param {number} now @returns {{state: State, cause: string}} */
 function overdue(feed, now) {
+  const paused = feed.heard.find((line) => line.pausedBecause)?.pausedBecause;
+  if (paused) return { state: 'stale', cause: `The query has given way to more important work: ${paused}` };
   const sites = [...new Set(feed.heard.flatMap((line) => line.waitingFor))].sort();
   if (sites.length) return { state: 'stale', cause: `Waiting for ${sites.join(', ')}` };
   if (now - feed.startedAt < SILENCE_MS) return { state: 'connecting', cause: 'Waiting for the first window' };
