@@ -46,6 +46,11 @@ public record AggregateCall(
         return new AggregateCall(kind, List.of(args), false, null, null, type);
     }
 
+    /** Whether its state keeps the values that it has seen. */
+    public boolean growsWithRows() {
+        return distinct || fraction != null;
+    }
+
     public AggregateCall where(Expr condition) {
         return new AggregateCall(kind, args, distinct, condition, fraction, type);
     }

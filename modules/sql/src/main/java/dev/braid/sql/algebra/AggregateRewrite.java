@@ -84,14 +84,10 @@ final class AggregateRewrite {
     }
 
     private List<AggregateCall> shared(Rel rows, List<Expr> keys, List<AggregateCall> needed) {
-        var grouping = new Grouping(rows, keys, Set.copyOf(Lists.filter(needed, AggregateRewrite::isBulky)));
+        var grouping = new Grouping(rows, keys, Set.copyOf(Lists.filter(needed, AggregateCall::growsWithRows)));
         List<AggregateCall> calls = sharedCalls.computeIfAbsent(grouping, _ -> new ArrayList<>());
         for (AggregateCall call : needed) Lists.intern(calls, call);
         if (calls.isEmpty() && keys.isEmpty()) calls.add(AggregateCall.of(AggregateCall.Kind.COUNT, Type.BIGINT));
         return List.copyOf(calls);
-    }
-
-    private static boolean isBulky(AggregateCall call) {
-        return call.distinct() || call.fraction() != null;
     }
 }

@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each part of a query as near to the data as it can, and shrinks rows before they travel. */
 final class Distributor {
@@ -63,7 +64,11 @@ final class Distributor {
     }
 
     private Step calc(Rel.Calc calc) {
-        Step step = calc.input() instanceof Rel.Scan scan ? scan(scan, calc.filters()) : place(calc.input());
+        return compute(calc.input() instanceof Rel.Scan scan ? scan(scan, calc.filters()) : place(calc.input()), calc);
+    }
+
+    private static Step compute(Step input, Rel.Calc calc) {
+        Step step = input;
         Expr condition = Exprs.and(calc.filters());
         if (condition != null) step = step.then(new Operator.Filter(0, condition));
         return calc.columns().equals(calc.input().columnRefs()) ? step : project(step, calc.columns());
@@ -105,7 +110,9 @@ final class Distributor {
     }
 
     private Step topN(Rel.TopN top) {
-        Step step = place(top.input());
+        RankFirst rankFirst = broadcast || System.getProperty("rank", "").equals("off") ? null : RankFirst.of(top);
+        Step winningRows = rankFirst == null ? null : winningRows(rankFirst, Rel.Calc.of(top.input()));
+        Step step = winningRows != null ? winningRows : place(top.input());
         Scope target = step.meetingPlace(top.groups());
         boolean limited = top.limit() < Rel.TopN.NO_LIMIT;
         if (limited && step.scope() == Scope.SITE) step = candidates(step, top).movedTo(aboveSites());
@@ -114,6 +121,25 @@ final class Distributor {
             step = inOwnStage(candidates(step, top));
         var ranked = new Operator.TopN(0, top.groups(), top.order(), top.offset(), top.limit(), top.ranking());
         return step.movedTo(target).then(ranked, top.width());
+    }
+
+    /** Each region sends its share of the winning groups alone. Null if the groups don't span regions. */
+    private @Nullable Step winningRows(RankFirst rankFirst, Rel.Calc calc) {
+        Rel.Aggregate aggregate = rankFirst.aggregate();
+        List<Integer> keys = Lists.upTo(aggregate.keys().size());
+        var merge = new Operator.Merge(0, keys);
+        Step partial = place(aggregate.input())
+                .then(new Operator.Aggregate(0, aggregate.keys(), aggregate.calls()), aggregate.keys());
+        if (partial.scope() != Scope.SITE || partial.meetingPlace(keys) != Scope.GLOBAL) return null;
+        // Every region can afford to rank a few groups itself, which saves a crossing.
+        Rel.TopN best = rankFirst.winners();
+        Step winners = candidates(place(best.input()), best);
+        if (!rankFirst.sparse() || System.getProperty("rank", "").equals("central")) winners = inOwnStage(winners);
+        var sameKeys = new Match(Lists.map(keys, key -> new Match.Key(key, key, true)), null, null);
+        Step regional = partial.movedTo(Scope.REGION).then(merge);
+        var semiJoin = new Operator.Join(JoinKind.SEMI, 0, 0, sameKeys);
+        Step shares = new Step(semiJoin, List.of(regional, winners), Scope.REGION, keys.size(), Map.of(), null);
+        return compute(shares.movedTo(Scope.GLOBAL).then(merge).then(new Operator.Finish(0), aggregate.width()), calc);
     }
 
     /** The rows that could be among the best: none ranks better in the whole than in its part. */
@@ -165,7 +191,7 @@ final class Distributor {
 
     /** Whether a global step is too much for the final stage, which has many replicas and can't be sliced. */
     private static boolean isCostly(Step step) {
-        if (step.scope() != Scope.GLOBAL || step.isEdge() || step.isConstant()) return false;
+        if (step.scope() != Scope.GLOBAL || step.isEdge() || step.isConstant() || mergesWinners(step)) return false;
         return step.operator() instanceof Operator.Slide
                 || step.operator() instanceof Operator.Join
                 || step.operator() instanceof Operator.JoinAggregate
@@ -174,6 +200,13 @@ final class Distributor {
                 || (step.operator() instanceof Operator.TopN top
                         && !top.groups().isEmpty())
                 || step.inputs().stream().anyMatch(Distributor::isCostly);
+    }
+
+    /** Only {@link #winningRows} sends a semi-join straight to a merge. */
+    private static boolean mergesWinners(Step step) {
+        return step.operator() instanceof Operator.Merge
+                && step.input().isEdge()
+                && step.input().input().operator() instanceof Operator.Join;
     }
 
     private static Step inOwnStage(Step step) {
