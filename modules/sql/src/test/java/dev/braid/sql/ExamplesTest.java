@@ -56,8 +56,8 @@ class ExamplesTest {
     void aggregatesFinishWhereTheirKeysMeet() {
         assertThat(PLANS.get("region_health").stages()).extracting(Stage::scope).containsExactly(SITE, REGION, FINAL);
         List<Stage> worst = PLANS.get("worst_prefixes").stages();
-        assertThat(worst).extracting(Stage::scope).containsExactly(SITE, SITE, REGION, REGION, FINAL);
-        assertThat(worst).extracting(Stage::splittable).containsExactly(false, false, true, true, false);
+        assertThat(worst).extracting(Stage::scope).containsExactly(SITE, SITE, REGION, GLOBAL, REGION, FINAL);
+        assertThat(worst).extracting(Stage::splittable).containsExactly(false, false, true, true, true, false);
     }
 
     @Test

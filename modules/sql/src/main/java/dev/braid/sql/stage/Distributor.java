@@ -110,7 +110,7 @@ final class Distributor {
     }
 
     private Step topN(Rel.TopN top) {
-        RankFirst rankFirst = broadcast || System.getProperty("rank", "").equals("off") ? null : RankFirst.of(top);
+        RankFirst rankFirst = broadcast ? null : RankFirst.of(top);
         Step winningRows = rankFirst == null ? null : winningRows(rankFirst, Rel.Calc.of(top.input()));
         Step step = winningRows != null ? winningRows : place(top.input());
         Scope target = step.meetingPlace(top.groups());
@@ -131,10 +131,8 @@ final class Distributor {
         Step partial = place(aggregate.input())
                 .then(new Operator.Aggregate(0, aggregate.keys(), aggregate.calls()), aggregate.keys());
         if (partial.scope() != Scope.SITE || partial.meetingPlace(keys) != Scope.GLOBAL) return null;
-        // Every region can afford to rank a few groups itself, which saves a crossing.
         Rel.TopN best = rankFirst.winners();
-        Step winners = candidates(place(best.input()), best);
-        if (!rankFirst.sparse() || System.getProperty("rank", "").equals("central")) winners = inOwnStage(winners);
+        Step winners = inOwnStage(candidates(place(best.input()), best));
         var sameKeys = new Match(Lists.map(keys, key -> new Match.Key(key, key, true)), null, null);
         Step regional = partial.movedTo(Scope.REGION).then(merge);
         var semiJoin = new Operator.Join(JoinKind.SEMI, 0, 0, sameKeys);

@@ -19,9 +19,8 @@ import org.jspecify.annotations.Nullable;
  * other aggregates travel for those keys alone. See journal/rank-first.md for when that pays.
  *
  * @param winners has the aggregate's keys as its first columns, and every group that the top-N gives or skips
- * @param sparse whether the ranking counts only exceptions, such as lost packets, so that few groups take part
  */
-record RankFirst(Rel.Aggregate aggregate, Rel.TopN winners, boolean sparse) {
+record RankFirst(Rel.Aggregate aggregate, Rel.TopN winners) {
     private static final AggregateCall COUNT_ROWS = AggregateCall.of(AggregateCall.Kind.COUNT, Type.BIGINT);
 
     /** Null if the rewrite doesn't apply, or would save little. */
@@ -43,7 +42,7 @@ record RankFirst(Rel.Aggregate aggregate, Rel.TopN winners, boolean sparse) {
         boolean savesBulk = aggregate.calls().stream()
                 .anyMatch(call -> call.growsWithRows() && !chosen.groups().calls().contains(call));
         if (ofExceptions == null && !savesBulk) return null;
-        return new RankFirst(aggregate, chosen.best(order, top.offset() + top.limit()), ofExceptions != null);
+        return new RankFirst(aggregate, chosen.best(order, top.offset() + top.limit()));
     }
 
     /** Ties go by all columns in turn. Once the order has passed every key, nothing after it matters. */
