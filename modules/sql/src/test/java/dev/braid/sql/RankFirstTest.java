@@ -24,7 +24,8 @@ class RankFirstTest {
             """)
     void ranking(boolean rewritten, String columns, String rest) throws SQLException {
         String query = "CREATE QUERY q AS SELECT " + columns + " FROM m " + rest;
-        assertThat(PlanText.describe(Agreement.plan(query)).contains("semi join")).isEqualTo(rewritten);
+        assertThat(PlanText.describe(Agreement.plan(query)).contains("semi join"))
+                .isEqualTo(rewritten);
         for (int seed = 0; seed < 3; seed++)
             try (var data = new TestData(seed)) {
                 String duck = "SELECT %s FROM (SELECT * FROM m WHERE ts // 1000 = %%d) %s".formatted(columns, rest);
