@@ -35,13 +35,11 @@ class LostSiteTest {
                 assertThat(shown).contains(Probe.lossyPrefix(Long.parseLong(shown.split(" ")[0])), "europe");
                 assertThat(tab.page.locator("[data-state=stale]").count()).isOne();
                 assertThat(tab.page.locator(".bubble.calm").count()).isZero();
-                        .setPath(Path.of("/tmp/lead/regional.png")));
 
                 tab.visit("Network");
                 tab.await(".site.critical:has-text('syd')");
                 for (int node = 3; node < 6; node++) cluster.kill(node);
                 tab.await(".blind");
-                        new com.microsoft.playwright.Page.ScreenshotOptions().setPath(Path.of("/tmp/lead/blind.png")));
                 assertThat(tab.page.locator("main").innerText())
                         .doesNotContain("No link is in trouble", "All traffic goes directly");
                 tab.await(".sites .node.up:has-text('ams-0')");

@@ -40,7 +40,8 @@ record RankFirst(Rel.Aggregate aggregate, Rel.TopN winners) {
         Criteria ofExceptions = ranking.overExceptions();
         Criteria chosen = ofExceptions != null ? ofExceptions : ranking.withoutUnusedCalls();
         boolean savesBulk = aggregate.calls().stream()
-                .anyMatch(call -> call.growsWithRows() && !chosen.groups().calls().contains(call));
+                .anyMatch(
+                        call -> call.growsWithRows() && !chosen.groups().calls().contains(call));
         if (ofExceptions == null && !savesBulk) return null;
         return new RankFirst(aggregate, chosen.best(order, top.offset() + top.limit()));
     }
