@@ -1,5 +1,6 @@
 package dev.braid.operators.aggregate;
 
+import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Vector;
 
@@ -26,7 +27,9 @@ abstract sealed class Accumulator permits Sum, Extreme, Best, Tally {
 
     abstract void merge(int[] groups, Chunk states, int at);
 
-    boolean invertible() {
+    void prefetch(Prefetch prefetch, int groups) {}
+
+boolean invertible() {
         return false;
     }
 

@@ -1,5 +1,6 @@
 package dev.braid.operators.aggregate;
 
+import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Vector;
 
@@ -66,7 +67,11 @@ public final class States {
         return columns;
     }
 
-    public void clear() {
+    public void prefetch(Prefetch prefetch) {
+for (Accumulator accumulator : accumulators) accumulator.prefetch(prefetch, groups);
+}
+
+public void clear() {
         for (Accumulator accumulator : accumulators) accumulator.clear(groups);
         groups = 0;
     }

@@ -1,5 +1,6 @@
 package dev.braid.operators.aggregate;
 
+import dev.braid.operators.vector.Prefetch;
 import dev.braid.frame.Type;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Vector;
@@ -98,7 +99,12 @@ final class Sum extends Accumulator {
     }
 
     @Override
-    boolean invertible() {
+void prefetch(Prefetch prefetch, int groups) {
+prefetch.read(lows, groups);
+}
+
+@Override
+boolean invertible() {
         return true;
     }
 

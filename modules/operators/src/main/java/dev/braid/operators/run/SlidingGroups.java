@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.vector.Prefetch;
 import dev.braid.frame.Type;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.vector.Chunk;
@@ -22,7 +23,8 @@ final class SlidingGroups implements Sink {
     private final long groupWeight;
     private final int[] ids = new int[Chunk.ROWS];
     private final Vector idColumn = Vector.of(Type.BIGINT).reserve(Chunk.ROWS);
-    private Groups groups;
+    private final Prefetch prefetch = new Prefetch();
+private Groups groups;
 
     /** Each window's states, after their groups' numbers: smaller than keys, and subtracting needs no look-up. */
     private Backlog history;
@@ -32,6 +34,8 @@ final class SlidingGroups implements Sink {
 
     private int liveGroups;
     private long weightWhenFull;
+private int rowsThisWindow;
+private boolean worthPrefetching;
 
     SlidingGroups(Shape shape) {
         this.shape = shape;
@@ -41,7 +45,17 @@ final class SlidingGroups implements Sink {
     }
 
     Groups groups() {
+        prefetch();
         return groups;
+    }
+
+    /** Once in each window, if that will touch most of the tables' cache lines. */
+    private void prefetch() {
+        if (!worthPrefetching) return;
+        worthPrefetching = false;
+        groups.keys.prefetch(prefetch);
+        groups.states.prefetch(prefetch);
+        prefetch.read(windowCounts, groups.keys.size());
     }
 
     boolean isLive(int id) {
@@ -63,7 +77,9 @@ final class SlidingGroups implements Sink {
     /** Adds rows to the newest window. */
     @Override
     public void push(Chunk partial) {
-        groups.locate(partial.range(0, keyCount), ids);
+        prefetch();
+rowsThisWindow += partial.size();
+groups.locate(partial.range(0, keyCount), ids);
         if (groups.keys.size() > windowCounts.length)
             windowCounts = Arrays.copyOf(windowCounts, groups.keys.size() * 3 / 2);
         groups.states.merge(ids, partial, keyCount);
@@ -79,6 +95,8 @@ final class SlidingGroups implements Sink {
 
     void closeWindow() {
         history.close();
+worthPrefetching = rowsThisWindow * (long) Long.BYTES > groups.keys.size();
+rowsThisWindow = 0;
         Limits.checkTable(groupWeight * liveGroups + groups.states.listedWeight(), "a sliding aggregate's groups");
     }
 

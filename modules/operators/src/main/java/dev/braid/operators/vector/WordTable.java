@@ -36,7 +36,12 @@ final class WordTable {
         return (long) Integer.BYTES * slots.length + (long) Long.BYTES * keys.length * keys[0].length;
     }
 
-    void clear() {
+    void prefetch(Prefetch prefetch) {
+prefetch.read(slots, slots.length);
+for (long[] word : keys) prefetch.read(word, size);
+}
+
+void clear() {
         if (size > 0) Arrays.fill(slots, 0);
         size = 0;
     }
