@@ -31,7 +31,7 @@ public final class Candidate {
 
     /**
      * Queries with the same family can share. They have the same stages and edges, and their sites group rows by the same
-     * keys. Null if this one can't share.
+ * keys, or by any that take few values, since such work is mostly the scan. Null if this one can't share.
      */
     public @Nullable String family() {
         return family;
@@ -66,6 +66,14 @@ public final class Candidate {
                         .noneMatch(Operator.Latest.class::isInstance);
     }
 
+    Operator.Scan scan(int siteStage) {
+        return (Operator.Scan) operators(siteStage).stream().filter(Operator.Scan.class::isInstance).findFirst().orElseThrow();
+    }
+
+    private boolean hasFewKeys(Operator.Aggregate aggregate, int stage) {
+        return Grouping.Use.of(aggregate, operators(stage)) instanceof Grouping.Use use && use.hasFewKeys(scan(stage));
+    }
+
     private String describeFamily() {
         var parts = new ArrayList<Object>();
         for (int index = 0; index < programs.size(); index++) {
@@ -73,7 +81,7 @@ public final class Candidate {
             var groupings = new TreeSet<String>();
             for (Operator operator : operators(index))
                 if (operator instanceof Operator.Aggregate aggregate && stage.scope() == Stage.Scope.SITE)
-                    groupings.add(aggregate.keys().toString());
+    groupings.add(hasFewKeys(aggregate, index) ? "few" : aggregate.keys().toString());
             parts.add(List.of(stage.scope(), String.valueOf(stage.stream()), stage.reach(), stage.inputs()));
             parts.add(List.of(stage.splittable(), stage.historyWindows() > 0, groupings));
         }

@@ -44,7 +44,7 @@ public final class SharedPlan {
      */
     private record GroupingKey(int stage, List<Expr> keys, Set<Expr> conditions) {
         static GroupingKey of(Candidate member, int stage, Grouping.Use use) {
-            boolean few = use.hasFewKeys(scanOf(member, stage));
+            boolean few = use.hasFewKeys(member.scan(stage));
             return new GroupingKey(stage, use.keys(), few ? Set.of() : Set.copyOf(use.conditions()));
         }
     }
@@ -122,13 +122,6 @@ public final class SharedPlan {
                                 .add(use);
                         everyUse.computeIfAbsent(stage, _ -> new Grouping()).add(use);
                     }
-    }
-
-    private static Operator.Scan scanOf(Candidate member, int stage) {
-        return (Operator.Scan) member.operators(stage).stream()
-                .filter(Operator.Scan.class::isInstance)
-                .findFirst()
-                .orElseThrow();
     }
 
     private void write() {
@@ -247,7 +240,7 @@ public final class SharedPlan {
 
         private Value aggregate(Grouping.Use use) {
             Grouping grouping = Objects.requireNonNull(groupings.get(GroupingKey.of(member, stage, use)));
-            int rows = add(scanOf(member, stage));
+            int rows = add(member.scan(stage));
             List<Expr> first = Objects.requireNonNull(everyUse.get(stage)).common();
             List<Expr> rest = grouping.common().stream()
                     .filter(condition -> !first.contains(condition))
