@@ -1,7 +1,7 @@
 package dev.braid.operators.aggregate;
 
-import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Vector;
 
 /** One part of the state of many groups. All are exact, so neither the order nor the grouping of merges matters. */
@@ -29,7 +29,7 @@ abstract sealed class Accumulator permits Sum, Extreme, Best, Tally {
 
     void prefetch(Prefetch prefetch, int groups) {}
 
-boolean invertible() {
+    boolean invertible() {
         return false;
     }
 

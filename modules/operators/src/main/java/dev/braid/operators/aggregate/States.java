@@ -1,7 +1,7 @@
 package dev.braid.operators.aggregate;
 
-import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Vector;
 
 /** An aggregation's state for groups that are numbered from 0. Chunks hold its columns from column {@code at} on. */
@@ -68,10 +68,10 @@ public final class States {
     }
 
     public void prefetch(Prefetch prefetch) {
-for (Accumulator accumulator : accumulators) accumulator.prefetch(prefetch, groups);
-}
+        for (Accumulator accumulator : accumulators) accumulator.prefetch(prefetch, groups);
+    }
 
-public void clear() {
+    public void clear() {
         for (Accumulator accumulator : accumulators) accumulator.clear(groups);
         groups = 0;
     }

@@ -1,8 +1,8 @@
 package dev.braid.operators.aggregate;
 
-import dev.braid.operators.vector.Prefetch;
 import dev.braid.frame.Type;
 import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Prefetch;
 import dev.braid.operators.vector.Vector;
 import java.util.Arrays;
 import java.util.Collections;
@@ -99,12 +99,12 @@ final class Sum extends Accumulator {
     }
 
     @Override
-void prefetch(Prefetch prefetch, int groups) {
-prefetch.read(lows, groups);
-}
+    void prefetch(Prefetch prefetch, int groups) {
+        prefetch.read(lows, groups);
+    }
 
-@Override
-boolean invertible() {
+    @Override
+    boolean invertible() {
         return true;
     }
 

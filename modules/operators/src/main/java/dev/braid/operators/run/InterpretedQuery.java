@@ -13,6 +13,9 @@ import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.history.LatestCompactor;
+import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Outputs;
@@ -46,7 +49,7 @@ public final class InterpretedQuery implements CompiledQuery {
         }
 
         int[] sliceKeys(int section) {
-            return Builder.array(
+            return Shape.array(
                     program.operators().getLast() instanceof Operator.Bundle(List<Operator.Output> outputs)
                             ? outputs.get(section).sliceKeys()
                             : program.sliceKeys());
@@ -78,7 +81,7 @@ public final class InterpretedQuery implements CompiledQuery {
         for (Operator it : prepare(stage).program().operators())
             if (it instanceof Operator.Slide || it instanceof Operator.Latest)
                 throw new IllegalArgumentException("a site stage can't keep rows between windows");
-        var context = new Context(region, site);
+        var context = new WindowContext(region, site);
         return new SiteRunner() {
             private @Nullable Pipeline idle = pipeline(stage, context);
             private @Nullable LongConsumer meter;
@@ -135,14 +138,14 @@ public final class InterpretedQuery implements CompiledQuery {
 
     @Override
     public StageRunner stageRunner(int stage, long firstWindow) {
-        var context = new Context("", "");
+        var context = new WindowContext("", "");
         context.window = firstWindow;
         return pipeline(stage, context);
     }
 
     @Override
     public StageRunner restore(int stage, byte[] snapshot) {
-        Pipeline pipeline = pipeline(stage, new Context("", ""));
+        Pipeline pipeline = pipeline(stage, new WindowContext("", ""));
         pipeline.load(snapshot);
         return pipeline;
     }
@@ -191,9 +194,9 @@ public final class InterpretedQuery implements CompiledQuery {
         }
     }
 
-    private Pipeline pipeline(int stage, Context context) {
+    private Pipeline pipeline(int stage, WindowContext context) {
         Prepared it = prepare(stage);
-        var builder = new Builder(it.program().operators(), it.shapes(), context);
+        var builder = new GraphBuilder(it.program().operators(), it.shapes(), context);
         List<Operator> operators = it.program().operators();
         if (operators.getLast() instanceof Operator.Bundle(List<Operator.Output> sections))
             return new Pipeline(context, builder, outputs(builder, sections, stage), true, coding);
@@ -209,7 +212,7 @@ public final class InterpretedQuery implements CompiledQuery {
     }
 
     /** What a final stage reads must have the bytes that its query's own stage would send. */
-    private List<FrameOutput> outputs(Builder builder, List<Operator.Output> sections, int stage) {
+    private List<FrameOutput> outputs(GraphBuilder builder, List<Operator.Output> sections, int stage) {
         boolean forFinalStage = plan.stages().getLast().inputs().stream().anyMatch(edge -> edge.from() == stage);
         return sections.stream()
                 .map(section -> forFinalStage || coding == Coding.QUICK
@@ -218,7 +221,7 @@ public final class InterpretedQuery implements CompiledQuery {
                 .toList();
     }
 
-    private FrameOutput output(Builder builder, Operator.Output output) {
+    private FrameOutput output(GraphBuilder builder, Operator.Output output) {
         boolean dense = coding == Coding.DENSE;
         return dense && output.resultOrder() != null
                 ? builder.result(output.input(), output.resultOrder(), false)
@@ -230,7 +233,7 @@ public final class InterpretedQuery implements CompiledQuery {
         if (known != null) return known;
         Stage planned = plan.stages().get(stage);
         Program program = Program.decode(planned.program());
-        List<Shape> shapes = Shapes.of(
+        List<Shape> shapes = TypeChecker.of(
                 program.operators(),
                 edge -> prepare(planned.inputs().get(edge).from()).output());
         prepared[stage] = known = new Prepared(program, shapes);

@@ -4,6 +4,10 @@ import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.history.LatestNode;
+import dev.braid.operators.node.InputNode;
+import dev.braid.operators.node.Node;
+import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Chunk;
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Pipeline implements StageRunner {
     final List<FrameOutput> outputs;
 
-    private final Context context;
+    private final WindowContext context;
     private final List<Node> nodes;
     private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
@@ -30,7 +34,7 @@ final class Pipeline implements StageRunner {
     private @Nullable LongConsumer meter;
     private int unmeasuredRows;
 
-    Pipeline(Context context, Builder builder, List<FrameOutput> outputs, boolean bundled, Coding coding) {
+    Pipeline(WindowContext context, GraphBuilder builder, List<FrameOutput> outputs, boolean bundled, Coding coding) {
         this.outputs = outputs;
         this.bundled = bundled;
         this.context = context;

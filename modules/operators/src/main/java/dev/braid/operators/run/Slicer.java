@@ -2,6 +2,7 @@ package dev.braid.operators.run;
 
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.node.Shape;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Selector;
@@ -11,10 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Divides a frame by the hash of some columns. The hash is part of the encoding: all producers must agree on it. */
-final class Slicer {
+public final class Slicer {
     private Slicer() {}
 
-    static List<byte[]> slice(Shape shape, int[] keys, byte[] frame, int slices, Coding coding) {
+    public static List<byte[]> slice(Shape shape, int[] keys, byte[] frame, int slices, Coding coding) {
         var table = new Table(shape.blankColumns());
         shape.newReader().read(frame, chunk -> {
             table.append(chunk);
@@ -24,7 +25,7 @@ final class Slicer {
     }
 
     /** The same for a frame's rows, in its order. */
-    static List<byte[]> slice(Chunk all, int[] keys, int slices, Coding coding) {
+    public static List<byte[]> slice(Chunk all, int[] keys, int slices, Coding coding) {
         var hashes = new long[all.size()];
         for (int key : keys) addColumn(all.column(key), hashes);
         var sliceOf = new int[all.size()];

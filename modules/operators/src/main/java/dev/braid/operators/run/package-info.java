@@ -1,2 +1,2 @@
-/** Operators, and the pipelines that run them. */
+/** Builds a stage's operators from its program, and drives them through windows. */
 package dev.braid.operators.run;

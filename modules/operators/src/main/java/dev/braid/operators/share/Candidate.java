@@ -31,7 +31,7 @@ public final class Candidate {
 
     /**
      * Queries with the same family can share. They have the same stages and edges, and their sites group rows by the same
- * keys, or by any that take few values, since such work is mostly the scan. Null if this one can't share.
+     * keys, or by any that take few values, since such work is mostly the scan. Null if this one can't share.
      */
     public @Nullable String family() {
         return family;
@@ -67,7 +67,10 @@ public final class Candidate {
     }
 
     Operator.Scan scan(int siteStage) {
-        return (Operator.Scan) operators(siteStage).stream().filter(Operator.Scan.class::isInstance).findFirst().orElseThrow();
+        return (Operator.Scan) operators(siteStage).stream()
+                .filter(Operator.Scan.class::isInstance)
+                .findFirst()
+                .orElseThrow();
     }
 
     private boolean hasFewKeys(Operator.Aggregate aggregate, int stage) {
@@ -81,7 +84,10 @@ public final class Candidate {
             var groupings = new TreeSet<String>();
             for (Operator operator : operators(index))
                 if (operator instanceof Operator.Aggregate aggregate && stage.scope() == Stage.Scope.SITE)
-    groupings.add(hasFewKeys(aggregate, index) ? "few" : aggregate.keys().toString());
+                    groupings.add(
+                            hasFewKeys(aggregate, index)
+                                    ? "few"
+                                    : aggregate.keys().toString());
             parts.add(List.of(stage.scope(), String.valueOf(stage.stream()), stage.reach(), stage.inputs()));
             parts.add(List.of(stage.splittable(), stage.historyWindows() > 0, groupings));
         }

@@ -90,10 +90,10 @@ public final class KeyTable {
     }
 
     public void prefetch(Prefetch prefetch) {
-table.prefetch(prefetch);
-}
+        table.prefetch(prefetch);
+    }
 
-public void clear() {
+    public void clear() {
         table.clear();
         for (int c = 0; c < fetched.length; c++) if (fetched[c].isText()) dictionaries[c] = new Dictionary();
         // The next keys are most likely shaped like the last, but one odd key must not widen them all for ever.

@@ -37,11 +37,11 @@ final class WordTable {
     }
 
     void prefetch(Prefetch prefetch) {
-prefetch.read(slots, slots.length);
-for (long[] word : keys) prefetch.read(word, size);
-}
+        prefetch.read(slots, slots.length);
+        for (long[] word : keys) prefetch.read(word, size);
+    }
 
-void clear() {
+    void clear() {
         if (size > 0) Arrays.fill(slots, 0);
         size = 0;
     }

@@ -1,0 +1,173 @@
+package dev.braid.operators.history;
+
+import dev.braid.frame.Type;
+import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.node.CanonicalFrames;
+import dev.braid.operators.node.Groups;
+import dev.braid.operators.node.Shape;
+import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.KeyTable;
+import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.Prefetch;
+import dev.braid.operators.vector.Sink;
+import dev.braid.operators.vector.Vector;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.Arrays;
+import java.util.List;
+
+/** The merge of some consecutive windows of a partial relation. Each window has a key at most once. */
+final class SlidingGroups implements Sink {
+    /** Less garbage than this isn't worth a rebuild. */
+    private static final long SLACK_BYTES = 1 << 18;
+
+    private final Shape shape;
+    private final int keyCount;
+    private final long groupWeight;
+    private final int[] ids = new int[Chunk.ROWS];
+    private final Vector idColumn = Vector.of(Type.BIGINT).reserve(Chunk.ROWS);
+    private final Prefetch prefetch = new Prefetch();
+    private Groups groups;
+
+    /** Each window's states, after their groups' numbers: smaller than keys, and subtracting needs no look-up. */
+    private WindowBuffer history;
+
+    /** For each group, how many of the windows have it. */
+    private int[] windowCounts;
+
+    private int liveGroups;
+    private long weightWhenFull;
+    private int rowsThisWindow;
+    private boolean worthPrefetching;
+
+    SlidingGroups(Shape shape) {
+        this.shape = shape;
+        keyCount = shape.types().size();
+        groupWeight = (long) Long.BYTES * shape.blankColumns().length;
+        empty();
+    }
+
+    Groups groups() {
+        prefetch();
+        return groups;
+    }
+
+    /** Once in each window, if that will touch most of the tables' cache lines. */
+    private void prefetch() {
+        if (!worthPrefetching) return;
+        worthPrefetching = false;
+        groups.keys.prefetch(prefetch);
+        groups.states.prefetch(prefetch);
+        prefetch.read(windowCounts, groups.keys.size());
+    }
+
+    boolean isLive(int id) {
+        return windowCounts[id] > 0;
+    }
+
+    int windows() {
+        return history.size();
+    }
+
+    long bytes() {
+        return history.bytes() + groups.bytes() + 4L * windowCounts.length;
+    }
+
+    long openBytes() {
+        return history.openBytes();
+    }
+
+    /** Adds rows to the newest window. */
+    @Override
+    public void push(Chunk partial) {
+        prefetch();
+        rowsThisWindow += partial.size();
+        groups.locate(partial.range(0, keyCount), ids);
+        if (groups.keys.size() > windowCounts.length)
+            windowCounts = Arrays.copyOf(windowCounts, groups.keys.size() * 3 / 2);
+        groups.states.merge(ids, partial, keyCount);
+        long[] numbers = idColumn.values();
+        for (int i = 0; i < partial.size(); i++) {
+            numbers[i] = ids[i];
+            liveGroups += (windowCounts[ids[i]]++ - 1) >>> 31;
+        }
+        history.charge(partial.range(0, keyCount).characters());
+        Chunk states = partial.range(keyCount, partial.width());
+        history.push(new Chunk(new Vector[] {idColumn}, partial.size()).with(states.columns()));
+    }
+
+    void closeWindow() {
+        history.close();
+        worthPrefetching = rowsThisWindow * (long) Long.BYTES > groups.keys.size();
+        rowsThisWindow = 0;
+        Limits.checkTable(groupWeight * liveGroups + groups.states.listedWeight(), "a sliding aggregate's groups");
+    }
+
+    void removeOldest() {
+        if (weightWhenFull == 0) weightWhenFull = groups.weight() + SLACK_BYTES;
+        history.read(history.removeOldest(), stored -> {
+            groups.states.subtract(readIds(stored), stored, 1);
+            for (int i = 0; i < stored.size(); i++) liveGroups -= (--windowCounts[ids[i]] - 1) >>> 31;
+        });
+        if (hasMuchGarbage()) rebuild();
+        else if (groups.states.forget())
+            for (byte[] frame : history.oldest(windows()))
+                history.read(frame, stored -> groups.states.remerge(readIds(stored), stored, 1));
+    }
+
+    void sendAll(Sink sink) {
+        var live = new int[liveGroups];
+        for (int id = 0, found = 0; found < live.length; id++) if (isLive(id)) live[found++] = id;
+        groups.send(live, live.length, sink);
+    }
+
+    void save(WireWriter out) {
+        out.varint(windows());
+        for (byte[] frame : history.oldest(windows()))
+            out.bytes(CanonicalFrames.canonical(shape, sink -> replay(history, groups.keys, frame, sink)));
+    }
+
+    void load(WireReader in, int mostWindows) {
+        FrameReader reader = shape.newReader();
+        for (int count = in.bounded(mostWindows); count > 0; count--) {
+            reader.read(in.bytes(), this);
+            closeWindow();
+        }
+    }
+
+    /** Nothing is deleted from the tables, so keys and values that have left pile up. */
+    private boolean hasMuchGarbage() {
+        return groups.keys.size() > 2L * liveGroups + SLACK_BYTES / 32 || groups.weight() > 3 * weightWhenFull;
+    }
+
+    private void rebuild() {
+        WindowBuffer old = history;
+        KeyTable oldKeys = groups.keys;
+        empty();
+        while (old.size() > 0) {
+            replay(old, oldKeys, old.removeOldest(), this);
+            closeWindow();
+        }
+    }
+
+    private void empty() {
+        groups = new Groups(shape);
+        history = new WindowBuffer(new Shape(List.of(Type.BIGINT), shape.partial()).blankColumns());
+        windowCounts = new int[0];
+        liveGroups = 0;
+        weightWhenFull = 0;
+    }
+
+    private void replay(WindowBuffer from, KeyTable keys, byte[] frame, Sink sink) {
+        from.read(
+                frame,
+                stored -> sink.push(keys.fetch(readIds(stored), stored.size())
+                        .with(stored.range(1, stored.width()).columns())));
+    }
+
+    private int[] readIds(Chunk stored) {
+        long[] numbers = stored.column(0).values();
+        for (int i = 0; i < stored.size(); i++) ids[i] = (int) numbers[i];
+        return ids;
+    }
+}

@@ -1,0 +1,109 @@
+package dev.braid.operators.history;
+
+import dev.braid.operators.codec.Coding;
+import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.Sink;
+import dev.braid.operators.vector.Vector;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** A relation's latest windows, packed, oldest first, and the one being gathered. */
+final class WindowBuffer implements Sink {
+    private record Packed(byte[] frame, long weight) {}
+
+    private static final int HEAP_REGION_BYTES = 1 << 20;
+
+    private final ArrayDeque<Packed> windows = new ArrayDeque<>();
+    private final FrameWriter writer = new FrameWriter(Coding.QUICK);
+    private final FrameReader reader;
+    private long openWeight;
+    private long weight;
+    private long bytes;
+
+    WindowBuffer(Vector[] blankColumns) {
+        reader = new FrameReader(blankColumns);
+    }
+
+    @Override
+    public void push(Chunk chunk) {
+        writer.push(chunk);
+        charge(Math.max(chunk.size(), chunk.weight(0, chunk.size())));
+    }
+
+    /** Counts something that is held elsewhere, for as long as the window being gathered is kept. */
+    void charge(long heldBytes) {
+        openWeight += heldBytes;
+        Limits.checkHistory(weight + openWeight);
+    }
+
+    /** Ends the window being gathered. */
+    void close() {
+        byte[] frame = writer.take();
+        windows.addLast(new Packed(frame, openWeight));
+        weight += openWeight;
+        bytes += heapBytes(frame);
+        openWeight = 0;
+    }
+
+    int size() {
+        return windows.size();
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /** What the window being gathered takes. */
+    long openBytes() {
+        return writer.bytes();
+    }
+
+    /** The oldest windows' frames, for {@link #read}. */
+    List<byte[]> oldest(int count) {
+        var frames = new ArrayList<byte[]>();
+        for (Iterator<Packed> it = windows.iterator(); frames.size() < count; )
+            frames.add(it.next().frame());
+        return frames;
+    }
+
+    byte[] removeOldest() {
+        Packed oldest = windows.removeFirst();
+        weight -= oldest.weight();
+        bytes -= heapBytes(oldest.frame());
+        return oldest.frame();
+    }
+
+    void read(byte[] frame, Sink sink) {
+        reader.read(frame, sink);
+    }
+
+    /** Writes each window as it is, in the coding for the network. */
+    void save(WireWriter out) {
+        var dense = new FrameWriter(Coding.DENSE);
+        out.varint(size());
+        for (Packed window : windows) {
+            read(window.frame(), dense);
+            out.bytes(dense.take());
+        }
+    }
+
+    void load(WireReader in, int mostWindows) {
+        for (int count = in.bounded(mostWindows); count > 0; count--) {
+            read(in.bytes(), this);
+            close();
+        }
+    }
+
+    /** The collector gives whole regions to an array that fills half of one. */
+    private static long heapBytes(byte[] frame) {
+        if (frame.length < HEAP_REGION_BYTES / 2) return frame.length;
+        return (long) HEAP_REGION_BYTES * Math.ceilDiv(frame.length, HEAP_REGION_BYTES);
+    }
+}

@@ -1,0 +1,53 @@
+package dev.braid.operators.join;
+
+import dev.braid.operators.node.Node;
+import dev.braid.operators.node.Shape;
+import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Limits;
+import dev.braid.operators.vector.Selector;
+import dev.braid.operators.vector.Table;
+
+/** The left side of a join. Its rows pass straight through once the right side is ready, and wait until then. */
+abstract class ProbeNode extends Node {
+    final Matcher matcher;
+    private final Table waiting;
+    private final Selector selector = new Selector();
+
+    ProbeNode(Shape left, Matcher matcher) {
+        this.matcher = matcher;
+        waiting = new Table(left.blankColumns());
+        leadsToProbe = true;
+    }
+
+    abstract void probe(Chunk left);
+
+    @Override
+    public final void push(Chunk chunk) {
+        if (matcher.ready()) probe(chunk);
+        else {
+            waiting.append(chunk);
+            Limits.checkTable(waiting.weight(), "the left side of a join");
+        }
+    }
+
+    @Override
+    public void finish() {
+        selector.send(waiting.rows(), Chunk.everyRow(waiting.size()), waiting.size(), this::probe);
+    }
+
+    @Override
+    public void anticipate() {
+        matcher.anticipate();
+    }
+
+    @Override
+    public void advance() {
+        waiting.clear();
+        matcher.advance();
+    }
+
+    @Override
+    public long workingBytes() {
+        return waiting.bytes();
+    }
+}

@@ -1,0 +1,71 @@
+package dev.braid.operators.node;
+
+import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Sink;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/** A running operator. Its inputs push rows into it as they get them, and it pushes to its consumers in turn. */
+public abstract class Node implements Sink {
+    private Sink[] consumers = {};
+
+    /** Told of all rows that it emits, which is how its consumers grow. */
+    public IntConsumer emitted = _ -> {};
+
+    /** Whether it has pushed all of this window's rows. */
+    public boolean finished;
+
+    /** The nodes that feed it. */
+    public Node[] sources = {};
+
+    /** Whether it is the left side of a join, or its rows come to one. */
+    public boolean leadsToProbe;
+
+    /** Whether {@link #finish()} has been called in this window, perhaps before its turn. */
+    public boolean drained;
+
+    public final void feed(Sink consumer) {
+        consumers = Arrays.copyOf(consumers, consumers.length + 1);
+        consumers[consumers.length - 1] = consumer;
+    }
+
+    protected final boolean hasConsumers() {
+        return consumers.length > 0;
+    }
+
+    protected final void emit(Chunk chunk) {
+        if (chunk.size() == 0) return;
+        for (Sink consumer : consumers) consumer.push(chunk);
+        emitted.accept(chunk.size());
+    }
+
+    @Override
+    public void push(Chunk chunk) {
+        emit(chunk);
+    }
+
+    /** Emits what it has held back. Its inputs have finished. */
+    public void finish() {}
+
+    /** Does ahead of time what the state of its inputs allows. */
+    public void anticipate() {}
+
+    /** Gets ready for the next window. */
+    public void advance() {}
+
+    /** Writes what it keeps between windows. */
+    public void save(WireWriter out) {}
+
+    public void load(WireReader in) {}
+
+    public long stateBytes() {
+        return 0;
+    }
+
+    /** The heap that its tables for one window take. */
+    public long workingBytes() {
+        return 0;
+    }
+}

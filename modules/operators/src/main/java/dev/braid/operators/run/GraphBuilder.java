@@ -1,0 +1,331 @@
+package dev.braid.operators.run;
+
+import dev.braid.frame.Type;
+import dev.braid.operators.aggregate.Aggregation;
+import dev.braid.operators.aggregate.Finisher;
+import dev.braid.operators.aggregate.States;
+import dev.braid.operators.codec.Coding;
+import dev.braid.operators.expr.Evaluator;
+import dev.braid.operators.history.LatestNode;
+import dev.braid.operators.history.RecentRowsNode;
+import dev.braid.operators.history.SlideNode;
+import dev.braid.operators.join.DeduplicatingLookup;
+import dev.braid.operators.join.IndexNode;
+import dev.braid.operators.join.JoinAggregateNode;
+import dev.braid.operators.join.JoinNode;
+import dev.braid.operators.join.Lookup;
+import dev.braid.operators.join.Matcher;
+import dev.braid.operators.join.SteppedLookup;
+import dev.braid.operators.node.GroupNode;
+import dev.braid.operators.node.InputNode;
+import dev.braid.operators.node.Node;
+import dev.braid.operators.node.ResultLimitNode;
+import dev.braid.operators.node.RowStep;
+import dev.braid.operators.node.ScanNode;
+import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.StepNode;
+import dev.braid.operators.node.TopNode;
+import dev.braid.operators.node.ValuesNode;
+import dev.braid.operators.node.WindowContext;
+import dev.braid.operators.plan.Expr;
+import dev.braid.operators.plan.Match;
+import dev.braid.operators.plan.Op;
+import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.vector.Chunk;
+import dev.braid.operators.vector.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the nodes that a program's output needs, and wires them up. */
+final class GraphBuilder {
+    /** Producers first, and a join's right side before its left, so that left rows seldom wait. */
+    final List<Node> nodes = new ArrayList<>();
+
+    /** By edge. */
+    final Map<Integer, List<InputNode>> inputs = new HashMap<>();
+
+    /** By the index of their operators. */
+    final Map<Integer, LatestNode> tables = new HashMap<>();
+
+    private final List<Operator> operators;
+    private final List<Shape> shapes;
+    private final NeededColumns neededColumns;
+    private final WindowContext context;
+    private final @Nullable Node[] built;
+
+    /** A lookup, and for each of its keys the column that holds it. */
+    private record Keyed(Lookup lookup, int[] keyColumns) {}
+
+    GraphBuilder(List<Operator> operators, List<Shape> shapes, WindowContext context) {
+        this.operators = operators;
+        this.shapes = shapes;
+        this.context = context;
+        neededColumns = new NeededColumns(operators, shapes);
+        built = new Node[operators.size()];
+    }
+
+    /** Writes an operator's rows: in the given order, and otherwise as they come if not canonical. */
+    FrameOutput output(int index, List<SortKey> order, boolean canonical, Coding coding) {
+        Shape shape = shapes.get(index);
+        Node rows;
+        if (!canonical) rows = node(index);
+        else if (shape.aggregation() != null && order.isEmpty()) rows = sortedByKeys(index);
+        else rows = add(TopNode.sorting(shape, order), node(index));
+        return new FrameOutput(rows, null, coding);
+    }
+
+    /** Writes as many of an operator's rows as a result may have. Only the final stage leaves them in the result's order. */
+    FrameOutput result(int index, List<SortKey> order, boolean inFinalStage) {
+        Shape shape = shapes.get(index);
+        if (shape.aggregation() != null && !inFinalStage) return output(index, List.of(), true, Coding.DENSE);
+        Node rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
+        var limit = new ResultLimitNode();
+        rows.feed(chunk -> limit.count(chunk.size()));
+        add(limit, add(TopNode.first(Limits.RESULT_ROWS, shape, order), rows));
+        return new FrameOutput(
+                inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
+    }
+
+    private Node node(int index) {
+        Node node = built[index];
+        if (node == null) built[index] = node = build(index);
+        return node;
+    }
+
+    private Node build(int index) {
+        Shape shape = shapes.get(index);
+        return switch (operators.get(index)) {
+            case Operator.Scan scan ->
+                add(new ScanNode(context, scan.schema(), shape.types(), neededColumns.of(index)));
+            case Operator.Input input -> input(input.edge(), InputNode.WHOLE, shape);
+            case Operator.Section section -> input(section.edge(), section.index(), shape);
+            case Operator.Narrow narrow -> narrowed(index, narrow);
+            case Operator.Bundle _ -> throw new IllegalArgumentException("no operator can read a bundle");
+            case Operator.Values values -> add(new ValuesNode(values));
+            case Operator.Filter filter -> add(new StepNode(step(index), Chunk.EMPTY), node(filter.input()));
+            case Operator.Project project -> add(new StepNode(step(index), Chunk.EMPTY), node(project.input()));
+            case Operator.Finish finish ->
+                add(new StepNode(step(index), emptyAggregate(shapes.get(finish.input()))), node(finish.input()));
+            case Operator.Aggregate aggregate ->
+                add(GroupNode.aggregating(shape, aggregate.keys(), context), node(aggregate.input()));
+            case Operator.Merge merge ->
+                add(
+                        GroupNode.merging(
+                                shape,
+                                Shape.array(merge.keys()),
+                                types(merge.input()).size()),
+                        node(merge.input()));
+            case Operator.Slide slide -> {
+                if (shape.aggregation() == null)
+                    yield add(new RecentRowsNode(shape, slide.oldest(), slide.newest()), node(slide.input()));
+                Node input = isMerged(slide.input()) ? node(slide.input()) : merged(slide.input());
+                yield add(new SlideNode(shape, slide.oldest(), slide.newest(), input), input);
+            }
+            case Operator.Join join -> join(join, neededColumns.of(index));
+            case Operator.JoinAggregate join -> joinAggregate(join);
+            case Operator.Latest latest -> {
+                var table = new LatestNode(shape, latest, context);
+                tables.put(index, table);
+                yield add(table, node(latest.input()));
+            }
+            case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
+            case Operator.Union union -> {
+                var sources = new Node[union.inputs().size()];
+                for (int i = 0; i < sources.length; i++)
+                    sources[i] = node(union.inputs().get(i));
+                yield add(new Node() {}, sources);
+            }
+        };
+    }
+
+    private InputNode input(int edge, int section, Shape shape) {
+        InputNode node = add(new InputNode(shape, section));
+        inputs.computeIfAbsent(edge, _ -> new ArrayList<>()).add(node);
+        return node;
+    }
+
+    private Node narrowed(int index, Operator.Narrow narrow) {
+        Node node = node(narrow.input());
+        for (RowStep step : narrowing(index, narrow)) node = add(new StepNode(step, Chunk.EMPTY), node);
+        return node;
+    }
+
+    private List<RowStep> narrowing(int index, Operator.Narrow narrow) {
+        Aggregation shared = shapes.get(narrow.input()).partial();
+        int keys = types(index).size();
+        int[] states = shapes.get(index).partial().columnsIn(shared, narrow.sources());
+        int[] columns = Chunk.everyRow(keys + states.length);
+        for (int c = 0; c < states.length; c++) columns[keys + c] = keys + states[c];
+        if (narrow.presence() < 0) return List.of(new RowStep.Pick(columns));
+        var needed = new BitSet();
+        for (int column : columns) needed.set(column);
+        Expr count = new Expr.Ref(keys + shared.countColumn(narrow.presence()), Type.BIGINT);
+        var present = new Evaluator(List.of(Expr.call(Op.GREATER, Type.BOOLEAN, count, Expr.of(0))), context);
+        return List.of(new RowStep.Filter(present, needed), new RowStep.Pick(columns));
+    }
+
+    /** Leaving out columns keeps the order and the chunks, so it needs no second table. */
+    private Node sortedByKeys(int index) {
+        if (!(operators.get(index) instanceof Operator.Narrow narrow) || narrow.presence() >= 0)
+            return merged(index).sorted();
+        return add(new StepNode(narrowing(index, narrow).getFirst(), Chunk.EMPTY), sortedByKeys(narrow.input()));
+    }
+
+    /** Whether a partial relation has each key once already. */
+    private boolean isMerged(int index) {
+        return switch (operators.get(index)) {
+            case Operator.Aggregate _, Operator.Merge _ -> true;
+            case Operator.Narrow narrow -> isMerged(narrow.input());
+            case Operator.Filter filter -> isMerged(filter.input());
+            default -> false;
+        };
+    }
+
+    /** A partial relation with each key once. */
+    private GroupNode merged(int index) {
+        Node source = node(index);
+        return source instanceof GroupNode groups ? groups : add(GroupNode.merging(shapes.get(index)), source);
+    }
+
+    private static Chunk emptyAggregate(Shape partial) {
+        if (!partial.types().isEmpty()) return Chunk.EMPTY;
+        var states = new States(partial.partial());
+        states.extendTo(1);
+        return new Chunk(states.fetch(new int[1], 1), 1);
+    }
+
+    private RowStep step(int index) {
+        BitSet needed = neededColumns.of(index);
+        return switch (operators.get(index)) {
+            case Operator.Filter filter ->
+                new RowStep.Filter(Evaluator.ofCondition(filter.condition(), context), needed);
+            case Operator.Project project -> {
+                var columns = new ArrayList<>(project.columns());
+                for (int c = 0; c < columns.size(); c++)
+                    if (!needed.get(c))
+                        columns.set(c, new Expr.Literal(null, columns.get(c).type()));
+                yield new RowStep.Project(new Evaluator(columns, context));
+            }
+            case Operator.Finish finish ->
+                new RowStep.Finish(
+                        types(finish.input()).size(),
+                        new Finisher(shapes.get(finish.input()).partial()));
+            default -> throw new IllegalArgumentException("operator " + index + " keeps rows");
+        };
+    }
+
+    private Node join(Operator.Join join, BitSet needed) {
+        int[] keys = Matcher.columns(join.match(), false);
+        IndexNode whole = join.kind() == Operator.JoinKind.FULL ? index(join.right(), keys) : null;
+        Keyed right = whole == null ? lookup(join.right(), keys) : new Keyed(whole, keys);
+        Matcher matcher = matcher(
+                join.match(),
+                right,
+                NeededColumns.ofPairs(
+                        join.match(),
+                        shapes.get(join.left()).aggregation() == null ? needed : new BitSet(),
+                        List.of()));
+        return add(
+                new JoinNode(join.kind(), shapes.get(join.left()), types(join.right()), matcher, needed, whole),
+                node(join.left()));
+    }
+
+    private Node joinAggregate(Operator.JoinAggregate join) {
+        Keyed right = lookup(join.right(), Matcher.columns(join.match(), false));
+        Matcher matcher = matcher(join.match(), right, NeededColumns.ofPairs(join.match(), new BitSet(), join.calls()));
+        return add(
+                new JoinAggregateNode(shapes.get(join.left()), matcher, new Aggregation(join.calls()), context),
+                node(join.left()));
+    }
+
+    private Matcher matcher(Match match, Keyed right, BitSet needed) {
+        int[] wanted = Matcher.columns(match, false);
+        var keyOrder = new int[wanted.length];
+        for (int k = 0; k < keyOrder.length; k++)
+            keyOrder[k] = Arrays.equals(wanted, right.keyColumns()) ? k : indexOf(wanted, right.keyColumns()[k]);
+        return new Matcher(match, right.lookup(), keyOrder, needed, context);
+    }
+
+    private Keyed lookup(int index, int[] keys) {
+        Keyed state = keys.length == 0 ? null : inPlace(index, keys);
+        if (state == null) return new Keyed(index(index, keys), keys);
+        return new Keyed(new DeduplicatingLookup(state.lookup()), state.keyColumns());
+    }
+
+    private IndexNode index(int index, int[] keys) {
+        return add(new IndexNode(types(index), keys), node(index));
+    }
+
+    /** A way to find an operator's rows by these columns without going through them all in each window, or null. */
+    private @Nullable Keyed inPlace(int index, int[] keys) {
+        return switch (operators.get(index)) {
+            case Operator.Values values -> {
+                var fixed = new IndexNode(values.types(), keys);
+                new ValuesNode(values).sendTo(fixed);
+                fixed.finished = true;
+                yield new Keyed(fixed, keys);
+            }
+            case Operator.Slide _
+            when shapes.get(index).aggregation() != null ->
+                ownKeys(index, Chunk.everyRow(types(index).size()), keys);
+            case Operator.Latest latest -> ownKeys(index, Shape.array(latest.keys()), keys);
+            case Operator.Filter filter -> stepped(index, inPlace(filter.input(), keys));
+            case Operator.Finish finish -> stepped(index, inPlace(finish.input(), keys));
+            case Operator.Project project -> projected(index, project, keys);
+            case Operator.Narrow narrow -> {
+                Keyed source = inPlace(narrow.input(), keys);
+                for (RowStep step : narrowing(index, narrow))
+                    if (source != null)
+                        source = new Keyed(new SteppedLookup(source.lookup(), step), source.keyColumns());
+                yield source;
+            }
+            default -> null;
+        };
+    }
+
+    private @Nullable Keyed ownKeys(int index, int[] own, int[] keys) {
+        if (own.length != keys.length) return null;
+        for (int k = 0; k < keys.length; k++) if (indexOf(own, keys[k]) < 0 || indexOf(keys, own[k]) < 0) return null;
+        return new Keyed((Lookup) node(index), own);
+    }
+
+    private @Nullable Keyed projected(int index, Operator.Project project, int[] keys) {
+        var below = new int[keys.length];
+        for (int k = 0; k < keys.length; k++) {
+            if (!(project.columns().get(keys[k]) instanceof Expr.Ref ref)
+                    || indexOf(Arrays.copyOf(below, k), ref.column()) >= 0) return null;
+            below[k] = ref.column();
+        }
+        Keyed source = stepped(index, inPlace(project.input(), below));
+        if (source == null) return null;
+        var above = new int[keys.length];
+        for (int k = 0; k < keys.length; k++) above[k] = keys[indexOf(below, source.keyColumns()[k])];
+        return new Keyed(source.lookup(), above);
+    }
+
+    private @Nullable Keyed stepped(int index, @Nullable Keyed source) {
+        return source == null ? null : new Keyed(new SteppedLookup(source.lookup(), step(index)), source.keyColumns());
+    }
+
+    private static int indexOf(int[] numbers, int number) {
+        for (int i = 0; i < numbers.length; i++) if (numbers[i] == number) return i;
+        return -1;
+    }
+
+    private List<Type> types(int index) {
+        return shapes.get(index).types();
+    }
+
+    <N extends Node> N add(N node, Node... sources) {
+        for (Node source : sources) source.feed(node);
+        node.sources = sources;
+        nodes.add(node);
+        return node;
+    }
+}
