@@ -76,3 +76,38 @@ With a cluster's frames, 60 sites and 120,000 prefixes, `anomalies` runs at 4 to
 compiler. So nodes lose little by holding the second tier back. A region's stage holds 12.5 MB, its snapshot is 2.7 MB, and
 it finishes within 2 to 5 ms of its last input when warm. In a cold JVM the first site window costs about 160 ms, of which
 80 are Jackson reading the program; making runners before they are needed takes most of that out of a failover.
+
+## The roofline, and a second try
+
+The target became 25 million rows per CPU-second, or 40 ns a row. On a quiet machine c73b1ab does 15 to 16 in warm rounds, with single rounds down to 8.
+A plain loop for this one query does 29, with no stages and no frames, so the target asks a general engine to come within 15% of that.
+
+On the peers' data a row brings 0.19 groups, and each group is framed, merged, probed, added to the baseline and later subtracted. From a profile of 58 ns:
+
+| Work | ns a row | Its floor |
+| --- | --- | --- |
+| 1.5 table look-ups | 12 | About 4, if the tables stayed in the core's own cache. Five regions' baselines are 30 MB. |
+| Packing frames and history | 7.5 | 1, at memory's speed |
+| Expressions | 6 | 1.5, in one fused loop |
+| Decoding batches of 25 | 6 | 3: two cache misses a batch |
+| Scattered sums, and gathers | 7 | 3 |
+| Clearing tables | 2 | 1 |
+| The rest, no part of it above 1.5 | 17 | |
+
+The floors are estimates. They add up to about 30 ns with the rest untouched, so 40 needs most of them at once. Generated loops could win only the third row,
+8% of the whole, at the cost in starting that the first table shows. So they were not built again.
+
+`Versus`, two builds by turns in one JVM. The first two rows are one run each on a busy machine, where a build differs from itself by 3%.
+
+| Change | Site stage, ns a row | Region stage | |
+| --- | --- | --- | --- |
+| Filters compute only whether they are true: 7 passes, not 17 | 37.1 to 34.1 | No change | Kept |
+| A window enters the baseline from its table, not through a packed copy | No change | No change | Kept, since it allocates less |
+| A baseline's tables are read in order before they are probed | No change | 29.3 to 26.5; 31.0 to 28.8; 28.5 to 24.4 | Kept |
+| Hashing, probing and comparing in one loop | 25.6 to 29.2; 29.3 to 32.2; 27.0 to 28.9 | 27.9 to 30.5; 31.6 to 35.6; 29.1 to 31.9 | `fused-probe.patch` |
+| The same with the Vector API's gathers | 25.6 to 50.9; 30.1 to 55.3; 26.5 to 51.3 | 27.7 to 39.3; 32.3 to 44.0; 28.4 to 40.7 | `vector-api-probe.patch` |
+
+Reading ahead showed no gain on the busy machine, and was nearly dropped. Fusing lost, as separate short loops let more cache misses overlap. We did not find out
+why the Vector API doubled the site stage. It would also have to be interpreted on a cold node. The plain loops that matter are vectorised by the compiler already.
+
+**The target is missed:** the two stages take 51 to 59 ns, or 17 to 20 million rows a second of their own thread, before the collector and the compilers.

@@ -73,3 +73,23 @@ for their cost. None differed. Before that, nine of 200 seeds failed; the four t
 `ORDER BY`, and correcting that cleared all nine.
 
 DuckDB starts a thread for each core as a connection opens. A search that leaked connections used up the machine's process ids, so tests now open it with one thread.
+
+## Time bounds that can't take effect
+
+A stream's name stands for one second, so `ts > THIS_SECOND() - INTERVAL '5' MINUTE` and an interval join were accepted, and counted 1 where SQL counts 4.
+Widening the input unasked would give the standard answer only for a bound that stands alone in an `AND`. Under `OR`, in a `FILTER` or in `HAVING` it would change what the rest
+of the query counts, and it would hide a window's cost. So the planner refuses, and names the window to write.
+
+Matching the two reported forms would have missed views, `EPOCH_MS` arithmetic, `ABS`, `FLOOR(… TO MINUTE)` and windows that are just too short. Instead each column is followed
+through the query as a multiple of some rows' time plus a constant, with the range that time can have. A comparison of two such times is refused if its boundary lies before
+the earlier side's rows. A bound of 200 ms across a join is refused too, since it loses the pairs that straddle two seconds. A time that passes through `CASE` or `COALESCE` is not followed.
+Plans that are already stored run as they did.
+
+Mixed numbers failed in one place: a join took an equality as its key only if both sides had one type, so `BIGINT = DECIMAL` was refused as having no key, in `IN` and `USING` too.
+The key is now cast, and the equality is still checked on each pair, because a cast that overflows gives null, which `IS NOT DISTINCT FROM` would match.
+
+## Results that are too large
+
+A result of 10,001 rows stopped its query. The cut is now made in the engine and not in the plan, so stored plans have it too. Where the final stage only sorts, each producer cuts
+first and sends its count, or a large result would pass the limit on frames. The cut by bytes keeps the row that passes the limit. Otherwise a producer could drop a long row, and the
+final stage take a later short one from another producer, which is no prefix. Frames that are not cut keep their bytes.

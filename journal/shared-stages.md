@@ -1,0 +1,77 @@
+# Shared stages
+
+Fifty queries cost 8.6 µs a row in their stages, against 1.6 for three, and sent 124 Mbit/s between regions at 480,000 rows/s.
+Each scanned every row, hashed its own keys and sent its own key column. Yet the lab's fifty are four groupings with
+different aggregates. The targets were 2 µs, 30 Mbit/s, and few packets from idle nodes, with no result changed by a byte.
+
+## What it gave
+
+`experiments/shared-stages/measure.py`: 51 nodes on one quiet 32-core machine, 2 million prefixes, 480,000 rows/s and probes coming and going.
+The two builds ran alternately. The stages' CPU is sampled inside the nodes for 15 s, and counts every copy. All 600 compared answers equalled DuckDB's.
+
+| | f953a8a, unshared | Shared | Target |
+| --- | --- | --- | --- |
+| All stages, µs a row | 9.50, 9.62, 10.15 | 2.06, 2.25, 2.42 | 2: missed narrowly |
+| Site stages alone | 6.45, 6.83, 7.05 | 1.19, 1.28, 1.29 | |
+| All nodes, cores | 16.7, 15.6, 14.4 | 7.3, 7.4, 8.2 | |
+| Between regions, Mbit/s | 140, 127, 125 | 28.5, 28.4, 29.2 | 30: met |
+| Packets a second from the median node | 2,014, 2,082, 1,913 | 375, 359, 403 | |
+| The same from the idlest | 614, 497, 599 | 126, 122, 138 | |
+| The worst query's windows on time | 0%, 9%, 11% | 100% | |
+
+The unshared nodes were falling behind, which adds to their figures. The target for packets is twice those of three queries, and that run was not made.
+
+`SharedSpeed` in `experiments/engine-speed` runs one copy of each stage on one thread, alone and shared by turns, and compares every frame.
+Three runs on the quiet machine, 17 sites:
+
+| Queries, with Lanternet's three | Alone, ns a row | Shared | kB a window from regions |
+| --- | --- | --- | --- |
+| The lab's 47 | 2,103, 2,298, 2,154 | 558, 628, 581 | 6,481 to 1,252 |
+| 47 drawn at random from 8 keys, 9 filters and 3 windows | 3,371, 3,364, 3,424 | 3,118, 3,070, 3,173 | 2,642 to 2,609 |
+| 10 with disjoint filters, so nothing but the scan to share | 717, 790, 749 | 627, 709, 669 | 2,055 to 2,057 |
+
+**Queries that were not tuned to gain only 8%.** They seldom have both keys and filter in common, and nearly half of their time is in global stages,
+where each query finishes its own aggregates over a sliding window. Those figures are from before all keys with few values counted as one family.
+
+## Where sharing is decided
+
+| Option | Why not |
+| --- | --- |
+| Each node fuses the site stages that it happens to run, and frames stay as they are | It needs no catalog, but saves no byte, packet or later stage. Those were 38% of the CPU. |
+| Stages named by a hash of their content, whose columns the catalog fixes for each window | Every change of a query becomes an agreement on a window with all its siblings, and a hold on one holds them all. |
+| One job down to the final stage, which the consoles take apart | The fewest packets. But a hold is enforced at every stage, so that a paused node can't pass the end of a version. A job that goes on for its other members would feed such a node's own final replica. |
+| Replicas that mirror a leader's | Twins at different catalog versions would compute different frames under one name, which stops a query. |
+| **A job that serves its members' own streams** | Chosen |
+
+None of the losers was built. The winner rests on one fact: a query's frame is the same bytes however it was computed. So the last shared stage writes a
+section for each member, with exactly the bytes of that member's own stage, and its nodes offer each section under the member's stream name, up to the
+member's own limit. The consumer can't tell. Holds, cuts and ceilings needed no change, and membership became placement, which may be stale without harm.
+A job is an ordinary query to the rest of the system, so it is repaired, split and paused by the same code.
+
+The price is a final stage for each query, with its packets, and twice a family's work while a new job runs beside the old one.
+
+## What is fused
+
+Equal operators run once. Aggregates of a scan by the same keys become one relation, which stays whole through merges, frames and sliding windows. `Narrow` cuts out
+a query's columns where it first needs its own, and a count tells which keys it has. A query that began later has its windows and lagged inputs masked, so it
+keeps a baseline of its own. Sharing that too would give other bytes when its first windows are computed again.
+
+**Turning every query's filter into a filter on its aggregates was wrong.** That was the design, and it was built first. Ten queries with disjoint
+filters over many keys took 940 ns a row shared and 292 alone, and sent 35% more: each paid in all its columns for all the others' keys. With no
+statistics, the planner now does so only where the keys are known to be few. Otherwise different filters get different tables behind one scan.
+
+| Change, in order | The lab's fifty, on a busy machine | kB from regions |
+| --- | --- | --- |
+| Fusing, with masks in place of `CASE`, and plain sums for a single group | 3.7 times less CPU than alone | 6,487 to 1,918 |
+| A lane sent as its difference from an earlier one; tallies of few values kept in columns | 4.0 times | 1,253 |
+
+The second row has two changes. The bytes are all the first one's: most keys have one row, whose sum, least and greatest are equal. The CPU gain of the second was not timed by itself.
+
+Families could be wider, since the fuser takes any plans with the same stages. Then all heavy queries would land in one task and under one limit
+on size, to save a scan of 15 ns each. So different keys share only if they are few.
+
+## How it was checked
+
+`SharedPlanTest` compares every section with the unshared frame, whole and in three slices, with staggered first windows, and a third of the queries with DuckDB.
+A longer search of 108 sets of six and 1,080 other random queries found nothing. The simulator's clusters have two families from the start, and its operator makes more.
+Of 290 seeds, none failed on results; three failed on a late source at ingest.
