@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.node.Slicer;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.node.Node;

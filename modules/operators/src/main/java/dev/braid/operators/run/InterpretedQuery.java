@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.node.Slicer;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
 import dev.braid.frame.LongColumn;

@@ -1,8 +1,7 @@
-package dev.braid.operators.run;
+package dev.braid.operators.node;
 
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
-import dev.braid.operators.node.Shape;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Selector;
