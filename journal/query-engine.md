@@ -101,7 +101,7 @@ The floors are estimates. They add up to about 30 ns with the rest untouched, so
 
 | Change | Site stage, ns a row | Region stage | |
 | --- | --- | --- | --- |
-| Filters compute only whether they are true: 7 passes, not 17 | 37.1 to 34.1 | No change | Kept |
+| Filters compute only whether they are true, and not whether they are null | 37.1 to 34.1 | No change | Kept |
 | A window enters the baseline from its table, not through a packed copy | No change | No change | Kept, since it allocates less |
 | A baseline's tables are read in order before they are probed | No change | 29.3 to 26.5; 31.0 to 28.8; 28.5 to 24.4 | Kept |
 | Hashing, probing and comparing in one loop | 25.6 to 29.2; 29.3 to 32.2; 27.0 to 28.9 | 27.9 to 30.5; 31.6 to 35.6; 29.1 to 31.9 | `fused-probe.patch` |

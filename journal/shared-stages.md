@@ -30,8 +30,8 @@ Three runs on the quiet machine, 17 sites:
 | 47 drawn at random from 8 keys, 9 filters and 3 windows | 3,371, 3,364, 3,424 | 3,118, 3,070, 3,173 | 2,642 to 2,609 |
 | 10 with disjoint filters, so nothing but the scan to share | 717, 790, 749 | 627, 709, 669 | 2,055 to 2,057 |
 
-**Queries that were not tuned to gain only 8%.** They seldom have both keys and filter in common, and nearly half of their time is in global stages,
-where each query finishes its own aggregates over a sliding window. Those figures are from before all keys with few values counted as one family.
+**Queries that were not tuned to gain only 8%.** They seldom have both keys and filter in common, and half of their time is in global stages,
+which were not profiled. Those figures are from before all keys with few values counted as one family.
 
 ## Where sharing is decided
 

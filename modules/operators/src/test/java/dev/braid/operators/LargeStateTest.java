@@ -45,18 +45,16 @@ class LargeStateTest {
         builder.endStage(builder.aggregate(scan, List.of(scan.ref(1)), calls), 0, List.of());
         CompiledQuery query = end(builder.finish(builder.slide(builder.input(0, false, 0), 2, 0)));
         StageRunner runner = query.stageRunner(1, 0);
-        long early = 0;
         for (int window = 0; window < 120; window++) {
             // Keys turn over in the first half, and only values in the second.
             long firstKey = 1000L * Math.min(window, 60);
             runner.accept(0, siteFrame(query, window, firstKey, 3000));
             List<List<Object>> rows = TestRows.boxed(query.resultRows(runner.finish()));
             runner.advance();
-            if (window == 3) early = runner.stateBytes();
             if (window < 3) continue;
             assertThat(rows).hasSize((int) (3000 + firstKey - 1000L * Math.min(window - 2, 60)));
             assertThat(rows).contains(List.of(firstKey, window - 2L, 3L));
-            assertThat(runner.stateBytes()).isLessThan(6 * early);
+            assertThat(runner.stateBytes()).isLessThan(5 << 20);
         }
     }
 

@@ -4,9 +4,9 @@ import dev.braid.operators.Compactor;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.node.CanonicalFrames;
 import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.Slicer;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
-import dev.braid.operators.node.Slicer;
 import java.util.List;
 
 /** A table with no filter, whose changes all count as one window's. */

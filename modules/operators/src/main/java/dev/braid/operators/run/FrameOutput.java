@@ -1,11 +1,11 @@
 package dev.braid.operators.run;
 
-import dev.braid.operators.node.Slicer;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.node.Node;
 import dev.braid.operators.node.ResultLimitNode;
 import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.Slicer;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Table;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.braid.operators.run;
 
-import dev.braid.operators.node.Slicer;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Column;
 import dev.braid.frame.LongColumn;
@@ -16,6 +15,7 @@ import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.history.LatestCompactor;
 import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.Slicer;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
