@@ -35,7 +35,7 @@ def supervise(name):
 
 def send():
     while running:
-        call("POST", "streams/m/batches", json.dumps({"rows": [{"v": 5}] * 20000}))
+        call("POST", "streams/m/batches", json.dumps({"source": "s", "rows": [{"v": 5}] * 20000}))
         time.sleep(0.2)
 
 
