@@ -7,7 +7,6 @@ import dev.braid.replica.flow.QueryCode;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Names the query that is about to end this process, so that the next start stops it instead of running it again. */
@@ -26,13 +25,10 @@ public record CrashNote(String version, String reason) {
         return suspect == null ? null : of(suspect, "it ran a node out of memory");
     }
 
-    /** Null if the process was told to end from outside. */
-    static @Nullable CrashNote ofExit(Map<Thread, QueryCode> underWay) {
-        for (Map.Entry<Thread, QueryCode> work : underWay.entrySet())
-            for (StackTraceElement frame : work.getKey().getStackTrace())
-                if (frame.getClassName().equals(Runtime.class.getName())
-                        && frame.getMethodName().equals("exit"))
-                    return of(work.getValue(), "a Java function of it ended a node's process");
+    /** The call that is ending the process never returns, so it is soon the oldest. */
+    static @Nullable CrashNote ofExit(List<QueryCode> underWay) {
+        for (QueryCode code : underWay)
+            if (code.callsJava()) return of(code, "a Java function of it ended a node's process");
         return null;
     }
 

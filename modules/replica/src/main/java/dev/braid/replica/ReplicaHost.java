@@ -193,8 +193,7 @@ public final class ReplicaHost implements Replicas {
 
     @Override
     public @Nullable CrashNote blameForFullHeap() {
-        return CrashNote.ofFullHeap(
-                context.meter().underWay().values(), context.memory().largestUnprotected(), runningCode);
+        return CrashNote.ofFullHeap(context.meter().underWay(), context.memory().largestUnprotected(), runningCode);
     }
 
     @Override

@@ -46,7 +46,7 @@ public interface Replicas {
         return null;
     }
 
-    /** The query whose Java function is ending the process, if one is. Any thread may ask. */
+    /** The query to blame if a Java function is ending the process. Any thread may ask. */
     default @Nullable CrashNote blameForExit() {
         return null;
     }

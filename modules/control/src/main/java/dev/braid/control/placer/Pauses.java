@@ -18,7 +18,7 @@ import java.util.Map;
 
 /**
  * Notes in the catalog why a query is paused, so that its consoles can be told. Nodes pause and resume work by themselves.
- * A pause keeps input from expiring, so one that lasts becomes a stop.
+ * A pause keeps input from expiring, so one that lasts becomes a stop, early enough for the query to be mended with no gap.
  */
 final class Pauses {
     private static final int LONGEST_PAUSE_WINDOWS = 3600;
@@ -53,7 +53,7 @@ final class Pauses {
                 draft.queries.set(index, query.pausedBecause(paused ? reason : null));
             else if (reason != null
                     && query.priority() != Priority.PROTECTED
-                    && behind > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows))
+                    && behind > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows / 4))
                 handovers.stop(state, draft, query.id(), "it was paused for too long, since " + reason);
         }
     }

@@ -67,7 +67,7 @@ final class CatchUpPolicy {
     /**
      * The pace for a run that is at {@code next}, and is going to give windows from {@code gives} on.
      *
-     * @param easing see {@link Headway#eases}
+     * @param easing see {@link CatchUpProgress#eases}
      */
     Pace pace(long next, long gives, TwinStatus twins, boolean easing) {
         // A twin beyond a narrow cable may be ahead and yet of no use to the consumers.

@@ -43,7 +43,7 @@ public final class RecoveryController {
     private final WindowStore spool;
     private final StageRun.Listener listener;
     private final CatchUpPolicy policy;
-    private final Headway headway = new Headway();
+    private final CatchUpProgress progress = new CatchUpProgress();
     private final Metrics.Counter replays;
     private final Metrics.Counter snapshots;
     private @Nullable StageRun live;
@@ -77,7 +77,7 @@ public final class RecoveryController {
     public boolean onTime() {
         return live != null
                 && live.right()
-                && (live.next() >= assignment.limit() || !(behind(live) || headway.eases()));
+                && (live.next() >= assignment.limit() || !(behind(live) || progress.eases()));
     }
 
     /** A query that is only just beginning has no history to ask anybody about. */
@@ -92,7 +92,7 @@ public final class RecoveryController {
 
     /** Called often while the replica is not on time. */
     public void steer(TwinStatus twins) {
-        headway.observe(lag(twins), loop.nanos());
+        progress.observe(lag(twins), loop.nanos());
         if (fetch != null) {
             if (twins.answering().contains(fetch.donor) ? fetch.persist() : !twins.settled()) return;
             endFetch();
@@ -112,7 +112,7 @@ public final class RecoveryController {
         long slack = SLACK_WINDOWS + (before.right() ? 0 : before.gives() - restartPoints.startFor(before.gives()));
         if (policy.decided(twins)) moveTo(target, target - before.next() - slack, twins);
         if (before.equals(live))
-            before.pace(headway.adjust(policy.pace(before.next(), before.gives(), twins, headway.eases())));
+            before.pace(progress.adjust(policy.pace(before.next(), before.gives(), twins, progress.eases())));
     }
 
     /** Moves a run that is still building its history back, if live consumers turn out to need an earlier window. */
@@ -130,7 +130,7 @@ public final class RecoveryController {
         snapshots.add(1);
         LOG.info("{} goes on from its twin's snapshot of window {}", assignment, snapshot.window());
         live = new StageRun(
-                assignment, snapshot, snapshot.window(), headway.adjust(Pace.BACKGROUND_CATCH_UP), listener);
+                assignment, snapshot, snapshot.window(), progress.adjust(Pace.BACKGROUND_CATCH_UP), listener);
     }
 
     /** Ends the live run. The next call of {@link #steer} starts another. */
@@ -143,7 +143,7 @@ public final class RecoveryController {
 
     /** A slow fetch ends behind the front. Another at once would end there too, for ever. */
     private void endFetch() {
-        if (fetch != null && fetch.hurried()) headway.starve();
+        if (fetch != null && fetch.hurried()) progress.starve();
         fetch = null;
         snapshotsFromNanos = loop.nanos() + SNAPSHOT_BAR_NANOS;
     }
@@ -182,8 +182,8 @@ public final class RecoveryController {
             LOG.info("{} fetches a snapshot from {}", assignment, donor.node());
             fetch = new SnapshotFetch(assignment, donor.node());
         } else if (replayCost != Long.MAX_VALUE && replayCost <= budget && (live == null || !live.seeding())) {
-            if (live != null) headway.jump();
-            replayTo(target, headway.adjust(policy.pace(restartPoints.startFor(target), target, twins, false)));
+            if (live != null) progress.jump();
+            replayTo(target, progress.adjust(policy.pace(restartPoints.startFor(target), target, twins, false)));
         }
     }
 

@@ -67,7 +67,7 @@ final class SnapshotFetch {
     /** Asks again for what seems lost. False once it is not worth waiting any longer. */
     boolean persist() {
         long now = loop.nanos();
-        boolean overdue = !hurried && now - startNanos > Headway.PATIENCE_NANOS;
+        boolean overdue = !hurried && now - startNanos > CatchUpProgress.PATIENCE_NANOS;
         hurried |= overdue;
         if (overdue || (now - progressNanos > ASK_AGAIN_NANOS && now - askedNanos > ASK_AGAIN_NANOS))
             awaited.forEach(this::ask);

@@ -2,9 +2,10 @@ package dev.braid.replica.resources;
 
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.QueryCode;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Notes what the queries' work on this node costs, and which is under way. */
 public final class WorkMeter {
@@ -17,8 +18,8 @@ public final class WorkMeter {
 
     final Loop loop;
     final Runnable afterWork;
-    final Map<Thread, QueryCode> underWay = new ConcurrentHashMap<>();
 
+    private final List<QueryCode> underWay = new ArrayList<>();
     private Map<Long, Long> nanosByQuery = new HashMap<>();
     private long slowestNanos;
 
@@ -28,9 +29,9 @@ public final class WorkMeter {
         this.loop = loop;
     }
 
-    /** Any thread may ask. */
-    public Map<Thread, QueryCode> underWay() {
-        return underWay;
+    /** The query of each task that is running, the oldest first. Any thread may ask. */
+    public synchronized List<QueryCode> underWay() {
+        return List.copyOf(underWay);
     }
 
     public Sample takeSample() {
@@ -38,6 +39,14 @@ public final class WorkMeter {
         nanosByQuery = new HashMap<>();
         slowestNanos = 0;
         return sample;
+    }
+
+    synchronized void began(QueryCode code) {
+        underWay.add(code);
+    }
+
+    synchronized void ended(QueryCode code) {
+        underWay.remove(underWay.lastIndexOf(code));
     }
 
     void noteAwaited(long query, long workNanos, long turnaroundNanos) {

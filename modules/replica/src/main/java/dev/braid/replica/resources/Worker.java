@@ -98,14 +98,14 @@ public final class Worker {
     private <T> Outcome<T> attempt(Supplier<T> work) {
         if (stopped) return new Outcome<>(null, null, 0);
         long start = loop.nanos();
-        meter.underWay.put(Thread.currentThread(), code);
+        meter.began(code);
         try {
             T value = code.isProtected() ? Limits.lifted(work) : work.get();
             return new Outcome<>(value, null, loop.nanos() - start);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError error) {
             return new Outcome<>(null, error, loop.nanos() - start);
         } finally {
-            meter.underWay.remove(Thread.currentThread());
+            meter.ended(code);
         }
     }
 

@@ -11,7 +11,7 @@ public enum Pace {
     /** Behind, and nobody is waiting for it: many windows at once, in the bandwidth that is left over. */
     BACKGROUND_CATCH_UP,
     /** Nobody is waiting for it, but what is left over is too little: a few windows ahead, and it insists on them. */
-    STARVED;
+    BOOSTED_CATCH_UP;
 
     /** Whether it makes do with the bandwidth that is left over. */
     public boolean background() {

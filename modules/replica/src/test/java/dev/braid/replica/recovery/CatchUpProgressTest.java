@@ -4,34 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class HeadwayTest {
-    private final Headway headway = new Headway();
+class CatchUpProgressTest {
+    private final CatchUpProgress progress = new CatchUpProgress();
     private long nanos;
 
     @Test
     void aStarvedReplicaKeepsToItsRationUntilItIsLevel() {
         lagFor(5, 10);
         lagFor(8, 1);
-        assertThat(headway.eases()).isTrue();
+        assertThat(progress.eases()).isTrue();
         lagFor(1, 0);
         lagFor(1, 1);
-        assertThat(headway.eases()).isFalse();
+        assertThat(progress.eases()).isFalse();
     }
 
     @Test
     void oneThatAlwaysTrailsItsTwinByAWindowArrivesAllTheSame() {
         lagFor(5, 10);
         lagFor(16, 1);
-        assertThat(headway.eases()).isFalse();
+        assertThat(progress.eases()).isFalse();
     }
 
     @Test
     void oneThatGainsByItselfIsNotHeldBack() {
         for (int lag = 10; lag > 0; lag -= 3) lagFor(1, lag);
-        assertThat(headway.eases()).isFalse();
+        assertThat(progress.eases()).isFalse();
     }
 
     private void lagFor(int seconds, long windows) {
-        for (int review = 0; review < 5 * seconds; review++) headway.observe(windows, nanos += 200_000_000);
+        for (int review = 0; review < 5 * seconds; review++) progress.observe(windows, nanos += 200_000_000);
     }
 }

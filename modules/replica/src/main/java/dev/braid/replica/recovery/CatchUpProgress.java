@@ -6,7 +6,7 @@ import dev.braid.replica.run.Pace;
  * Notices that a replica is not gaining on its twin. The catch-up lane takes jitter for a queue, and on such a path it
  * carries less than the live rate, so a replica that kept to it would never arrive.
  */
-final class Headway {
+final class CatchUpProgress {
     /** Long enough for the catch-up lane to gather speed across an ocean. */
     static final long PATIENCE_NANOS = 3_000_000_000L;
 
@@ -59,6 +59,6 @@ final class Headway {
     }
 
     Pace adjust(Pace pace) {
-        return starved && pace.background() ? Pace.STARVED : pace;
+        return starved && pace.background() ? Pace.BOOSTED_CATCH_UP : pace;
     }
 }
