@@ -98,3 +98,21 @@ to batch more, by [changing the settings every 8 s](../experiments/trio-batching
 
 We had expected a quarter less CPU from the last two. No difference is above the noise, and the two runs of the shipped settings differ by more
 than any setting does. Probably a node that waits for a core gathers its work anyway.
+
+## A restart at peak load
+
+A trio restarted under 400,000 rows/s, on about a core a node, profiled from the JVM's start. CPU in ms a node over the first 12 s, one run each:
+
+| | Quick compiler | Optimiser | Ciphers and digests | Loop | Workers |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2,380 | 4,440 | 650 | 3,150 | 1,260 |
+| Ciphers optimised first, and the rest only after 16 times as many calls (chosen) | 2,250 | 2,930 | 210 | 3,390 | 1,590 |
+
+AES-GCM uses the processor's instructions only from optimised code, and one call now seals a whole record, so it stayed slow for seconds.
+The cache is now recorded from a node that has crashed once, and with some binary batches, since neither path was in it.
+
+The gain in delay could not be shown. On 17 trios of one-core machines, the worst window after a first restart was 13 to 24 s as before, 13 to 21 s
+with such options, 14 to 66 s without the cache's profiles, and 10 to 29 s with the quick compiler alone, which then fell behind again in three
+trios of four. In the two profiled runs it was 17 and 22 s. A node listens after 2 s and has merged after 6. The rest is the backlog, and the replay
+of 59 windows for `anomalies`, whose two replicas were both on the trio. Compiling still takes nearly half of those 12 s, and only machine code in
+the cache would end that.

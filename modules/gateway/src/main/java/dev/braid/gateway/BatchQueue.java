@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import java.util.function.BooleanSupplier;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -74,6 +75,7 @@ final class BatchQueue {
     }
 
     private final Loop loop;
+ private final BooleanSupplier held;
     private final SizeClass small = new SizeClass(1);
     private final SizeClass medium;
     private final SizeClass large;
@@ -88,7 +90,9 @@ final class BatchQueue {
     private boolean watching;
     private long deferredNanos;
 
-    BatchQueue(Loop loop, int processors, long heapBytes) {
+    /** While {@code held} says so, bodies only wait. A refusal would just make their senders upload them again. */
+    BatchQueue(Loop loop, int processors, long heapBytes, BooleanSupplier held) {
+        this.held = held;
         this.loop = loop;
         medium = new SizeClass((long) MEDIUM_PARSES_PER_PROCESSOR * processors);
         large = new SizeClass(Math.max(1, heapBytes / HEAP_BYTES_PER_LARGE_PARSE));
@@ -120,7 +124,7 @@ final class BatchQueue {
         // As long as the rest of the pass took, or a slow node would spend it all on requests that it then refuses.
         long sliceNanos = Math.clamp(startNanos - deferredNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
         refuseOld(startNanos);
-        for (SizeClass sizeClass : classes) while (startNext(sizeClass) && loop.nanos() - startNanos < sliceNanos) {}
+        if (!held.getAsBoolean()) for (SizeClass sizeClass : classes) while (startNext(sizeClass) && loop.nanos() - startNanos < sliceNanos) {}
         draining = false;
         if (loop.nanos() - startNanos >= sliceNanos) drainSoon();
         watch();
@@ -161,9 +165,9 @@ final class BatchQueue {
         while (!unfinished.isEmpty() && unfinished.element().over) unfinished.remove();
     }
 
-    /** Nothing else refuses the bodies that wait behind a long parse. */
+    /** Nothing else refuses the bodies that are held, or wait behind a long parse. */
     private void watch() {
-        if (watching || (medium.byWindow.isEmpty() && large.byWindow.isEmpty())) return;
+        if (watching || draining || (small.byWindow.isEmpty() && medium.byWindow.isEmpty() && large.byWindow.isEmpty())) return;
         watching = true;
         loop.schedule(WATCH_NANOS, () -> {
             watching = false;

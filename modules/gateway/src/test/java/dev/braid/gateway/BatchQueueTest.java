@@ -66,9 +66,10 @@ class BatchQueueTest {
     private final HandLoop loop = new HandLoop();
     private final Queue<Runnable> offLoop = new ArrayDeque<>();
     private final List<Long> windows = new ArrayList<>();
-    private int saved;
+    private boolean held;
+ private int saved;
     private int refused;
-    private final BatchQueue queue = new BatchQueue(loop, 2, 384 << 20);
+    private final BatchQueue queue = new BatchQueue(loop, 2, 384 << 20, () -> held);
 
     @Test
     void aBurstIsServedAFewMillisecondsAtATimeAndNoneIsRefused() {
@@ -96,6 +97,21 @@ class BatchQueueTest {
         loop.pass();
         assertThat(windows).containsExactly(7L, 7L, 7L, 7L);
         assertThat(queue.oldestNanos()).isZero();
+    }
+
+    @Test
+    void heldBodiesAreServedOnceLetGoUnlessTheyHaveWaitedTooLong() {
+        held = true;
+        add(3, 1000);
+        loop.pass();
+        loop.nanos += 2000 * MILLI;
+        add(2, 1000);
+        loop.pass();
+        assertThat(List.of(saved, refused)).containsExactly(0, 3);
+        held = false;
+        loop.timers.remove().run();
+        loop.pass();
+        assertThat(List.of(saved, refused)).containsExactly(2, 3);
     }
 
     @Test

@@ -40,6 +40,11 @@ public interface Ingest {
         return null;
     }
 
+    /** Whether every trio here is starting as a whole, so that no member could take a batch that this one refused. */
+    default boolean isStartingTogether() {
+        return false;
+    }
+
     /** The first window that some trio here has yet to close. */
     default long oldestOpenWindow() {
         return 0;

@@ -126,6 +126,12 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public boolean isStartingTogether() {
+        for (TrioMember member : members.values()) if (member.recovery.isReady() || member.peers.anyStoring()) return false;
+        return !members.isEmpty();
+    }
+
+    @Override
     public long oldestOpenWindow() {
         long oldest = Long.MAX_VALUE;
         for (TrioMember member : members.values()) oldest = Math.min(oldest, member.ledger.closedBefore());

@@ -1,0 +1,73 @@
+# A short path for ingest inside a site
+
+## The problem
+
+A batch reached a peer's log through the overlay. Every 1,452 bytes were built into a datagram, sealed, tracked, opened, joined and
+acknowledged, under the session's own acknowledgements. That suits an ocean and is wasted on a rack.
+
+One trio on a shared four-core slice of a virtual machine, profiled with async-profiler. Shares of all three nodes' CPU:
+
+| | Binary, 1,000 rows a batch, 1.6 million rows/s | JSON, 25 rows, 200,000 rows/s |
+| --- | --- | --- |
+| The overlay, both ends, with encryption and system calls | 23% | 16% |
+| Filling the log with zeros ahead | 12% | under 2% |
+| Writing and syncing the log | 13% | 16% |
+| HTTP | 9% | 24% |
+| Parsing and checking | 2% | 5% |
+| The engine, both replicas | 18% | 4% |
+
+## The roofline
+
+A binary row is about 13 bytes. It crosses a socket three times, is hashed once, encrypted and decrypted twice, and written three times. At
+some gigabytes a second for each, that is about 60 ns. Two replicas of `anomalies` need about 140 ns. So 5 million rows per CPU-second is the
+roof itself, and leaves nothing for syncs or requests. A small JSON batch pays for a read and a write of its socket, about 20 µs on a virtual
+machine, which alone caps batches of 25 at about 1.2 million rows per CPU-second. The table says that no transport can give more than a fifth.
+
+## The options
+
+Both were built under one interface, with one record for each pass of the loop, sealed once. `experiments/site-transport` has the loser.
+
+- **TCP.** The kernel cuts, paces and repairs.
+- **Batched datagrams.** A record is cut into equal pieces that cross the kernel as one run. One acknowledgement a pass lists the gaps.
+
+Nine trios of one-core cloud machines, 400,000 binary rows/s each, 1,500-byte packets. The machines' network runs through a tunnel that uses
+the same core. Each option ran on three trios, and then on three others. The loss hit the receipts to the probes too.
+
+| | Overlay | Batched datagrams | TCP |
+| --- | --- | --- | --- |
+| The JVM, % of a core, in each trio | 23, 22, 30, 33, 29, 30 | 20, 21, 21, 21, 18, 25 | 25, 22, 26, 19, 19, 21 |
+| The whole machine | 62, 64, 62, 63, 67, 69 | 44, 51, 48, 56, 63, 60 | 60, 55, 65, 53, 46, 51 |
+| Worst window under 2% loss, ms | 384 to 699 | 346 to 613 | 331 to 492 |
+| Worst window with a member frozen for 6 s, ms | 551 to 1,720 | 459 to 1,620 | 347 to 2,727 |
+
+**The first round misled us.** It showed batched datagrams ten points ahead of TCP in every trio, and we were about to switch. The second
+round moved each option to other machines, and the lead went with the machines. On the same machines, batched datagrams and TCP are
+within two points, and each saves the JVM about a fifth against the overlay. Neither loss nor the frozen member separates them.
+
+We chose TCP. To ship, the datagrams would need congestion control and authenticated acknowledgements, which is a second overlay.
+
+## When a connection stalls
+
+TCP takes 200 ms to repair a lost tail, and can't detour. So a message is kept until it is acknowledged, and goes by the overlay if the
+connection ends. The receiver remembers how many each ended connection delivered, so none comes twice.
+
+The first version ended a connection after 200 ms with no acknowledgement. Cold JVMs then broke 11 connections at one node in 20 s: a busy
+peer looked like a bad path, and was sent everything twice by the costlier way. Now the sender says by the overlay what it is owed. If that
+arrives and the data doesn't, the path is at fault. A busy or frozen peer reads both together.
+
+## The log's zeros stay
+
+We guessed that `fallocate` or direct I/O would save the 12%. CPU for one write and sync, in µs, from a small C program, one run:
+
+| Bytes | Zeros ahead | Append | `fallocate` | `fallocate`, direct |
+| --- | --- | --- | --- | --- |
+| 8 KiB | 106 | 196 | 188 | 143 |
+| 32 KiB | 94 | 190 | 149 | 109 |
+| 128 KiB | 175 | 177 | 164 | 119 |
+
+Most of the 12% is probably the first touch of each page, which would only move to the real write.
+
+## Pipelining
+
+A connection served one request at a time, so a second's four batches needed four connections or four round trips. Batches on one
+connection are now saved side by side, and receipts that are ready together leave in one packet. The lab doesn't pipeline, so no figure here includes it.
