@@ -19,8 +19,8 @@ One trio on a shared four-core slice of a virtual machine, profiled with async-p
 ## The roofline
 
 A binary row is about 13 bytes. It crosses a socket three times, is hashed once, encrypted and decrypted twice, and written three times. At
-some gigabytes a second for each, that is about 60 ns. Two replicas of `anomalies` need about 140 ns. So 5 million rows per CPU-second is the
-roof itself, and leaves nothing for syncs or requests. A small JSON batch pays for a read and a write of its socket, about 20 µs on a virtual
+some gigabytes a second for each, that is about 60 ns. Two replicas of `anomalies` need 160 to 220 ns ([cost](cost.md)). So the roof is about
+4 million rows per CPU-second, before any sync or request, and the target of 5 million needs a faster engine. A small JSON batch pays for a read and a write of its socket, about 20 µs on a virtual
 machine, which alone caps batches of 25 at about 1.2 million rows per CPU-second. The table says that no transport can give more than a fifth.
 
 ## The options

@@ -46,7 +46,8 @@ final class BatchIntake {
         loop = backend.loop();
         decoder = new BatchDecoder(backend);
         Runtime runtime = Runtime.getRuntime();
-        queue = new BatchQueue(loop, runtime.availableProcessors(), runtime.maxMemory(), backend.ingest()::isStartingTogether);
+        queue = new BatchQueue(
+                loop, runtime.availableProcessors(), runtime.maxMemory(), backend.ingest()::isStartingTogether);
         backend.ingest().parsesFrom(queue::oldestNanos);
         receiptTiming = metrics.timing("braid_http_receipt_seconds", "From a batch's last byte to its receipt");
         repeatedBodies = metrics.counter(

@@ -1,11 +1,11 @@
 package dev.braid.gateway;
 
-import java.util.function.BooleanSupplier;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +75,7 @@ final class BatchQueue {
     }
 
     private final Loop loop;
- private final BooleanSupplier held;
+    private final BooleanSupplier held;
     private final SizeClass small = new SizeClass(1);
     private final SizeClass medium;
     private final SizeClass large;
@@ -124,7 +124,9 @@ final class BatchQueue {
         // As long as the rest of the pass took, or a slow node would spend it all on requests that it then refuses.
         long sliceNanos = Math.clamp(startNanos - deferredNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
         refuseOld(startNanos);
-        if (!held.getAsBoolean()) for (SizeClass sizeClass : classes) while (startNext(sizeClass) && loop.nanos() - startNanos < sliceNanos) {}
+        if (!held.getAsBoolean())
+            for (SizeClass sizeClass : classes)
+                while (startNext(sizeClass) && loop.nanos() - startNanos < sliceNanos) {}
         draining = false;
         if (loop.nanos() - startNanos >= sliceNanos) drainSoon();
         watch();
@@ -167,7 +169,8 @@ final class BatchQueue {
 
     /** Nothing else refuses the bodies that are held, or wait behind a long parse. */
     private void watch() {
-        if (watching || draining || (small.byWindow.isEmpty() && medium.byWindow.isEmpty() && large.byWindow.isEmpty())) return;
+        if (watching || draining || (small.byWindow.isEmpty() && medium.byWindow.isEmpty() && large.byWindow.isEmpty()))
+            return;
         watching = true;
         loop.schedule(WATCH_NANOS, () -> {
             watching = false;

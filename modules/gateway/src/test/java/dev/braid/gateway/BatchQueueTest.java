@@ -67,7 +67,7 @@ class BatchQueueTest {
     private final Queue<Runnable> offLoop = new ArrayDeque<>();
     private final List<Long> windows = new ArrayList<>();
     private boolean held;
- private int saved;
+    private int saved;
     private int refused;
     private final BatchQueue queue = new BatchQueue(loop, 2, 384 << 20, () -> held);
 

@@ -127,7 +127,8 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public boolean isStartingTogether() {
-        for (TrioMember member : members.values()) if (member.recovery.isReady() || member.peers.anyStoring()) return false;
+        for (TrioMember member : members.values())
+            if (member.recovery.isReady() || member.peers.anyStoring()) return false;
         return !members.isEmpty();
     }
 
