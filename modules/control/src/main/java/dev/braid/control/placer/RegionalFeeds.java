@@ -1,6 +1,5 @@
 package dev.braid.control.placer;
 
-import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
@@ -112,13 +111,15 @@ final class RegionalFeeds {
         // Earlier runs of the feed can't be read once its name is used again.
         List<Query> running = state.running();
         draft.queries.removeIf(earlier -> earlier.name().equals(name) && !running.contains(earlier));
-        draft.queries.add(parent.priority() == Priority.PROTECTED ? feed.with(Priority.NORMAL) : feed);
+        draft.queries.add(feed);
         draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, Math.max(inputFrom, first - Horizons.lookBack(plan)));
         LOG.info("The regional feed {} starts at window {}", name, first);
     }
 
     private void update(ClusterState state, Draft draft, Query parent, Query feed, QueryPlan plan) {
-        if (!QueryCodec.isSamePlan(feed.plan(), plan)
+        if (feed.priority() != parent.priority())
+            draft.queries.replaceAll(query -> query.name().equals(feed.name()) ? query.with(parent.priority()) : query);
+        else if (!QueryCodec.isSamePlan(feed.plan(), plan)
                 && !draft.triosFor(plan).isEmpty()
                 && handovers.mayPlan(state, feed)) handovers.replace(state, draft, feed, parent.sql(), plan);
     }
