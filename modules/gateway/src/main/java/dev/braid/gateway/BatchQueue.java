@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Bodies that wait to be parsed. They get a slice of each pass, so that under overload the peers' datagrams and the timers
  * still run on time. The oldest window's go first, since consoles are waiting for it. What has waited too long is refused
  * unparsed, before its sender would give up on it.
+ *
+ * <p>Within a window the newest go first, a few to a pass. Sources hedge when a receipt is slow, so taking all in turn
+ * would make every source send every batch twice. This way most receipts stay quick, and only the rest are hedged.
  */
 final class BatchQueue {
     /** Some 500 rows of JSON, which take about as long as two thread hand-offs. */
@@ -26,6 +29,9 @@ final class BatchQueue {
     private static final int MEDIUM_PARSES_PER_PROCESSOR = 8;
 
     private static final long LEAST_SLICE_NANOS = 4_000_000, MOST_SLICE_NANOS = 40_000_000;
+
+    /** A receipt takes about five passes, each of which also carries the copies and receipts of as many batches. */
+    private static final int BODIES_PER_PASS = 16;
 
     /** A waiting request costs nothing, and a refused one is read again. Clients give up after 3 s. */
     private static final long MOST_WAIT_NANOS = 2_000_000_000;
@@ -60,7 +66,7 @@ final class BatchQueue {
 
         @Override
         public int compareTo(Waiting other) {
-            return window != other.window ? Long.compare(window, other.window) : Long.compare(number, other.number);
+            return window != other.window ? Long.compare(window, other.window) : Long.compare(other.number, number);
         }
     }
 
@@ -85,6 +91,7 @@ final class BatchQueue {
     private final Queue<Waiting> unstarted = new ArrayDeque<>();
     private final Queue<Waiting> unfinished = new ArrayDeque<>();
     private long added;
+    private long addedAtLastDrain;
     private int refusedSinceSweep;
     private boolean draining;
     private boolean watching;
@@ -124,11 +131,14 @@ final class BatchQueue {
         // As long as the rest of the pass took, or a slow node would spend it all on requests that it then refuses.
         long sliceNanos = Math.clamp(startNanos - deferredNanos, LEAST_SLICE_NANOS, MOST_SLICE_NANOS);
         refuseOld(startNanos);
+        // A flood that doesn't wait for receipts must not leave the node reading and never saving.
+        long quota = Math.max(BODIES_PER_PASS, (added - addedAtLastDrain) / 2);
+        addedAtLastDrain = added;
         if (!held.getAsBoolean())
-            for (SizeClass sizeClass : classes)
-                while (startNext(sizeClass) && loop.nanos() - startNanos < sliceNanos) {}
+        for (SizeClass sizeClass : classes)
+            while (startNext(sizeClass) && --quota > 0 && loop.nanos() - startNanos < sliceNanos) {}
         draining = false;
-        if (loop.nanos() - startNanos >= sliceNanos) drainSoon();
+        if (quota <= 0 || loop.nanos() - startNanos >= sliceNanos) drainSoon();
         watch();
     }
 
