@@ -35,6 +35,7 @@ paths:
       x-role: ingest
       parameters:
         - {name: Idempotency-Key, in: header, description: Makes a one-off request with no times safe to repeat for 5 minutes., schema: {type: string}}
+        - {name: Braid-Failover-Ms, in: header, description: The source offers any batch that has no receipt to a second node of its trio within so many milliseconds., schema: {type: integer, minimum: 0, maximum: 5000}}
         - {name: Braid-Columns, in: header, description: The columns that a binary batch assumes., schema: {type: string}}
       requestBody:
         required: true

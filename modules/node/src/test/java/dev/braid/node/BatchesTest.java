@@ -83,6 +83,17 @@ class BatchesTest {
     }
 
     @Test
+    void aDeclaredFailoverTimeReachesIngestAndABadOneIsRefused() throws IOException {
+        assertThat(post(batch(1), "Braid-Failover-Ms: 750").status()).isEqualTo(200);
+        assertThat(node.member.failoverMillis).isEqualTo(750);
+        assertThat(post(batch(1)).status()).isEqualTo(200);
+        assertThat(node.member.failoverMillis).isZero();
+        for (String bad : new String[] {"5001", "-1", "0.5", "soon"})
+            assertThat(post(batch(1), "Braid-Failover-Ms: " + bad).body()).contains("error", "0 to 5000");
+        assertThat(node.member.saved).hasSize(2);
+    }
+
+    @Test
     void eachOutcomeHasItsStatusAndDetail() throws IOException {
         node.member.saveOutcome = new SaveOutcome.Overlaps(1750);
         assertThat(post(batch(1)))
