@@ -1,5 +1,7 @@
 # When a window closes
 
+The rules on whose fault a silence is have since been replaced: see [Closing on evidence](closing-on-evidence.md).
+
 ## The problem
 
 A site may give up on a source only for that source's own silence, after 500 ms. If the silence is Braid's fault it must wait, for up to

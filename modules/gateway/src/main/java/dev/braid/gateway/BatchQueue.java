@@ -135,8 +135,8 @@ final class BatchQueue {
         long quota = Math.max(BODIES_PER_PASS, (added - addedAtLastDrain) / 2);
         addedAtLastDrain = added;
         if (!held.getAsBoolean())
-        for (SizeClass sizeClass : classes)
-            while (startNext(sizeClass) && --quota > 0 && loop.nanos() - startNanos < sliceNanos) {}
+            for (SizeClass sizeClass : classes)
+                while (startNext(sizeClass) && --quota > 0 && loop.nanos() - startNanos < sliceNanos) {}
         draining = false;
         if (quota <= 0 || loop.nanos() - startNanos >= sliceNanos) drainSoon();
         watch();

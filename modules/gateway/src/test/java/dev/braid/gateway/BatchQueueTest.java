@@ -115,6 +115,30 @@ class BatchQueueTest {
     }
 
     @Test
+    void withinAWindowTheNewestGoFirstAndOnlyAFewInAPass() {
+        var order = new ArrayList<Integer>();
+        for (int i = 0; i < 20; i++) {
+            int number = i;
+            queue.add(1000, 7, new BatchQueue.Job() {
+                @Override
+                public void run(boolean elsewhere, Runnable done) {
+                    order.add(number);
+                    done.run();
+                }
+
+                @Override
+                public void refuse() {
+                    refused++;
+                }
+            });
+        }
+        loop.pass();
+        assertThat(order).hasSize(16).startsWith(19, 18);
+        loop.pass();
+        assertThat(order).hasSize(20).endsWith(0);
+    }
+
+    @Test
     void aSlowLoopStillGivesHalfItsTimeToParsing() {
         add(200, 1000);
         while (!loop.deferred.isEmpty()) {
