@@ -84,6 +84,8 @@ class LostSiteTest {
             assertThat(feed.path("running").asBoolean()).isEqualTo(whole);
             assertThat(isLive(feed.path("query").asText())).as("%s", feed).isEqualTo(whole);
         }
+        assertThat(request("GET queries/everywhere.r1", "").path("priority").asText())
+                .isEqualTo("protected");
         heal.run();
         run(75);
         assertThat(isLive("everywhere")).isTrue();
