@@ -82,6 +82,21 @@ class SharedPlanTest {
     }
 
     @Test
+    void queriesThatRankFirstShareToo() throws SQLException {
+        var members = new ArrayList<Member>();
+        for (String others : List.of("MAX(d)", "SUM(x), MIN(tag)", "MAX(d), COUNT(*)"))
+            add(
+                    "CREATE QUERY q AS SELECT target, COUNT(*) - COUNT(n) AS lost, COUNT(DISTINCT region), " + others
+                            + " FROM m GROUP BY target HAVING lost > 0 ORDER BY lost DESC, target LIMIT 2",
+                    members,
+                    members.size());
+        assertThat(members.getFirst().plan().stages()).hasSizeGreaterThan(4);
+        try (var data = new TestData(1)) {
+            assertThat(checkFamilies(members, data)).isEqualTo(3);
+        }
+    }
+
+    @Test
     void tablesAndJavaFunctionsAreNotShared() {
         for (String sql : List.of(
                 "CREATE QUERY q AS SELECT tag, COUNT(*) FROM LATEST(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(prefix)) GROUP BY tag",
