@@ -1,5 +1,10 @@
 about: Queries join a shared job, change and leave it, and one node is killed. No window of the others may be late.
+warm_up: 30
 duration: 70
+cluster: {cities: [ams, lon]}
+probes: {count: 10, rows_per_second: 2000}
+routes: {feeds: 1, rows_per_second: 100}
+consoles: {count: 10, sites: 2}
 queries:
   generated: 12
   run_time:
