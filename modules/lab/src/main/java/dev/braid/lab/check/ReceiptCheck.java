@@ -66,8 +66,9 @@ final class ReceiptCheck {
     private boolean isExcused(Source source, long window) {
         long end = Clock.endOf(window);
         long time = end - evidence.clock.startMillis();
-        boolean silent =
-                time >= source.life().silentFrom() && time <= source.life().silentUntil() + RETURN_MILLIS;
+        // The batch that covers the window's end may be made up to a batch's length after it.
+        boolean silent = time + source.batchMs() > source.life().silentFrom()
+                && time <= source.life().silentUntil() + RETURN_MILLIS;
         return silent || evidence.labWasSlow(end - RETURN_MILLIS, end + 1000);
     }
 }
