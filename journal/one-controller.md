@@ -81,9 +81,23 @@ We meant to have one lane that takes all spare time, and to drop the receiver's 
 | An allowance of bytes inside the live burst | A small input starved while the others idled. |
 | An allowance as a share of the backlog | Windows 30 to 250 ms slower, and half the seeds never level |
 | An allowance in windows a second | Level on all 16 seeds, but 12 had a window 30 to 150 ms slower |
-| **The same, and no packet leaves that would still be queued when the second ends** | At most 25 ms slower on all 16 seeds |
+| The same, and no packet leaves that would still be queued when the second ends | 2 of 16 had a window 38 ms slower |
+| **The same with four small cures** | At most 19 ms slower on all 16 seeds |
+
+Each cure came from the trace of a seed that missed, so those 16 are no independent test. Catch-up keeps off a direct path whose flow has had to take detours. The allowance starts at 0.7
+windows, and doesn't grow while it goes unused. And a burst that has time to spare still lets small frames go first. Nine seeds are level after 55 to 76 s, using detours, and the others after 175 to 211 s.
 
 So the old ration's unit, windows, was right. What it lacked was the deadline. Trains remain for snapshots and for replicas that gain without insisting.
+
+## On real processes
+
+These ran on four cores of a machine with a load average of 70 to 130, once each, and with one node a site. Runs with three nodes a site were half a minute late before any fault, and say nothing.
+
+| Scenario | Result |
+| --- | --- |
+| `full-relays`, with relays held to 3 and to 4 Mbit/s | Held. Relays refused 143 and 77 kB, no flow changed its route more than twice, and the slowest query's p99 was 996 and 1,268 ms. |
+| `loss-or-jam` | Its limits on bytes held. It failed, with 0.97% of frames repaired where it asks for 1%, and with late windows before the cap while the nodes were still warming up. |
+| The same with one more query that sends bulk | Every window on time, but 1.17 times the usual bytes under the cap, where 1.1 is allowed |
 
 ## What is left
 

@@ -99,7 +99,9 @@ final class BurstRate implements RateController {
 
         if (now - burstAt > (newWindow ? 300 : 1300) * Nanos.MILLI) {
             beginBurst(now);
-            if (newWindow && (sawQueue || detour) && (now - sentAt > 100 * Nanos.MILLI || congestion.present(now)))
+            if (newWindow
+                    && (sawQueue || detour || fillsSecond)
+                    && (now - sentAt > 100 * Nanos.MILLI || congestion.present(now)))
                 opensAt = now + headStartNanos(now);
         }
 
@@ -109,7 +111,7 @@ final class BurstRate implements RateController {
     /** Small frames are ready at about the same moment as the bulk, at other nodes too, and go first. */
     private long headStartNanos(long now) {
         long packetGap = (long) (Chunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond()));
-        if (fillsSecond) return Math.min(spreadNanos, HEAD_START_NANOS / 8);
+        if (fillsSecond) return Math.clamp(FULL_NANOS - spreadNanos, HEAD_START_NANOS / 8, HEAD_START_NANOS);
         long spare = congestion.present(now)
                 ? HEAD_START_NANOS * 3 / 4
                 : Math.clamp(FULL_NANOS - spreadNanos, HEAD_START_NANOS / 4, HEAD_START_NANOS);

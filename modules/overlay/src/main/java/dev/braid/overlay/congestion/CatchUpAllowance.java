@@ -15,7 +15,7 @@ final class CatchUpAllowance {
     private static final long BEGINS_MILLIS = 30;
     private static final long ENDS_EARLY_MILLIS = 25;
     private static final long FORGET_SECONDS = 10;
-    private static final double FIRST_WINDOWS = 0.9, LEAST_WINDOWS = 0.1, STEP_WINDOWS = 0.15;
+    private static final double FIRST_WINDOWS = 0.7, LEAST_WINDOWS = 0.1, STEP_WINDOWS = 0.15;
 
     private final Loop loop;
     private long second = Long.MIN_VALUE;
@@ -48,6 +48,8 @@ final class CatchUpAllowance {
         double next = fullness > 1 || cutShort
                 ? windows * Math.clamp(1 / fullness, 0.7, cutShort ? 0.97 : 1)
                 : windows + STEP_WINDOWS * (1.05 - fullness);
+        // An allowance that was not used up has shown nothing about the link.
+        if (narrow && leftBytes > 2 * Chunk.MAX_BYTES) next = Math.min(next, windows);
         // A flow that loses one of its paths must not bring that path's part here at once.
         return Math.clamp(
                 Math.min(next, (1.08 * bytes + Chunk.MAX_BYTES / 2.0) / bytesPerWindow),

@@ -104,7 +104,13 @@ final class Dispatcher {
         @Override
         public @Nullable Chunk next() {
             Chunk chunk = owner.stripes.contains(path) ? owner.sendQueue.nextPaced() : null;
-            return chunk != null && path.hasRoom(chunk.queuedIn) ? chunk : null;
+            if (chunk == null || (chunk.queuedIn == Lane.CATCH_UP && overloaded())) return null;
+            return path.hasRoom(chunk.queuedIn) ? chunk : null;
+        }
+
+        /** A direct path that shares its flow with detours is too narrow for it, so catch-up takes only those. */
+        private boolean overloaded() {
+            return path.forward.isDirect() && owner.stripes.size() > 1;
         }
 
         @Override
