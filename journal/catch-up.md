@@ -1,5 +1,7 @@
 # Pacing and catch-up
 
+The mechanisms that set rates here have since been replaced: see [one controller](one-controller.md).
+
 Figures are from the virtual world, in ms, as the range over three seeds. The job is that of
 [transport-and-coding](transport-and-coding.md). `experiments/overlay` has each alternative.
 

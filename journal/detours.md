@@ -1,5 +1,7 @@
 # Detours
 
+Relays no longer grant room ahead: see [one controller](one-controller.md).
+
 Figures are from the virtual world unless marked, in ms, as the range over three seeds at commit 5fdad3e. The job is that
 of [transport-and-coding](transport-and-coding.md). `experiments/overlay` has each alternative.
 

@@ -1,5 +1,7 @@
 # Narrow cables
 
+The mechanisms that set rates here have since been replaced: see [one controller](one-controller.md).
+
 A healed replica must catch up under a cap of 1.3 times the live traffic, without moving the healthy path's p99 by 25 ms.
 [Pacing and the catch-up lane](catch-up.md) did that in the virtual world. On real processes the same cap collapsed with no replica behind at all.
 

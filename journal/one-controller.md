@@ -101,6 +101,6 @@ These ran on four cores of a machine with a load average of 70 to 130, once each
 
 ## What is left
 
-- The overlay is larger than before, by about 8%. The estimates for bursts and trains, the allowance and a relay's share are four things that set a rate, though behind one pacer.
+- The overlay is larger than before, by about a tenth. The estimates for bursts and trains, the allowance and a relay's share are four things that set a rate, though behind one pacer.
 - Links that all narrow at once still make a window or two late. Small frames are lost in the first burst, and a timeout with both queues allowed for takes most of a second.
 - One random network in 32 has a large frame of 5.8 s, where the old code's worst there was 2.7 s. We have not found why.

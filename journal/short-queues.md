@@ -1,5 +1,7 @@
 # Short queues, and links that are too narrow
 
+The mechanisms that set rates here have since been replaced: see [one controller](one-controller.md).
+
 More redundancy cures random loss and worsens congestion. The overlay tells them apart by the queue that comes before an overflow.
 [`loss-or-jam`](../scenarios/network/loss-or-jam.yaml) takes that sign away: the ocean is capped at 1.5 times its traffic, behind a
 queue of two packets. [On real processes](real-networks.md#congestion-and-random-loss) no window was late, but the senders offered up to 1.9
