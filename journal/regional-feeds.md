@@ -22,6 +22,9 @@ has been silent for 5 s, and they replay their history from the logs. On twelve 
 of `anomalies.europe` came 5.7 s after the freeze. Standby needs the catalog's majority, so it does nothing for the analysts inside the lost region.
 `'always'` is for them.
 
+What the feeds' replay costs a recovering cluster is not known. One comparison with the outside checker, with nine cold nodes on two saturated cores and a site dead for 12 s,
+gave a median delay of 47 s both with the feeds and without, and neither run caught up in time. Release 0.2.0 had 34 s there, and did catch up. No window was wrong.
+
 ## Leaving a site out without an operator
 
 This is a suspension that one query orders for itself, with the same proof and no way to force it. It needs no new state. The newest version's list of
