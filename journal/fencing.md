@@ -40,3 +40,16 @@ A fenced member that came back while one fencer was dead could no longer copy fr
 
 The placer gives a dead member's seat to a spare after ten minutes, but only if both others report that they have fenced it off. Without a fence, replacing it would be the operator's
 override with nobody to weigh the risk.
+
+## On real processes
+
+One member died for good, and the other two restarted in turn after 3 s, one on an old disk. All runs shared four cores with other work, at a load of 60 to 130 on 32. None gave a wrong,
+missing or lost result.
+
+| Sites | Worst window at the two restarts | From listening to merged | Note |
+| --- | --- | --- | --- |
+| 3 | 6.5 s, the worse of the two | 0.2 and 1.0 s | Passed |
+| 3 | 7.0 and 6.6 s | 1.2 and 0.9 s | Failed on timing: nodes were starved during warm-up, and windows were 16 s late before any fault |
+| 10 | 17 s, over the whole run | 3.9 s | Failed on timing. The JVM alone took 8 s to listen. |
+
+Two more runs of ten sites never got all their nodes ready. Three runs that cut a busy site's power for 2 s were starved too, and say nothing about the merge. None of this has been measured on a quiet machine.

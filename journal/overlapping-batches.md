@@ -61,3 +61,5 @@ three restarts, and fails without any one of its eight rules. It leaves the Paxo
 
 One gap is left on purpose. A member that has lost its disk confirms an old batch only after merging that batch's windows, but it does vote for a seal with a batch that reaches
 back before the merged ones. Waiting there would stop the site whenever a peer dies during a history merge. If such a batch loses its dispute afterwards, it still counts and is exported.
+
+On real nodes, 100 pairs of different batches raced to two members, half of them with the third dead, and each got one 200 and one 409. Another 100 pairs with the same rows in opposite orders got two 200s each. The export had 200 batches.
