@@ -45,3 +45,5 @@ At 4 million rows/s one crash broke the deadline through its repair. The replace
 and the only live replica stood still for 3.6 s. The choice between snapshot and replay had counted bytes on the wire, and not the
 twin's time. A twin now offers none above 32 MiB, about half a second's work. The replay that takes its place moves more bytes, and
 was not timed at that size.
+
+The rests and the two lanes have since been replaced by [one scheduler](overload.md).

@@ -111,6 +111,9 @@ A trio restarted under 400,000 rows/s, on about a core a node, profiled from the
 AES-GCM uses the processor's instructions only from optimised code, and one call now seals a whole record, so it stayed slow for seconds.
 The cache is now recorded from a node that has crashed once, and with some binary batches, since neither path was in it.
 
+At first every node had the ciphers' options. A new node's warm-up then took the quick compiler 14 s, not 2 to 5, and 45 nodes on eight cores never kept time.
+They now apply only to restarts.
+
 The gain in delay could not be shown. On 17 trios of one-core machines, the worst window after a first restart was 13 to 24 s as before, 13 to 21 s
 with such options, 14 to 66 s without the cache's profiles, and 10 to 29 s with the quick compiler alone, which then fell behind again in three
 trios of four. In the two profiled runs it was 17 and 22 s. A node listens after 2 s and has merged after 6. The rest is the backlog, and the replay
