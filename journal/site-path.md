@@ -71,3 +71,17 @@ Most of the 12% is probably the first touch of each page, which would only move 
 
 A connection served one request at a time, so a second's four batches needed four connections or four round trips. Batches on one
 connection are now saved side by side, and receipts that are ready together leave in one packet. The lab doesn't pipeline, so no figure here includes it.
+
+## What it gave
+
+`braid lab cost` on eight-core cloud machines, which are slower than the one in [cost](cost.md). Each pair ran on one machine. Thousands of rows per
+CPU-second at the last step that held, with that step's millions of rows a second. Changes to the engine and the log are in the new figures too.
+
+| | Release 0.2 | Now | Target |
+| --- | --- | --- | --- |
+| JSON, 25 rows | 320 at 0.89; 241 at 0.68; 241 at 0.68 | 246 at 0.68; 278 at 0.89; 273 at 0.89 | 600 |
+| JSON, 1,000 rows | 1,156 at 4.6; 1,032 at 4.6 | 1,078 at 4.6; 1,013 at 4.6, and 858 at 3.6 in a later run | 2,500 |
+| Binary | 1,235 at 4.1; 1,162 at 4.1; 1,426 at 5.3 | 1,568, 1,533 and 1,680, all at 6.9 | 5,000 |
+
+Binary gained about a quarter, of which about a seventh shows at equal load. JSON gained nothing that these runs can show, and all three targets are
+missed. Small batches are bound by their sockets and syncs. A node also still has one thread for all its sockets.
