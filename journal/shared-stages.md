@@ -31,7 +31,10 @@ Three runs on the quiet machine, 17 sites:
 | 10 with disjoint filters, so nothing but the scan to share | 717, 790, 749 | 627, 709, 669 | 2,055 to 2,057 |
 
 **Queries that were not tuned to gain only 8%.** They seldom have both keys and filter in common, and half of their time is in global stages,
-which were not profiled. Those figures are from before all keys with few values counted as one family.
+which were not profiled. Counting all keys with few values as one family, later, left that at 8%.
+
+These runs are from before [ranking first](rank-first.md). That gave `worst_prefixes` other stages, so it left its family. On a busy machine the shared fifty then
+took 908 ns a row, of which 181 were that query, and sent as much as before. So the cluster's figure is now likely to be a quarter higher; it was not measured again.
 
 ## Where sharing is decided
 
@@ -45,10 +48,16 @@ which were not profiled. Those figures are from before all keys with few values 
 
 None of the losers was built. The winner rests on one fact: a query's frame is the same bytes however it was computed. So the last shared stage writes a
 section for each member, with exactly the bytes of that member's own stage, and its nodes offer each section under the member's stream name, up to the
-member's own limit. The consumer can't tell. Holds, cuts and ceilings needed no change, and membership became placement, which may be stale without harm.
+member's own limit. The consumer can't tell. Holds, cuts and ceilings needed no change, and membership became placement.
 A job is an ordinary query to the rest of the system, so it is repaired, split and paused by the same code.
 
 The price is a final stage for each query, with its packets, and twice a family's work while a new job runs beside the old one.
+
+**A limit at the last shared stage alone was not enough.** The table above rejects one option for this very reason, and the winner had the same fault one stage earlier.
+After 290 clean seeds, a search of small clusters found it (seed 100477, two sites). A suspended site missed its members' planned end. The cut healed, and its
+replicas got the job's site frames before they got the catalog, so its consoles showed a window that the others had without it. Unshared, the other site's own stage would have stopped at the limit.
+Ending the whole job with any member would make the rest late. So a subscriber to a job's stream now shows a digest of the members' limits, and with another digest than
+the sender's it gets only the windows below all of them. The cost is a new subscription whenever a member is held or ends.
 
 ## What is fused
 

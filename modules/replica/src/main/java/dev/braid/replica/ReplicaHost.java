@@ -17,6 +17,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.replica.flow.Dataflow;
+import dev.braid.replica.flow.FencedStreams;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.SharedStreams;
 import dev.braid.replica.flow.StreamName;
@@ -75,6 +76,7 @@ public final class ReplicaHost implements Replicas {
 
     private final Set<Partition> standIns = new LinkedHashSet<>();
     private final Map<String, SiteStages> trios = new TreeMap<>();
+    private final FencedStreams streams;
     private final TableHost tables;
     private final SharedStreams shared =
             new SharedStreams(this::openReplica, (partition, next) -> retired.merge(partition, next, Math::max));
@@ -90,11 +92,12 @@ public final class ReplicaHost implements Replicas {
             Platform platform,
             NodeId self,
             Messenger messenger,
-            FrameStreams streams,
+            FrameStreams unfenced,
             Ingest ingest,
             Function<QueryPlan, CompiledQuery> compiler,
             long heapBytes) {
         this.platform = platform;
+        streams = new FencedStreams(unfenced);
         this.self = self;
         this.ingest = ingest;
         this.compiler = compiler;
@@ -145,6 +148,7 @@ public final class ReplicaHost implements Replicas {
         dataflow = new Dataflow(catalog, self);
         if (before != null) failures.follow(before, dataflow);
         Dataflow flow = dataflow;
+        streams.follow(flow);
         code.keySet().removeIf(id -> !(flow.query(id) instanceof Query query && TableHost.keeps(flow, query)));
         runningCode = catalog.queriesAndJobs().stream()
                 .filter(query -> running(query.id()))

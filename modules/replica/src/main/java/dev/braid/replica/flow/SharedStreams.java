@@ -6,11 +6,7 @@ import dev.braid.catalog.SharedJob;
 import dev.braid.operators.codec.Bundles;
 import dev.braid.overlay.FrameStreams;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedStreams {
     private final BiFunction<StreamName, FrameStreams.Outlet, FrameStreams.@Nullable Source> replicas;
     private final ObjLongConsumer<Partition> givenBefore;
-    private final Set<Section> open = new LinkedHashSet<>();
+    private final LimitedOutlets limited = new LimitedOutlets();
     private @Nullable Dataflow dataflow;
 
     /** A frame is offered to all its members in a row, so it is taken apart once. */
@@ -41,7 +37,7 @@ public final class SharedStreams {
     /** Takes a new catalog, which may have lifted a hold. */
     public void follow(Dataflow changed) {
         dataflow = changed;
-        for (Section section : List.copyOf(open)) section.release();
+        limited.release();
     }
 
     /** A job that is still catching up will do, since the consumer may have heard of the switch before this node. */
@@ -54,10 +50,9 @@ public final class SharedStreams {
             Partition shared = own.of(job.id());
             if (!job.members().contains(own.query()) || !job.query().feedsFinalStage(shared)) continue;
             var section = new Section(own, job.members().indexOf(own.query()), outlet);
-            FrameStreams.Source source = replicas.apply(StreamName.whole(shared), section);
-            if (source == null) continue;
-            open.add(section);
-            return new SectionSource(source, section);
+            FrameStreams.Source source =
+                    limited.open(to -> replicas.apply(StreamName.whole(shared), to), section, () -> limit(own));
+            if (source != null) return source;
         }
         return null;
     }
@@ -74,10 +69,13 @@ public final class SharedStreams {
         return lastSections;
     }
 
-    private final class Section implements FrameStreams.Outlet {
-        /** Wanted frames from the member's limit on. The job goes on for the other members. */
-        final TreeMap<Long, byte[]> held = new TreeMap<>();
+    private long limit(Partition own) {
+        return dataflow != null && dataflow.query(own.query()) instanceof Query member
+                ? Horizons.limit(member, own.stage())
+                : 0;
+    }
 
+    private final class Section implements FrameStreams.Outlet {
         private final Partition partition;
         private final int index;
         private final FrameStreams.Outlet outlet;
@@ -90,8 +88,8 @@ public final class SharedStreams {
 
         @Override
         public void offer(long window, byte[] frame) {
-            held.put(window, sectionsOf(frame).get(index));
-            release();
+            givenBefore.accept(partition, window + 1);
+            outlet.offer(window, sectionsOf(frame).get(index));
         }
 
         @Override
@@ -106,41 +104,7 @@ public final class SharedStreams {
 
         @Override
         public void close() {
-            forget();
             outlet.close();
-        }
-
-        void forget() {
-            held.clear();
-            open.remove(this);
-        }
-
-        void release() {
-            if (dataflow == null || !(dataflow.query(partition.query()) instanceof Query member)) return;
-            while (!held.isEmpty() && held.firstKey() < Horizons.limit(member, partition.stage())) {
-                Map.Entry<Long, byte[]> first = held.pollFirstEntry();
-                givenBefore.accept(partition, first.getKey() + 1);
-                outlet.offer(first.getKey(), first.getValue());
-            }
-        }
-    }
-
-    private record SectionSource(FrameStreams.Source source, Section section) implements FrameStreams.Source {
-        @Override
-        public void want(long window) {
-            source.want(window);
-        }
-
-        @Override
-        public void unwant(long window) {
-            section.held.remove(window);
-            source.unwant(window);
-        }
-
-        @Override
-        public void close() {
-            section.forget();
-            source.close();
         }
     }
 }
