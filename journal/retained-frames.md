@@ -19,6 +19,9 @@ In the virtual world, splitting a region with 60 windows of history cost its two
 briefly asks the third member too, which rests and so retains nothing. It now waits 200 ms before it computes an old window that doesn't follow one of its own, and by then a mate has
 given it. That left 14 runs, all of live windows.
 
+The first form of that rule applied to every member, and began its wait again whenever the window changed. On real nodes with 224 MB heaps, large frames had pushed the history out of the cache, eight new slices asked
+for different windows, and a replay crawled at three windows a second. The machine was overloaded too, so I can't say how much was the rule's. Now a member never waits for windows that it served itself, and one that has begun to help goes on.
+
 Retained frames that a new slicing wants are divided one at a time. Queued together, they would have stood before the next live window.
 
 ## Dividing without decoding

@@ -366,6 +366,20 @@ class RecoveryTest {
         assertThat(siteRuns() - before - usual).isLessThan(usual + HISTORY / 2);
     }
 
+    @Test
+    void aReplayOfFramesThatFoundNoRoomDoesNotWaitForMatesThatLackThemToo() {
+        rig.heapBytes = 0;
+        rig.start(HISTORY).run(100);
+        for (String node : List.of("b1-1", "b2-1")) {
+            rig.replicas.removeIf(replica -> replica.node().name().equals(node));
+            for (int slice = 0; slice < 4; slice++) rig.place(new Partition(1, ToyQuery.REGION_STAGE, "b", slice, 4), node, true);
+        }
+        long split = rig.now();
+        rig.publish();
+        rig.run(10);
+        assertThat(rig.worstDelayFrom(split)).isLessThan(Windows.DEADLINE_MILLIS);
+    }
+
     private long siteRuns() {
         return rig.knobs.values().stream().mapToLong(knobs -> knobs.siteRuns).sum();
     }

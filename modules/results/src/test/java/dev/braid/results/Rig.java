@@ -64,6 +64,7 @@ final class Rig {
     final Set<String> deaf = new TreeSet<>();
 
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
+    long heapBytes = 384L << 20;
     long oldestInput;
 
     private final SplittableRandom random;
@@ -319,7 +320,7 @@ final class Rig {
                 self.name(),
                 new Program(
                         overlay,
-                        new ReplicaHost(platform, self, overlay, overlay, ingest, compiler, 384L << 20),
+                        new ReplicaHost(platform, self, overlay, overlay, ingest, compiler, heapBytes),
                         new ResultKeeper(platform, self, overlay, overlay, (_, _, _) -> true, compiler)));
         tell(self.name());
     }

@@ -37,6 +37,7 @@ final class SiteStage {
     private static final int MOST_RETAINED_WINDOWS = 300;
 
     private static final long PATIENCE_NANOS = 200_000_000;
+    private static final long HELPING_NANOS = 2_000_000_000L;
 
     final String stream;
     final Track live;
@@ -53,6 +54,8 @@ final class SiteStage {
     private final Loop loop;
     private final boolean retains;
     private long limit;
+    private long servingFrom;
+    private long helpedNanos;
     private long unmet;
     private long unmetSinceNanos;
 
@@ -70,6 +73,7 @@ final class SiteStage {
         this.code = code;
         this.idle = idle;
         loop = context.loop();
+        helpedNanos = loop.nanos() - HELPING_NANOS;
         retains = retainedWindows(query, partition.stage()) > 0;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
         limit = Horizons.limit(query, partition.stage());
@@ -117,15 +121,20 @@ final class SiteStage {
         return window < end && !(live.busy && live.last == window) && !leavesToMates(window) ? window : Outlets.NONE;
     }
 
-    /** A member that has rested or restarted lacks frames that its mates retain. It computes them only if they stay wanted. */
+    /**
+     * A member that has rested or restarted lacks frames that its mates may retain. It computes them only once one has stayed
+     * wanted for a moment, and then goes on for as long as there are any.
+     */
     private boolean leavesToMates(long window) {
-        if (!retains || window == old.last + 1 || outlets.has(window - 1)) return false;
+        long now = loop.nanos();
+        boolean wasServing = window >= servingFrom && window <= live.last + 1;
+        if (!retains || wasServing || outlets.has(window - 1) || now - helpedNanos < HELPING_NANOS) return false;
         if (window != unmet) {
             unmet = window;
-            unmetSinceNanos = loop.nanos();
+            unmetSinceNanos = now;
             loop.schedule(PATIENCE_NANOS, idle);
         }
-        return loop.nanos() - unmetSinceNanos < PATIENCE_NANOS;
+        return now - unmetSinceNanos < PATIENCE_NANOS;
     }
 
     /** Whether consoles may be waiting for an old window. */
@@ -166,6 +175,8 @@ final class SiteStage {
 
         /** Keeps the track for a window that is being read. */
         void claim(long window) {
+            if (equals(old)) helpedNanos = loop.nanos();
+            else if (window > last + SLACK_WINDOWS) servingFrom = window;
             busy = true;
             last = window;
         }
