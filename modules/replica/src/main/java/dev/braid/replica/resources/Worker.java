@@ -52,12 +52,16 @@ public final class Worker {
         boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
         Loop.Priority priority = code.isProtected() ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
         long askedNanos = loop.nanos();
-        loop.offload(live ? priority : Loop.Priority.BACKGROUND, () -> attempt(work), outcome -> {
+        boolean takesTurn = !live && !code.isProtected();
+        Runnable offload = () -> loop.offload(live ? priority : Loop.Priority.BACKGROUND, () -> attempt(work), outcome -> {
             if (awaited && !stopped)
                 meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
+            if (takesTurn) meter.endTurn();
             meter.afterWork.run();
             conclude(outcome, done);
         });
+        if (takesTurn) meter.inTurn(offload);
+        else offload.run();
     }
 
     public boolean isStopped() {
