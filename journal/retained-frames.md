@@ -20,7 +20,7 @@ briefly asks the third member too, which rests and so retains nothing. It now wa
 given it. That left 14 runs, all of live windows.
 
 The first form of that rule applied to every member, and began its wait again whenever the window changed. On real nodes with 224 MB heaps, large frames had pushed the history out of the cache, eight new slices asked
-for different windows, and a replay crawled at three windows a second. The machine was overloaded too, so I can't say how much was the rule's. Now a member never waits for windows that it served itself, and one that has begun to help goes on.
+for different windows, and a replay crawled at three windows a second. The machine was overloaded too, so I can't say how much was the rule's. Now a member never waits for windows that it served itself, and the wait begins again only when a mate has met the want.
 
 Retained frames that a new slicing wants are divided one at a time. Queued together, they would have stood before the next live window.
 

@@ -32,6 +32,7 @@ public final class Worker {
     private final Consumer<Failure> failed;
     private long windowNanos;
     private long meanNanos;
+    private long leastNanos;
     private boolean measured;
     private volatile boolean stopped;
 
@@ -47,13 +48,16 @@ public final class Worker {
         return code.isProtected() || window >= Windows.of(loop.wallMillis()) - LIVE_WINDOWS;
     }
 
-    /** Work that isn't {@code awaited} gets only what the machine has left. */
+    /** Work that isn't {@code awaited} runs one priority lower. */
     public <T> void run(boolean awaited, Supplier<T> work, Consumer<T> done) {
         boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
-        Loop.Priority priority = code.isProtected() ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
+        // A protected stage may come to wait for its own catch-up, which must therefore not be starved.
+        Loop.Priority priority = code.isProtected()
+                ? (live ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY)
+                : (live ? Loop.Priority.QUERY : Loop.Priority.BACKGROUND);
         long askedNanos = loop.nanos();
         boolean takesTurn = !live && !code.isProtected();
-        Runnable offload = () -> loop.offload(live ? priority : Loop.Priority.BACKGROUND, () -> attempt(work), outcome -> {
+        Runnable offload = () -> loop.offload(priority, () -> attempt(work), outcome -> {
             if (awaited && !stopped)
                 meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
             if (takesTurn) meter.endTurn();
@@ -76,12 +80,18 @@ public final class Worker {
     /** Charges the work since the last call to one window. */
     public void endWindow() {
         meanNanos += (windowNanos - meanNanos) / (measured ? 4 : 1);
+        leastNanos = measured ? Math.min(windowNanos, leastNanos + leastNanos / 2 + 1) : windowNanos;
         measured = true;
         windowNanos = 0;
     }
 
     public long nanosPerWindow() {
         return meanNanos;
+    }
+
+    /** About what the cheapest recent window took. Waiting for a core only ever adds time, so this is nearer the CPU's. */
+    public long leastNanosPerWindow() {
+        return leastNanos;
     }
 
     /** Skips the work that is still waiting, and drops the outcome of whatever is under way. */

@@ -37,7 +37,6 @@ final class SiteStage {
     private static final int MOST_RETAINED_WINDOWS = 300;
 
     private static final long PATIENCE_NANOS = 200_000_000;
-    private static final long HELPING_NANOS = 2_000_000_000L;
 
     final String stream;
     final Track live;
@@ -55,7 +54,6 @@ final class SiteStage {
     private final boolean retains;
     private long limit;
     private long servingFrom;
-    private long helpedNanos;
     private long unmet;
     private long unmetSinceNanos;
 
@@ -73,7 +71,6 @@ final class SiteStage {
         this.code = code;
         this.idle = idle;
         loop = context.loop();
-        helpedNanos = loop.nanos() - HELPING_NANOS;
         retains = retainedWindows(query, partition.stage()) > 0;
         stream = Objects.requireNonNull(query.plan().stages().get(partition.stage()).stream());
         limit = Horizons.limit(query, partition.stage());
@@ -123,13 +120,13 @@ final class SiteStage {
 
     /**
      * A member that has rested or restarted lacks frames that its mates may retain. It computes them only once one has stayed
-     * wanted for a moment, and then goes on for as long as there are any.
+     * wanted for a moment, and then goes on in order.
      */
     private boolean leavesToMates(long window) {
         long now = loop.nanos();
         boolean wasServing = window >= servingFrom && window <= live.last + 1;
-        if (!retains || wasServing || outlets.has(window - 1) || now - helpedNanos < HELPING_NANOS) return false;
-        if (window != unmet) {
+        if (!retains || wasServing || window == old.last + 1 || outlets.has(window - 1)) return false;
+        if (outlets.firstWanted(unmet) != unmet) {
             unmet = window;
             unmetSinceNanos = now;
             loop.schedule(PATIENCE_NANOS, idle);
@@ -147,7 +144,7 @@ final class SiteStage {
     }
 
     long nanosPerWindow() {
-        return worker.nanosPerWindow();
+        return worker.leastNanosPerWindow();
     }
 
     void close() {
@@ -175,8 +172,7 @@ final class SiteStage {
 
         /** Keeps the track for a window that is being read. */
         void claim(long window) {
-            if (equals(old)) helpedNanos = loop.nanos();
-            else if (window > last + SLACK_WINDOWS) servingFrom = window;
+            if (equals(live) && window > last + SLACK_WINDOWS) servingFrom = window;
             busy = true;
             last = window;
         }
