@@ -97,6 +97,22 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     @Test
+    void aQueryThatIsPausedWhileItCatchesUpAfterALongOutageIsNotStoppedForItsLag() {
+        start(1, BY_TARGET.formatted(600), 2, HEAP_BYTES);
+        send("PUT", "priorities/costly", "{\"priority\": \"normal\"}");
+        send("PUT", "retention", "{\"retention_s\": 160}");
+        sources.forEach(Source::stop);
+        world.runFor(Duration.ofSeconds(2));
+        world.machines().forEach(Machine::kill);
+        world.runFor(Duration.ofSeconds(50));
+        cluster.heapBytes = 1;
+        world.machines().forEach(Machine::start);
+        await(() -> costly().pausedBecause() != null, 30);
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(costly().isOpen()).isTrue();
+    }
+
+    @Test
     void aProtectedQueryThatNoNodeHasRoomForGetsThroughInSlicesThatTakeTurns() {
         start(1, BY_TARGET.formatted(60), 2, HEAP_BYTES);
         raiseLoad(2500);

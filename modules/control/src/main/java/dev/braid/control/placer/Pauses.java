@@ -31,6 +31,9 @@ final class Pauses {
     private final Handovers handovers;
     private final Map<Long, Long> reportedNanos = new HashMap<>();
 
+    /** For each paused query. Only the lag that it gains counts against it, not what an outage left it with. */
+    private final Map<Long, Long> leastBehind = new HashMap<>();
+
     Pauses(Loop loop, ClusterView view, Handovers handovers) {
         this.loop = loop;
         this.view = view;
@@ -41,6 +44,7 @@ final class Pauses {
         Map<Long, String> reasons = reported(state);
         reportedNanos.values().removeIf(nanos -> loop.nanos() - nanos > TRIAL_NANOS);
         for (long query : reasons.keySet()) reportedNanos.put(query, loop.nanos());
+        leastBehind.keySet().retainAll(reportedNanos.keySet());
         for (Query query : state.catalog().queries()) {
             String reason = reasons.get(query.id());
             if (reason == null && query.pausedBecause() == null) continue;
@@ -49,11 +53,13 @@ final class Pauses {
             if (index < 0) continue;
             long behind = query.stoppedBecause() == null ? windowsBehind(state, query) : 0;
             boolean paused = behind > Lag.ON_TIME_WINDOWS && reportedNanos.containsKey(query.id());
+            if (!paused) leastBehind.remove(query.id());
+            long lost = paused ? behind - leastBehind.merge(query.id(), behind, Math::min) : 0;
             if (paused != (query.pausedBecause() != null))
                 draft.queries.set(index, query.pausedBecause(paused ? reason : null));
             else if (reason != null
                     && query.priority() != Priority.PROTECTED
-                    && behind > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows / 4))
+                    && lost > Math.min(LONGEST_PAUSE_WINDOWS, draft.keepWindows / 4))
                 handovers.stop(state, draft, query.id(), "it was paused for too long, since " + reason);
         }
     }
