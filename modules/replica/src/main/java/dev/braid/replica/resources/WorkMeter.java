@@ -1,7 +1,5 @@
 package dev.braid.replica.resources;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
@@ -23,8 +21,6 @@ public final class WorkMeter {
 
     private final List<QueryCode> underWay = new ArrayList<>();
     private Map<Long, Long> nanosByQuery = new HashMap<>();
-    private final Queue<Runnable> turns = new ArrayDeque<>();
-    private int turnsTaken;
     private long slowestNanos;
 
     /** {@code afterWork} runs on the loop after each task, however that ended. */
@@ -43,26 +39,6 @@ public final class WorkMeter {
         nanosByQuery = new HashMap<>();
         slowestNanos = 0;
         return sample;
-    }
-
-    /**
-     * Lets only a task for each core wait in the background, so that an export or a protected query's catch-up is not queued
-     * behind hundreds. The task must call {@link #endTurn}.
-     */
-    void inTurn(Runnable offload) {
-        turns.add(offload);
-        startTurn();
-    }
-
-    void endTurn() {
-        turnsTaken--;
-        startTurn();
-    }
-
-    private void startTurn() {
-        if (turnsTaken == loop.cores() || turns.isEmpty()) return;
-        turnsTaken++;
-        turns.remove().run();
     }
 
     synchronized void began(QueryCode code) {

@@ -56,16 +56,12 @@ public final class Worker {
                 ? (live ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY)
                 : (live ? Loop.Priority.QUERY : Loop.Priority.BACKGROUND);
         long askedNanos = loop.nanos();
-        boolean takesTurn = !live && !code.isProtected();
-        Runnable offload = () -> loop.offload(priority, () -> attempt(work), outcome -> {
+        loop.offload(priority, () -> attempt(work), outcome -> {
             if (awaited && !stopped)
                 meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
-            if (takesTurn) meter.endTurn();
             meter.afterWork.run();
             conclude(outcome, done);
         });
-        if (takesTurn) meter.inTurn(offload);
-        else offload.run();
     }
 
     public boolean isStopped() {
