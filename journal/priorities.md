@@ -19,7 +19,8 @@ The common fault was that a node had no idea which query mattered, and only one 
 A pause could be a catalog change, obeyed by every node. But memory runs out within one window, and the placer may be away, so the node must be able to act
 alone anyway. And it needed almost no new mechanism: a replica that drops its state and starts again later is a replica that has restarted, and consumers
 already ask for the windows that they lack. So a pause has no gap, and a twin with room hides it altogether. The placer only copies the reason into the catalog,
-for consoles, and turns a pause that lasts an hour into a stop, since it holds every trio's input.
+for consoles, and turns a pause that has cost an hour into a stop, since it holds every trio's input. It first went by the whole lag, which stopped queries that were paused for a moment
+while they caught up after a long outage.
 
 Two things had to change around it. A paused node answers when asked, or its consumers call a stand-in and the same load moves next door. And replacing a paused
 query cuts at the paused window: the usual end, three seconds ahead, would never have been reached.
@@ -45,13 +46,18 @@ The distinct count, at 400,000 rows/s. One run each, on a machine that other wor
 | Alone | 100% | 0.6 s |
 | The scheduler's priorities, and pausing under overload | 90%, 89% | 4.5 s, 3.3 s |
 | Also: a stage that costs over 50 ms a window runs in the metered background | 82%, 50% | 3.8 s, 4.4 s |
-| Also: background threads are 8 steps nicer | DISTINCT |
+| Also: background threads are 8 steps nicer | 100% | 1.8 s |
 
 I expected strict priorities to be enough, and then the background's budget. A profile by thread showed why not. Of the 200% that two cores have, the three loops took 50,
 the compilers 45 for the new query's code, and its workers 70, against a budget of 45. Each node believed that it had both cores to itself, and a task that runs
 for half a second is charged only when it ends. A scheduler inside one process sees neither the compilers nor its neighbours, and the kernel sees both. Niceness is
 inherited by new threads and can't be undone, so background work has its own pool, and a third thread starts whatever follows it. The second step alone gained nothing, but it is what
 sends the work to those threads.
+
+With 197 cheap queries and a hundredfold jump in load, the queries' own priority was the trouble: 94% on time, and 4.2 s, since pausing took four seconds to begin. So every unprotected
+query's threads are now nicer, and half of the queries go at each step. That gave 100% and 1.8 s. In all but that last run the `braid` commands shared the nodes' two cores, which made the others worse.
+
+A protected query's catch-up runs at the priority of ordinary queries, not in the background. A site stage has one track for old windows, so a starved task there would hold up one that a console needs.
 
 Pausing for CPU needs two signs: a full machine, *and* live work or ingest that is slow. By load alone, a machine that other programs keep busy would pause
 cheap queries and never resume them. For the same reason the old refusal of any query while half of the nodes were 80% busy is gone. A script is now refused only if its
@@ -75,4 +81,15 @@ read, which also bounds the memory.
 
 `scenarios/neighbours/` and `experiments/neighbours/`, one run each, with the nodes on two cores.
 
-RESULTS
+| Neighbour | `anomalies` on time | Worst window | The neighbour |
+| --- | --- | --- | --- |
+| The distinct count | 100% | 1.8 s | Paused |
+| 197 queries in one script | 100% | 0.5 s | Refused |
+| The same, admitted at a hundredth of the load | 100% | 1.8 s | 175 to 193 paused on each node |
+| The scan, 157,000 rows/s over 8 million prefixes | All from second 6 on | 4.7 s, while the nodes warmed up | Nothing paused. The run had no anomalies to compare, so the scenario now has skew. |
+| 2,000 consoles replaying a minute again and again, 1.3 GB in 25 s | 100% | 0.4 s | None refused |
+| A function that allocates by a row's value | 100% | 0.7 s | Stopped, and no node died |
+| One that calls `System.exit`, and one that hoards | Not timed | | Each node died once, and the query was stopped |
+
+**Still open.** After the 197 were admitted and paused, three exports timed out: they queue in the background behind the catch-up of resumed queries. Letting only one such task for each core
+wait there made a replica's catch-up across an ocean two seconds slower in the virtual world, and was taken back.

@@ -20,7 +20,7 @@ briefly asks the third member too, which rests and so retains nothing. It now wa
 given it. That left 14 runs, all of live windows.
 
 The first form of that rule applied to every member, and began its wait again whenever the window changed. On real nodes with 224 MB heaps, large frames had pushed the history out of the cache, eight new slices asked
-for different windows, and a replay crawled at three windows a second. The machine was overloaded too, so I can't say how much was the rule's. Now a member never waits for windows that it served itself, and the wait begins again only when a mate has met the want.
+for different windows, and a replay crawled at three windows a second. Changing the rule did not speed that run up (see below), but a wait that can begin again for ever is wrong. Now a member never waits for windows that it served itself, and the wait begins again only when a mate has met the want.
 
 Retained frames that a new slicing wants are divided one at a time. Queued together, they would have stood before the next live window.
 
@@ -31,6 +31,16 @@ the moment that it takes to divide them. The bytes must equal those made from a 
 
 `experiments/engine-speed/SliceSpeed.java`, for one site with 400,000 rows a window and four slices:
 
-SLICES
+| CPU for a window, three rounds on a busy machine | Whole | Divided from the frame | Divided as written |
+| --- | --- | --- | --- |
+| 120,000 prefixes | 34 to 46 ms | 45 to 58 | 49 to 52 |
+| 2 million | 52 to 57 | 63 to 81 | 76 to 81 |
 
-What remains is encoding twice. Skipping the whole frame would save that, but the next split needs it.
+So the gain, if there is one, is below the noise. I had guessed that decoding was most of the cost. It must be in gathering the rows and encoding them a second time. Skipping the whole frame would save
+that, but the next split needs it. Key groups in the encoding would remove both.
+
+## Not yet shown on real nodes
+
+`scenarios/surge.yaml`, cut to 50 s, with its twelve nodes on only three cores, is overloaded: even `region_health` is up to 17 s late. The worst window of `anomalies` took 36, 39 and 42 s with these
+changes and no ahead-of-time cache, against 22 s in one run of 0.2 with its cache, on a quieter machine. Every answer was right. With 224 MB heaps only about eight large frames fit, so most of the history
+was computed again. That run can't show a gain, and it doesn't rule out a loss.

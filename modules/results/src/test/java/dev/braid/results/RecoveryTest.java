@@ -372,7 +372,8 @@ class RecoveryTest {
         rig.start(HISTORY).run(100);
         for (String node : List.of("b1-1", "b2-1")) {
             rig.replicas.removeIf(replica -> replica.node().name().equals(node));
-            for (int slice = 0; slice < 4; slice++) rig.place(new Partition(1, ToyQuery.REGION_STAGE, "b", slice, 4), node, true);
+            for (int slice = 0; slice < 4; slice++)
+                rig.place(new Partition(1, ToyQuery.REGION_STAGE, "b", slice, 4), node, true);
         }
         long split = rig.now();
         rig.publish();
