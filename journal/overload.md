@@ -36,8 +36,9 @@ that had dropped out then couldn't catch up while the overload lasted, so now on
 **While a whole trio starts, requests are held.** A 503 made each probe upload its backlog to every member once a second.
 
 **One scheduler.** Two lanes of threads shared the core evenly with the loop. Now tasks start by priority, one for each core, and long ones step aside
-when something more urgent is running. Background work is metered in CPU time, and gets what the machine has left below 85%. Thread priorities were
-not used, since a starved thread holds up every safepoint, and on a shared machine other programs would starve it.
+when something more urgent is running. Background work is metered in CPU time, and gets what the machine has left below 85%. It always gets a quarter of the node's cores, if no query
+needs them. With a floor of 0.15 of one core, exports on a machine that other programs had filled were so slow that further ones got 429. The higher floor
+was not run against that case. Thread priorities were not used, since a starved thread holds up every safepoint, and on a shared machine other programs would starve it.
 
 The first version left the loop out. On the slice it then got a third of the core, beside a worker and the network's tunnel, and members called each other silent
 and answered 503. Now workers also step aside while the loop's timers are over 10 ms late.

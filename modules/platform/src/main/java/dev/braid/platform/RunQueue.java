@@ -21,7 +21,7 @@ public final class RunQueue<T> {
     private static final double TARGET_LOAD = 0.85;
 
     /** What background work gets however busy the loop and other programs are, so that a recovery always ends. */
-    private static final double LEAST_BACKGROUND_CORES = 0.15;
+    private static final double LEAST_BACKGROUND_SHARE = 0.25;
 
     /** Threads for each core and priority, when tasks outlast their quantum. */
     private static final int MOST_OVERLAP = 2;
@@ -116,8 +116,8 @@ public final class RunQueue<T> {
     public void measured(double load, long nowNanos) {
         credit(nowNanos);
         double ownCores = (double) backgroundNanos / (double) Math.max(1, nowNanos - measuredAtNanos);
-        backgroundCores =
-                Math.clamp((TARGET_LOAD - load) * cores + ownCores, LEAST_BACKGROUND_CORES, TARGET_LOAD * cores);
+        backgroundCores = Math.clamp(
+                (TARGET_LOAD - load) * cores + ownCores, LEAST_BACKGROUND_SHARE * cores, TARGET_LOAD * cores);
         backgroundNanos = 0;
         measuredAtNanos = nowNanos;
     }

@@ -49,8 +49,8 @@ class RunQueueTest {
     @Test
     void backgroundWorkGetsWhatIsLeftButNeverNothing() {
         assertThat(backgroundShare(0.1)).isBetween(0.7, 0.8);
-        assertThat(backgroundShare(0.6)).isBetween(0.2, 0.3);
-        assertThat(backgroundShare(1)).isBetween(0.12, 0.18);
+        assertThat(backgroundShare(0.4)).isBetween(0.4, 0.5);
+        assertThat(backgroundShare(1)).isBetween(0.22, 0.28);
     }
 
     /** Runs tasks of 10 ms for ten seconds, beside other work, and returns their share of the last second. */
