@@ -91,13 +91,16 @@ So the old ration's unit, windows, was right. What it lacked was the deadline. T
 
 ## On real processes
 
-These ran on four cores of a machine with a load average of 70 to 130, once each, and with one node a site. Runs with three nodes a site were half a minute late before any fault, and say nothing.
+These ran on four cores of a machine with a load average of 70 to 180, once each, and with one node a site unless said. Runs of `flood`, `large-packets`,
+`loss-or-jam` with three nodes a site and `fuller-relays` were 8 to 32 s late before any fault, and say nothing of timing. `dead-detour` with one node a site was up to 8.5 s late. Its cuts
+then also split the trios, and the sites waited for sources.
 
 | Scenario | Result |
 | --- | --- |
 | `full-relays`, with relays held to 3 and to 4 Mbit/s | Held. Relays refused 143 and 77 kB, no flow changed its route more than twice, and the slowest query's p99 was 996 and 1,268 ms. |
+| `dead-detour`, three nodes a site | Held, with a worst window of 649 ms |
 | `loss-or-jam` | Its limits on bytes held. It failed, with 0.97% of frames repaired where it asks for 1%, and with late windows before the cap while the nodes were still warming up. |
-| The same with one more query that sends bulk | Every window on time, but 1.17 times the usual bytes under the cap, where 1.1 is allowed |
+| The same with one more query that sends bulk, which it now has | Every window on time, but 1.17 times the usual bytes under the cap, where 1.1 is allowed |
 
 ## What is left
 
