@@ -134,6 +134,7 @@ paths:
       summary: Creates or replaces queries and views
       x-role: analyst
       parameters:
+        - $ref: "#/components/parameters/dry_run"
         - {name: from, in: query, description: "The first window, or minus some seconds.", schema: {type: string}}
       requestBody:
         required: true
@@ -180,6 +181,7 @@ paths:
       summary: Runs a script that may also declare streams
       x-role: admin
       parameters:
+        - $ref: "#/components/parameters/dry_run"
         - {name: from, in: query, description: "The first window, or minus some seconds.", schema: {type: string}}
       requestBody:
         required: true
@@ -380,12 +382,24 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
-  /v1/priorities/{query}:
+  /v1/slices/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
     put:
-      summary: Sets which queries give way first when nodes are short of memory or time
+      summary: Gives a query's stage at least so many slices, in one zone or in all
       x-role: admin
-      parameters:
-        - {name: query, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [stage, slices], properties: {stage: {type: integer}, slices: {type: integer, minimum: 1}, zone: {type: string}}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/priorities/{name}:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    put:
+      summary: Sets a query's priority, which decides what gives way first when nodes are short of memory or time
+      x-role: admin
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [priority], properties: {priority: {type: string, enum: [low, normal, protected]}}}}}
@@ -437,6 +451,7 @@ components:
     login: {type: apiKey, in: cookie, name: braid_session, description: A change also needs the header X-Braid-Console.}
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
+    dry_run: {name: dry_run, in: query, description: "Makes every check, changes nothing, and answers as /v1/explain does.", schema: {type: boolean}}
     force: {name: force, in: query, description: Accepts the risk that the refusal names., schema: {type: boolean}}
   responses:
     Page:

@@ -3,26 +3,82 @@
 Each file records one decision: the problem, the options tried, their numbers and why one won. Figures here are from the time
 of the decision. [Performance](../docs/performance.md) has the current ones, and [experiments/](../experiments) the code of the options that lost.
 
-## The key decisions
+Where a decision was made again, the newest file comes first, and the earlier one tells how the first design grew.
 
-| Decision | File | Related |
-| --- | --- | --- |
-| Ingest agreement | [ingest-agreement](ingest-agreement.md) | [catalog](catalog.md) |
-| Window closing | [window-closing](window-closing.md) | [suspension](suspension.md) |
-| Frames and duplicates | [frames-and-duplicates](frames-and-duplicates.md) | [replica-recovery](replica-recovery.md), [stand-ins](stand-ins.md) |
-| Transport and coding | [transport-and-coding](transport-and-coding.md) | [small-frames](small-frames.md), [short-queues](short-queues.md) |
-| Detours | [detours](detours.md) | [single-faults](single-faults.md), [real-networks](real-networks.md) |
-| Catch-up | [catch-up](catch-up.md) | [narrow-cables](narrow-cables.md), [background-work](background-work.md) |
-| Placement | [placement](placement.md) | [pacing](pacing.md), [operations](operations.md) |
-| The query engine | [query-engine](query-engine.md) | [sql-planning](sql-planning.md), [query-memory](query-memory.md), [incidents](incidents.md) |
-| Scale | [scale](scale.md) | [cost](cost.md), [node-runtime](node-runtime.md), [cold-start](cold-start.md) |
-| The web console | [console](console.md) | |
+## Getting data in
+
+| File | Subject |
+| --- | --- |
+| [client-sending](client-sending.md) | When a client sends a batch, and to which node |
+| [feeds](feeds.md) | What the agent makes of other tools' output |
+| [ingest-agreement](ingest-agreement.md) | How a trio agrees on a window's batches |
+| [overlapping-batches](overlapping-batches.md) | Letting only one of two overlapping batches count |
+| [one-offs](one-offs.md) | Requests that cover no time |
+| [closing-on-evidence](closing-on-evidence.md), [window-closing](window-closing.md) | When a site gives up on a silent source |
+| [fencing](fencing.md) | Restarting beside a dead member |
+| [ingest-log](ingest-log.md) | The log: full disks, a quick start, and work off the loop |
+| [site-path](site-path.md) | TCP or datagrams inside a site |
+
+## Queries
+
+| File | Subject |
+| --- | --- |
+| [query-engine](query-engine.md) | The operators and their data layout |
+| [sql-planning](sql-planning.md) | From SQL to stages |
+| [shared-stages](shared-stages.md) | Running similar queries as one |
+| [rank-first](rank-first.md) | Three plans for a global ranking |
+| [latest-tables](latest-tables.md) | Tables that outlive their queries |
+| [priorities](priorities.md), [query-memory](query-memory.md) | What gives way when a node runs short |
+| [incidents](incidents.md) | The example query `incidents` |
+
+## Replicas and results
+
+| File | Subject |
+| --- | --- |
+| [frames-and-duplicates](frames-and-duplicates.md) | Removing duplicates, and what a slow replica costs |
+| [replica-recovery](replica-recovery.md) | Getting a replica level again |
+| [retained-frames](retained-frames.md) | Splits and repairs that don't read the log again |
+| [stand-ins](stand-ins.md) | When both replicas of a stage die |
+| [suspension](suspension.md) | Changing which sites feed a query |
+| [regional-feeds](regional-feeds.md) | Results while a site is lost, and streams that grow |
+| [console](console.md) | The web console |
+| [sinks-and-exports](sinks-and-exports.md) | Results to Kafka and PostgreSQL, and rows to files |
+
+## The network
+
+| File | Subject |
+| --- | --- |
+| [transport-and-coding](transport-and-coding.md) | The transport, and its erasure code |
+| [detours](detours.md) | Noticing a cut, and choosing relays |
+| [one-controller](one-controller.md), [short-queues](short-queues.md), [narrow-cables](narrow-cables.md), [catch-up](catch-up.md) | Pacing, congestion and catch-up |
+| [small-frames](small-frames.md) | Where a window's time goes |
+| [single-faults](single-faults.md) | Delay through one fault |
+| [real-networks](real-networks.md) | Bad networks, on real processes |
+
+## Control
+
+| File | Subject |
+| --- | --- |
+| [catalog](catalog.md) | Agreeing on the catalog |
+| [placement](placement.md) | Where replicas run, and how they move |
+| [reconciler](reconciler.md), [pacing](pacing.md) | How many moves may run at once, and when |
+| [operations](operations.md) | Changing a running cluster |
+
+## Cost and scale
+
+| File | Subject |
+| --- | --- |
+| [overload](overload.md), [background-work](background-work.md) | Who gets a node's cores, and why retries don't multiply |
+| [cost](cost.md) | The cost of a row |
+| [node-runtime](node-runtime.md) | Threads, the JVM, and what an idle node costs |
+| [cold-start](cold-start.md) | Starting under full load |
+| [scale](scale.md) | What held on separate machines, and what did not |
 
 ## How it was checked
 
 | File | Subject |
 | --- | --- |
-| [audit](audit.md) | Every promise, checked from outside, with every run |
+| [audit-0.3](audit-0.3.md), [audit](audit.md) | Every promise, checked from outside, with every run |
 | [machines-audit](machines-audit.md) | Nine faults on 49 virtual machines, checked from outside, with every run |
 | [assumptions](assumptions.md) | The code, read against what it relies on |
 | [simulator](simulator.md), [lab](lab.md) | What the two test rigs find and miss |

@@ -1,6 +1,6 @@
 # The audit
 
-The promises of the README, `docs/`, the brief and the outside interface, the evidence for each, and every run. The auditors, both models,
+The promises of the README, `docs/`, the requirements and the outside interface, the evidence for each, and every run. The auditors, both models,
 wrote none of the product's code. Seeds were fresh. No scenario was changed. Two failed scenarios, `probe-churn` and `crash`, were each run once more on their commit under
 other conditions, and all four runs are here. All runs shared one virtual machine with 32 cores, and each says how busy that was. [The run on separate machines](machines-audit.md) has its own record.
 

@@ -51,3 +51,23 @@ path prefixes ran on a later commit.
 - **The unit under systemd**, which was not running. It passes `systemd-analyze verify`. Its command line ran from an unpacked release as the user
   `braid`, with no capabilities, loaded the ahead-of-time cache and exited with 143 on SIGTERM. Its sandbox settings and `sysctl.conf` were not applied.
 - The real RIS Live service, and the simulator's two large examples at their full size.
+
+## Release 0.3
+
+A model that wrote none of this release read each page against the code: its constants, routes, warning codes, test names and links, and the metrics of a running node.
+Getting started ran on e7dde1c with other ports, and with a loop that printed fping's lines in place of fping. The web page was only fetched. No other page's commands were run again here.
+
+| Found | Outcome |
+| --- | --- |
+| `openapi.yaml` lacked `PUT slices` and `dry_run` | Added |
+| The page's last step stopped the nodes with the agent, which then retried its last batch for a while and left it in the spool | It stops the agent first. |
+| Eight codes of `braid status` were on no page | They are in the runbook. |
+| The guarantees had no promise on priorities, sharing or one-offs, and the simulator's page said that it never reaches the retention time | Both are current. |
+
+For [sizing](../docs/sizing.md#disks), three nodes took 600 batches of 25 rows and 60 of 1,000, each from a source of its own, with random addresses and round trips of 1 to 300 ms.
+The figures are the growth of one member's log, less the zeros at its end, in bytes a row. It was one run, and the segment had no index yet.
+
+| Addresses | Batches of 25 | Of 1,000 |
+| --- | --- | --- |
+| IPv4 | 14.9 | 9.3 |
+| A quarter IPv6 | 17.7 | 12.3 |

@@ -47,7 +47,7 @@ and answered 503. Now workers also step aside while the loop's timers are over 1
 
 ## The slice
 
-Worst window of `anomalies` in ms at each step of 24 s, with probes coming and going. Other work on the engine and the placer landed between the runs.
+Worst window of `anomalies` in ms at each step of 24 s, with probes coming and going. The engine and the placer also changed between the runs.
 The machines' tunnels took 35 to 45% of each hot core, and their processors differ by up to a factor of two.
 
 | Million rows/s | 2.0 | 2.5 | 3.1 | 3.9 | 4.8 | 6.0 | Saved at 6.0 |

@@ -41,7 +41,7 @@ the same core. Each option ran on three trios, and then on three others. The los
 | Worst window with a member frozen for 6 s, ms | 551 to 1,720 | 459 to 1,620 | 347 to 2,727 |
 
 **The first round misled us.** It showed batched datagrams ten points ahead of TCP in every trio, and we were about to switch. The second
-round moved each option to other machines, and the lead went with the machines. On the same machines, batched datagrams and TCP are
+round moved each option to other machines, and the advantage stayed with the machines. On the same machines, batched datagrams and TCP are
 within two points, and each saves the JVM about a fifth against the overlay. Neither loss nor the frozen member separates them.
 
 We chose TCP. To ship, the datagrams would need congestion control and authenticated acknowledgements, which is a second overlay.
