@@ -142,7 +142,7 @@ These could mislead an operator. None changed a result.
 | 855abe1, seed 20270106 | As above, but `sin-2` was destroyed before `syd` was cut off, and the trio's nodes lost power 0.4 s apart | **Failed** on the deadline, with 97.4 to 97.7% on time. All 2,460 answers were right and no batch was lost. The worst window under the seven faults took 891 ms. |
 | bb6e068, seed 669827852 | As above. The only run on this commit. | **Passed** |
 
-The first two, by another auditor, took 24 core-hours, and the third 24 more. An attempt before them was lost when the controlling machine
+The first two were by another auditor. An attempt before them was lost when the controlling machine
 restarted, and nothing here comes from it.
 
 ### Why the schedule changed
