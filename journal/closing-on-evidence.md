@@ -37,6 +37,8 @@ for ever, so short gaps are subtracted, and only a long one restarts the count, 
 | The same run | A stall, or a peer that was slow for 600 ms, voided the declared failover time | Neither loses a request, so they only stop the clock |
 | 1 of 600 seeds | A failure stops excusing a source after 10 s, but its 3 s of failing over still counted then | The count starts again when a source reappears after more than its grace |
 | 1 of 240 simulator seeds | A site with five sources lost its clients for 995 ms, just under the test for an outage | A member that hears no request at all needs only 400 ms |
+| 1 of 1,200 simulator seeds | A site with four sources lost its clients for 447 ms, and no member had two sources of its own to miss | A member that hears no request also looks at its peers' sources |
+| 2 of 160 simulator seeds | After a power cut, a resend of a dead source's last batch passed for its announcement, and cost 10 s | A starting member reads who was given up on from the seals |
 
 ## The site's clock
 
@@ -58,7 +60,7 @@ hedge. Every batch is then sent twice, most second requests are abandoned with t
 | That, and the next | 11.0 s | 181 |
 | A window's newest bodies first, 16 to a pass (chosen) | 0.77 s | 2.5 |
 
-The last column spoils this comparison, so it doesn't show what the new order gains by itself. It does show that the second thread is no cure when the machine has no CPU to
+At full length the chosen option then gave 1.3 s, with every window on time. The last column spoils this comparison, so it doesn't show what the new order gains by itself. It does show that the second thread is no cure when the machine has no CPU to
 spare: it took half of the loop's work, and added hand-offs. On eight starved cores, neither option ended the storm. The idea of the new order is that, in a queue of sources that wait for
 receipts, most receipts stay quick and only the starved ones are hedged.
 

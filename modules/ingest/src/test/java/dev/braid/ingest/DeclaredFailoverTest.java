@@ -108,6 +108,15 @@ class DeclaredFailoverTest {
     }
 
     @Test
+    void aBriefCutOfASiteWithFewSourcesDoesNotCount() {
+        TestSite site = new TestSite(1).start();
+        site.addProbes(3, false).forEach(probe -> probe.declare(100));
+        site.run(3000).runToPhase(900).probes.getFirst().fallSilent(705);
+        site.runToPhase(100).probes.forEach(probe -> probe.fallSilent(probe.name.equals("probe-0") ? 505 : 350));
+        assertThat(site.run(5000).probes.getFirst().lateWindows()).isEmpty();
+    }
+
+    @Test
     void aWaitNamesItsRule() {
         TestSite site = declaring(1, 9);
         Probe slowToFailOver = site.addProbe(0, false).declare(5000);

@@ -108,6 +108,18 @@ class FoundBugsTest {
     }
 
     @Test
+    void aResendAfterAPowerCutDoesNotMakeADeadSourceAwaitedAgain() {
+        Probe probe = site.addProbes(6, false).getFirst();
+        site.run(3000).runToPhase(300);
+        probe.die();
+        site.run(4000).world.machines().forEach(Machine::losePower);
+        site.world.machines().forEach(Machine::start);
+        long window = site.run(1500).window();
+        site.save(0, probe.sent.getLast().batch);
+        assertThat(site.run(12_000).worstDelayMillis(window)).isLessThan(8);
+    }
+
+    @Test
     void aSaturatedMemberDoesNotBlameItsSources() {
         site.addProbes(9, false);
         site.addProbe(0, true);

@@ -29,12 +29,13 @@ final class OutageDetector {
     /** Call just after a marker has passed, with the first window that is not judged. */
     void survey(long window, long endedAt) {
         long at = availability.readThrough.at();
-        int missing = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
+        int missing = 0, heldUp = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
         for (Source source : roster.awaited()) {
             long grace = source.stream.graceMillis();
             // A source that is far ahead may be silent because the wait for this window has filled the index.
             boolean isFarAhead = source.newestUntil > Windows.startMillis(window + Page.WINDOWS);
             long overdue = isFarAhead ? 0 : Math.min(source.overdueMillis(at), at - availability.refusedDueAt());
+            if (Math.min(overdue, at - availability.requestAt()) > grace / 5) heldUp++;
             // While requests still come here, a peer's queue is the likelier cause of a brief silence.
             if (overdue > 2 * grace || Math.min(overdue, at - availability.requestAt()) > grace - grace / 5) silent++;
             if (at > endedAt && source.newestUntil < Windows.endMillis(window) && !source.covers(window)) missing++;
@@ -47,7 +48,7 @@ final class OutageDetector {
             }
         }
         int all = roster.awaitedCount();
-        if (ownHeldUp > 1 && isHalf(ownHeldUp, own)) availability.skip(at - SURVEY_MILLIS, at);
+        if ((ownHeldUp > 1 && isHalf(ownHeldUp, own)) || isHalf(heldUp, all)) availability.skip(at - SURVEY_MILLIS, at);
         if (isHalf(missing, all)) availability.skip(Math.max(endedAt, surveyedAt), at);
         if ((ownShutOut > 1 && isHalf(ownShutOut, own)) || isHalf(silent, all)) availability.shutOut(at);
         halfMissing = isHalf(missing, all) || isHalf(silent, all);

@@ -147,6 +147,12 @@ public final class Roster {
             if (label.lastWindow() < first && label.marks().awaitedFrom() >= first) labels.add(label);
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
+        // Otherwise a resend of a dead source's newest batch would pass for its announcement.
+        long oldest = Math.max(ledger.firstWindow(), ledger.sealedBefore() - LOOKBACK_WINDOWS);
+        for (long window = oldest; window < ledger.sealedBefore(); window++)
+            if (ledger.seal(window) instanceof Seal seal)
+                for (SourceId id : seal.missing())
+                    if (sources.get(id) instanceof Source source) source.wasGivenUpOn = true;
     }
 
     /** Stops awaiting the sources given up on in a window, unless they are back already. */

@@ -42,9 +42,13 @@ public final class Churn {
             long joinsIn = random.nextLong(storm.toMillis());
             Duration stay = Duration.ofMillis(random.nextLong(storm.toMillis() - joinsIn));
             cluster.world.after(Duration.ofMillis(joinsIn), () -> {
+                Site site = anySite();
+                // An operator's release may be on its way, and would rightly give up on a newcomer too.
+                if (sources.stream()
+                        .filter(source -> source.site.name().equals(site.name()))
+                        .allMatch(Source::isPardoned)) return;
                 Source visitor = join(
-                        anySite(),
-                        dice.one(List.of(Source.Manner.DECLARING, Source.Manner.HEDGING, Source.Manner.NAIVE)));
+                        site, dice.one(List.of(Source.Manner.DECLARING, Source.Manner.HEDGING, Source.Manner.NAIVE)));
                 cluster.world.after(stay, () -> depart(visitor));
             });
         }

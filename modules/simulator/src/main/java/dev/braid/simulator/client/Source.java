@@ -112,6 +112,10 @@ public final class Source {
         return window >= first && window <= Math.max(first, awaitedFrom);
     }
 
+    boolean isPardoned() {
+        return pardons > 0;
+    }
+
     public boolean isStopping() {
         return stopping;
     }

@@ -90,19 +90,23 @@ final class SiteOperations {
     /** With most of its probes gone, a site would wait for minutes. Any source that is behind just then is let go too. */
     private void loseProbesAndRelease() {
         Site site = anySite();
-        List<Source> here = sources.stream()
-                .filter(source -> source.site.name().equals(site.name()))
-                .toList();
+        List<Source> here = sourcesOf(site);
         Duration silence = Duration.ofMillis(client.random.nextLong(2000, 8000));
         LOG.info("most sources of {} fall silent for {}", site.name(), silence);
         client.dice.some(here, here.size() - 1).forEach(source -> source.fallSilent(silence));
-        client.within(silence, () -> release(site, here));
+        client.within(silence, () -> release(site));
     }
 
-    private void release(Site site, List<Source> here) {
+    private List<Source> sourcesOf(Site site) {
+        return sources.stream()
+                .filter(source -> source.site.name().equals(site.name()))
+                .toList();
+    }
+
+    private void release(Site site) {
         long askedNanos = cluster.world.nanos();
         List<Runnable> pardons =
-                new ArrayList<>(here.stream().map(Source::pardon).toList());
+                new ArrayList<>(sourcesOf(site).stream().map(Source::pardon).toList());
         Runnable endPardons = () -> {
             pardons.forEach(Runnable::run);
             pardons.clear();
