@@ -110,7 +110,7 @@ public final class Relay implements Links.Gate {
             offeredPerSecond += sender.bytesPerSecond();
         }
         // The load includes the relaying itself.
-        double spare = CORE_BYTES_PER_SECOND * (1 - loop.load()) + Math.min(offeredPerSecond, capacity);
+        double spare = CORE_BYTES_PER_SECOND * (1 - loop.load()) + Math.min((double) offeredPerSecond, capacity);
         capacity = Math.min(limit, Math.max(LEAST_BYTES_PER_SECOND, spare / 2));
         if (offeredPerSecond <= BULK_SHARE * capacity) return;
         long share = fairShare();
