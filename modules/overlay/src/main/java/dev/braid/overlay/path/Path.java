@@ -303,7 +303,7 @@ public final class Path {
     public boolean hasRoom(Lane lane) {
         return window.hasRoom(lane, flightBytes)
                 && (!suspect()
-                        || flightBytes < (lane == Lane.URGENT ? 16 : bottleneck.paced() ? 4 : 1) * Chunk.MAX_BYTES);
+                        || flightBytes < (lane == Lane.URGENT ? 16L : bottleneck.paced() ? 4 : 1) * Chunk.MAX_BYTES);
     }
 
     /** Whether the sender will soon need an acknowledgement to go on. */
@@ -347,7 +347,7 @@ public final class Path {
 
     /** Whether it has missed only one answer, at a time when a full queue is a likelier cause than a cut. */
     boolean probablyQueued(long now) {
-        return strikes == 1 && (feedback.congestionIsNew(now));
+        return strikes == 1 && feedback.congestionIsNew(now);
     }
 
     boolean missedOnce() {
