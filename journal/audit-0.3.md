@@ -33,3 +33,51 @@ get, work out the right answers from the receipts, and compare. Every run is lis
 **Not checked here:** the console's page, the Kafka sink, regional feeds, the `ingest` list of a site with several trios, alert rules other than a
 stopped query's metric, pausing for memory, the live RIS and Atlas feeds, upgrades from 0.2, a real power cut (a killed process keeps
 what it wrote), and separate machines.
+
+## The strikes
+
+They ran on two cores of a machine that was overloaded throughout, so they judge answers and not timings.
+
+| Script | Commit | Seed | Outcome |
+| --- | --- | --- | --- |
+| `faults` | 9d178a9 | 142955602 | Held |
+| `faults` | c73b1ab, the last release | 4839120 | Broke, as it should; see below |
+| `fencing` | 9d178a9 | 591364577 | Answers right. **Three late windows:** the script's probes sent every 500 ms, which used up their grace. They now send every 200 ms. |
+| `fencing` | a482786 | 387379993, 866025231 | Answers right, in 992 and 1,142 races. **Six and four late windows** beside a frozen member: the script's probes stopped sending until the frozen node timed out, although they had their receipts. |
+| `fencing`, probes mended | a482786 | 866025231 | Held; 1,162 races, each with one winner |
+| `changes` | 9d178a9 | 507838440 | 6,051 windows right. **One query was stopped** after a power cut, and its consoles were told that a window had expired. |
+| `changes`, with splits | a4f4f6f | 496378818 | 6,768 windows right. **Two queries were stopped** after a power cut. **A silent site was not left out** while another was still suspended, which the manual allows. |
+| `pressure` | 7d832a2 | 94463063 | Answers and exports right; the flood got 282 of 429, 102 of 503 and no 422. **One check failed:** it wanted all three members to report a full disk, though none can save once two are full. It now wants two. |
+| `outlets` | 7d832a2 | 303896933 | **Void:** the script sent decimals as text, so its rows were rejected. |
+| `outlets` | a4f4f6f | 935756267 | Held |
+| `replacement` | a4f4f6f | 467382059 | Held; the spare had the seat after 601 s |
+
+Five earlier reproductions from outside the repository all passed on 7d832a2: a garbled line, Atlas's live feed, fping's reply from another
+address, a shorter retention on full disks, and two proxies.
+
+**The stopped queries were a real fault.** A paused query was stopped by how far it lagged, not by how long it had been paused. After a long outage
+every query lags, and catching up loads the nodes enough to pause some for a moment. One was stopped 5 s after its pause.
+
+**What `faults` shows on the last release.** It counted 40 rows as 68, and 100 one-offs as 64 and 79. It emptied a renamed table, merged 999 probes into one,
+gave 9 rows for 6 pings, ended at a garbled line, accepted all ten time bounds, stopped at 10,001 rows, and showed no stopped query. It failed all five checks
+of secrets, and every row through a slow clock was late. Three checks passed there too, and so prove nothing about their fixes: large one-offs, a new
+writer's first rows, and a table beside one slow clock. The two checks of routes can't run there, since its agent knows no `peer`.
+
+## Tests that were changed
+
+Every change to an existing test, scenario or simulator check was read. These are looser, or have another workload:
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `BatchQueueTest` | An overloaded node answers within 2 s, not 1 | Looser, with the product and its manual |
+| `AvailabilityTest` | One delay may be 1,520 ms, not 1,500 | Looser by 20 ms |
+| `FoundBugsTest` | The source that is 14 s behind now waits in a node's queue, not on its own path | Narrower: the new rules count a source's own path as its silence |
+| `RecoveryTest` in `ingest`, the starved trio | One seed under 3% more bytes became the mean of six under 2% | Not as strict: one seed may now pass 3% |
+| `RandomFaultsTest`, the new racing seeds | They demand one winner only when no disk is harmed and faults last under 3 s | Two failures can leave both batches saved, which the manual says and the interface's promise doesn't |
+| `HerdTest` | It no longer demands that relays refuse claims | The mechanism is gone; its limits on delay stay |
+| `SuspensionTest` | A refusal became a success for the queries that can be proved | As strict for the others |
+| `ReceiptCheck` in the lab | It also excuses the window whose last batch a silent probe withheld | Looser by one batch, and right |
+| `full-relays` | 40,000 rows a second through relays of 3 Mbit/s, not 150,000 through 32; a longer warm-up; a new limit on route changes | Another workload, which does fill the relays |
+| `neighbours/scan`, `slice-faults`, both new | 8 million skewed prefixes for 14 million even ones; the surge 40 s further from the restart | Eased after they were written |
+
+`NarrowCableTest`, `RescueTest` and the sliding state's limit in `LargeStateTest` became stricter. The others follow a rename or an intended change.

@@ -53,7 +53,7 @@ def change_queries():
     while not calm and not clients.stopping.wait(c.dice.uniform(2, 6)):
         roll, name, shape = c.dice.random(), c.dice.choice(running), c.dice.randrange(len(SHAPES))
         if c.dice.random() < 0.4:
-            name, order = c.dice.choice([name, "routes", "goes_on"]), {"stage": c.dice.choice([1, 2]), "slices": c.dice.choice([1, 2, 4])}
+            name, order = c.dice.choice([name, name, "goes_on"]), {"stage": c.dice.choice([1, 2]), "slices": c.dice.choice([1, 2, 4])}
             change(f"slice {name} {order}", "slices/" + name, order, "PUT")
         elif roll < 0.3 and len(running) < 6:
             name = f"q{next(created)}"
@@ -91,7 +91,12 @@ def lose_power():
         c.restart(node)
 
 
+def all_sites_count():
+    return eventually(lambda: not any(w[-1].get("left_out_sites") for key, w in list(clients.seen.items()) if w and key not in clients.ends))
+
+
 def freeze_a_site():
+    all_sites_count()  # a query that reads only one other site may not leave this one out
     site = c.dice.choice(list(c.at))
     say("pause", site)
     for node in c.at[site]:
@@ -157,8 +162,7 @@ with Cluster(sites, SQL, retention="90s") as c:
             break
     calm = True
     changer.join()
-    check("every site counts again", eventually(lambda: not any(
-        w[-1].get("left_out_sites") for key, w in clients.seen.items() if w and key not in clients.ends)))
+    check("every site counts again", all_sites_count())
     clients.stop()
     say("shared jobs", {name: c.command(f"queries/{name}/explain")[1].get("sharing", {}).get("job") for name in running})
     check("only dropped queries end", all(name in dropped for _, name in clients.ends), clients.ends)

@@ -42,11 +42,12 @@ class Clients:
         slots = threading.Semaphore(8)
 
         def deliver(batch):
-            first = spawn(self.send, site, stream, batch, index)
-            first.join(0.4)
-            if first.is_alive():
-                self.send(site, stream, batch, index + 1)
-            first.join()
+            answered = threading.Event()
+            for turn in (index, index + 1):
+                self.run(lambda turn: (self.send(site, stream, batch, turn), answered.set()), turn)
+                if answered.wait(0.4):
+                    break
+            answered.wait()
             slots.release()
 
         while not last:

@@ -17,7 +17,7 @@ def race_overlaps():
     """Two or three overlapping batches go to different members at once: past, present or future, some with equal rows."""
     dice = random.Random(c.seed)
     for number in itertools.count():
-        if clients.stopping.wait(0.2):
+        if clients.stopping.wait(0.02):
             return
         start, batches = now() + dice.choice([-4000, -1000, -300, 0, 0, 500]), []
         for _ in range(dice.choice([2, 2, 3])):
@@ -80,7 +80,7 @@ def restart_as_the_fence_forms(dead, one, other):
 def restart_as_the_fence_lifts(dead, one, other):
     kill_and_fence(dead, one)
     c.restart(dead)
-    eventually(lambda: c.call(dead, "/ready")[0] == 503 or time.sleep(0))
+    eventually(lambda: c.call(dead, "/ready")[0] == 503)
     time.sleep(c.dice.uniform(0, 0.5))
     c.restart(one, c.dice.choice(["kept", "old", "empty"]))
 
@@ -114,7 +114,19 @@ def both_fencers_lose_power(dead, one, other):
     c.restart(dead)
 
 
-STRIKES = [restarts_beside_a_dead_member, restart_as_the_fence_forms, restart_as_the_fence_lifts, fenced_member_wakes,
+def quick_failures(*nodes):
+    for _ in range(6):
+        node = c.dice.choice(nodes)
+        if c.dice.random() < 0.4:
+            c.pause(node)
+            time.sleep(c.dice.uniform(0.1, 3))
+            c.resume(node)
+        else:
+            c.restart(node, c.dice.choice(["kept", "old", "empty"]))
+        whole(*nodes)
+
+
+STRIKES = [quick_failures, restarts_beside_a_dead_member, restart_as_the_fence_forms, restart_as_the_fence_lifts, fenced_member_wakes,
            fencer_is_dead_when_the_third_returns, both_fencers_lose_power]
 
 with Cluster({"ams": ("europe", 3, ["m", "x", "o"])}, SQL) as c:
