@@ -56,9 +56,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's part in one trio: wires the components together, and gives each its turn in a pass. */
 final class TrioMember implements Peer.Handler {
+    private static final Logger LOG = LoggerFactory.getLogger(TrioMember.class);
     private static final int TICKS_PER_UPKEEP = 10;
 
     /** Site stages read a window soon after its seal. */
@@ -430,6 +433,7 @@ final class TrioMember implements Peer.Handler {
         public void sealed(long window, Seal seal) {
             if (!recovery.isReady()) return;
             long now = peers.siteMillis();
+            if (!seal.missing().isEmpty()) LOG.debug("Window {} is sealed without {}", window, seal.missing());
             roster.gaveUp(window, seal.missing(), now);
             givenUp.add(seal.missing().size());
             sealDelay.record(Math.max(0, now - Windows.endMillis(window)) * 1_000_000);

@@ -120,6 +120,38 @@ class FoundBugsTest {
     }
 
     @Test
+    void aResendToAMemberThatLostItsDiskDoesNotMakeADeadSourceAwaitedAgain() {
+        for (int seconds = 3; seconds < 12; seconds++) {
+            var other = new TestSite(seconds).start();
+            Probe probe = other.addProbes(6, false).getFirst();
+            other.run(3000).runToPhase(300);
+            probe.die();
+            other.run(1000L * seconds).machine(0).kill();
+            other.machine(0).disk().wipe();
+            other.machine(0).start();
+            other.run(400).save(0, probe.sent.getLast().batch);
+            long window = other.window();
+            other.machine(1).kill();
+            assertThat(other.run(13_000).worstDelayMillis(window)).isLessThan(500);
+        }
+    }
+
+    @Test
+    void aNewcomerIsNotMissingFromAWindowThatHasAllOfItsBatches() {
+        long window = site.run(3000).runToPhase(520).window();
+        long start = Windows.startMillis(window);
+        site.save(1, TestSite.batch("new", start + 400, start + 500, false, 0));
+        site.machine(2).kill();
+        site.runToPhase(990).isolate(0);
+        site.send(1, TestSite.STREAM, TestSite.batch("new", start + 500, start + 1000, true, 3), _ -> {});
+        site.run(150).machine(0).run(() -> site.ingest(0).release(TestSite.SITE));
+        site.run(50).heal();
+        TestSite.Sealed sealed = site.run(3000).windows().get(window);
+        assertThat(sealed.batches()).hasSize(2);
+        assertThat(sealed.missing()).isZero();
+    }
+
+    @Test
     void aSaturatedMemberDoesNotBlameItsSources() {
         site.addProbes(9, false);
         site.addProbe(0, true);

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sources that a trio awaits. It follows from the stored batches and seals alone, so it needs no record of its own:
@@ -30,6 +32,7 @@ public final class Roster {
     /** How many sealed windows back a batch may lie that a source is still awaited for. */
     private static final int LOOKBACK_WINDOWS = 16;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     private static final int EVERY_MEMBER = 7;
     private static final int MAX_SOURCES = 100_000;
     private static final long FORGET_MILLIS = 600_000;
@@ -335,11 +338,18 @@ public final class Roster {
     /** An old first batch is a backfill, unless trouble here may have held it up. */
     private boolean mayAnnounce(Source source, Label batch) {
         StreamDefinition stream = source.stream;
-        return batch.until()
-                >= openMillis()
-                        - (availability.wasTroubledWithin(stream.failoverGraceMillis())
-                                ? stream.outageGraceMillis()
-                                : stream.failoverGraceMillis());
+        long allowedMillis = availability.wasTroubledWithin(stream.failoverGraceMillis())
+                ? stream.outageGraceMillis()
+                : stream.failoverGraceMillis();
+        return batch.until() >= openMillis() - allowedMillis && !wasGivenUpOnAfter(batch);
+    }
+
+    /** A member that lost its disk learns this only from the history, which comes after it has rebuilt its roster. */
+    private boolean wasGivenUpOnAfter(Label batch) {
+        long window = Windows.of(batch.until());
+        return window < ledger.sealedBefore()
+                && ledger.seal(window) instanceof Seal seal
+                && seal.missing().contains(batch.source());
     }
 
     private void await(Source source, Label batch, long nowMillis) {
@@ -350,6 +360,11 @@ public final class Roster {
         source.idle.restart(availability.nowAt());
         source.upToDateAt = Math.min(availability.nowAt(), at(source.newestUntil, nowMillis));
         awaited.add(source);
+        LOG.debug(
+                "{} is awaited from window {}, on its batch until {}",
+                source.id.name(),
+                source.awaitedFromWindow,
+                batch.until());
     }
 
     private void lapse(Source source, long window) {
@@ -359,6 +374,7 @@ public final class Roster {
         if (index < checkedHere) checkedHere--;
         source.awaited = false;
         source.lapsedInWindow = window;
+        LOG.debug("{} is not awaited after window {}", source.id.name(), window);
     }
 
     private StreamDefinition definition(SourceId id) {

@@ -9,6 +9,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -72,13 +73,20 @@ final class Unions {
             List<Label> ofSource = labels.get(label.source());
             if (ofSource != null) ofSource.add(label);
         }
-        labels.values().removeIf(ofSource -> covers(ofSource, window));
+        // A newcomer owes nothing before its first batch. One member may have lacked the rest, while the other had it.
+        var owedFromStart = new HashSet<>(first);
+        owedFromStart.retainAll(new HashSet<>(second));
+        for (Entry entry : store.batchesIn(window - 1))
+            owedFromStart.add(entry.label().source());
+        labels.entrySet().removeIf(each -> covers(each.getValue(), window, owedFromStart.contains(each.getKey())));
         return List.copyOf(labels.keySet());
     }
 
-    private static boolean covers(List<Label> labels, long window) {
+    private static boolean covers(List<Label> labels, long window, boolean fromStart) {
         labels.sort(Comparator.comparingLong(Label::from));
-        long until = Windows.startMillis(window);
+        long until = fromStart || labels.isEmpty()
+                ? Windows.startMillis(window)
+                : labels.getFirst().from();
         for (Label label : labels) {
             if (label.from() > until) return false;
             until = label.last() ? Long.MAX_VALUE : Math.max(until, label.until());

@@ -20,9 +20,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A probe or a route feed. It makes batches at a steady pace, and sends each until it has a receipt. */
 public final class Source {
+    private static final Logger LOG = LoggerFactory.getLogger(Source.class);
     private static final long PROMPT_MILLIS = 200;
     private static final int MOST_IN_FLIGHT = 8;
     private static final long NOT_AWAITED = Long.MAX_VALUE;
@@ -100,6 +103,7 @@ public final class Source {
 
     /** Makes no more batches, and doesn't say so. */
     public void die() {
+        LOG.info("{} dies after {}", manner, batches.getLast());
         stopping = stopped = dead = true;
     }
 
@@ -126,6 +130,7 @@ public final class Source {
 
     /** Sends no new batch for a while. */
     public void fallSilent(Duration time) {
+        LOG.info("{} {} falls silent for {}", manner, name, time);
         Runnable endPardon = pardon();
         silences++;
         world.after(time, () -> {
@@ -171,6 +176,11 @@ public final class Source {
     }
 
     private void saved(SentBatch sent, SaveOutcome.Saved receipt) {
+        if (!introduced
+                || dead
+                || !receipt.lateWindows().isEmpty()
+                || world.millis() - sent.batch.until() > PROMPT_MILLIS)
+            LOG.debug("{} {} got {} from member {}", manner, sent, receipt, preferred);
         if (awaitedFromMillis == NOT_AWAITED && pardons == 0) {
             if (!introduced && pardonEndedMillis == 0) awaitedFromMillis = receipt.openFromMillis();
             else if (hasCaughtUp(sent.batch))
