@@ -97,6 +97,21 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         checkResults();
     }
 
+    @Test
+    void aJobThatNobodyReadsYetStartsAgainAfterAPowerCut() {
+        start("");
+        submit(query("a", "COUNT(*)", PAST) + query("b", "MAX(rtt_us)", PAST));
+        follow("a");
+        submit(query("c", "SUM(rtt_us)", PAST));
+        await(() -> cluster.catalog().sharedJobs().size() == 2);
+        world.runFor(Duration.ofSeconds(1));
+        world.machines().forEach(Machine::losePower);
+        world.runFor(Duration.ofSeconds(15));
+        world.machines().forEach(Machine::start);
+        awaitShared("a", "b", "c");
+        checkResults();
+    }
+
     /** The join passes the limit on pairs once a window has 10,000 rows, and a full join can't be split. */
     @Test
     void aMemberThatPassesALimitStopsAlone() {

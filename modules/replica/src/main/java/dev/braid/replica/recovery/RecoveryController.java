@@ -1,5 +1,6 @@
 package dev.braid.replica.recovery;
 
+import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
@@ -103,6 +104,7 @@ public final class RecoveryController {
         if (before == null) {
             long target = twins.next() > 0 ? twins.next() : wanted;
             if (target == Outlets.NONE) target = Math.max(reached, spool.end());
+            if (target == 0 && isUnreadJob()) target = assignment.context.liveEdge();
             if (target > 0 && policy.decided(twins))
                 moveTo(Math.max(target, restartPoints.checkpointWindow()), Long.MAX_VALUE, twins);
             return;
@@ -139,6 +141,12 @@ public final class RecoveryController {
         reached = live.gives();
         live.close();
         live = null;
+    }
+
+    /** Nobody reads a new shared job until it is on time, so no consumer will say where it should start. */
+    private boolean isUnreadJob() {
+        return assignment.dataflow().catalog().findJob(assignment.partition.query()) instanceof SharedJob job
+                && job.served().isEmpty();
     }
 
     /** A slow fetch ends behind the front. Another at once would end there too, for ever. */
