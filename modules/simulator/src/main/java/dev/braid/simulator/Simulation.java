@@ -32,9 +32,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -97,6 +99,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
     private final Deliveries deliveries = new Deliveries();
     private final List<Source> sources = new ArrayList<>();
     private final Set<Long> followed = new HashSet<>();
+    private final Map<Long, Query> endedFeeds = new TreeMap<>();
     private final Prelude prelude;
     private final Traffic traffic;
     private final List<Console> consoles = new ArrayList<>();
@@ -128,6 +131,9 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
                 .filter(site -> before.topology().findSite(site.name()) == null)
                 .forEach(this::startSources));
         cluster.onChange(new CatalogCensus(cluster.census)::count);
+        cluster.onChange((_, after) -> after.queries().stream()
+                .filter(query -> query.isRegionalFeed() && !query.isOpen())
+                .forEach(feed -> endedFeeds.put(feed.id(), feed)));
         followNewQueries();
         world.runFor(Duration.ofSeconds(2));
 
@@ -152,7 +158,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         await("no-receipt", () -> sources.stream().allMatch(Source::finished), () -> "some batches are not saved");
         awaitRecovery();
         new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
-        new ResultCheck(cluster, sources, deliveries).run();
+        new ResultCheck(cluster, sources, deliveries).run(endedFeeds.values());
         int batches = sources.stream().mapToInt(source -> source.batches.size()).sum();
         long bytes = world.network()
                 .bytes(path -> !cluster.siteOf(path.from)

@@ -16,6 +16,7 @@ import dev.braid.sql.ReferenceRun;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,7 +54,15 @@ public final class ResultCheck {
     }
 
     public void run() {
-        for (Query query : catalog.queries()) {
+        run(List.of());
+    }
+
+    /** Also checks the earlier runs of regional feeds, which leave the catalog when a feed starts again. */
+    public void run(Collection<Query> endedFeeds) {
+        var versions = new ArrayList<>(catalog.queries());
+        for (Query feed : endedFeeds)
+            if (versions.stream().noneMatch(query -> query.id() == feed.id())) versions.add(feed);
+        for (Query query : versions) {
             if (query.stoppedBecause() != null)
                 throw new Violation("query-stopped", query.name() + ": " + query.stoppedBecause());
             check(query);
@@ -61,7 +70,7 @@ public final class ResultCheck {
         }
         for (String name : deliveries.queries())
             for (long window : deliveries.of(name).keySet())
-                if (catalog.queries().stream().noneMatch(query -> answersFor(query, name, window)))
+                if (versions.stream().noneMatch(query -> answersFor(query, name, window)))
                     throw new Violation("invented-window", name + " window " + window + " belongs to no version");
     }
 
