@@ -9,10 +9,10 @@ get, work out the right answers from the receipts, and compare. Every run is lis
 
 | Promise | From | Checked by |
 | --- | --- | --- |
-| Every window equals a fault-free run's, and comes once, in order, with no gap | Brief | Checker; every strike |
-| An acknowledged batch is on two machines, and survives the loss of one copy | Brief | Checker; `fencing`, `replacement` and `pressure` compare each member's export with the receipts |
-| 99% of windows arrive within 2 s through one cut or crash | Brief | Checker |
-| Delayed windows arrive, `late` and `stale` are truthful, and nothing is invented | Brief | Checker |
+| Every window equals a fault-free run's, and comes once, in order, with no gap | Requirements | Checker; every strike |
+| An acknowledged batch is on two machines, and survives the loss of one copy | Requirements | Checker; `fencing`, `replacement` and `pressure` compare each member's export with the receipts |
+| 99% of windows arrive within 2 s through one cut or crash | Requirements | Checker |
+| Delayed windows arrive, `late` and `stale` are truthful, and nothing is invented | Requirements | Checker |
 | A repeated batch gets the same answer; bad input and wrong roles are refused | Interface | Checker; every strike |
 | A source that keeps the rules is never late, and a dead one costs its grace and declared failover time | Interface | Checker, in the scenarios with churn; `fencing`, `pressure` |
 | Of overlapping batches at most one counts; the same rows in another order are the same batch | Interface | `fencing` races about 300 sets a run through its faults; `faults` |
