@@ -109,7 +109,8 @@ A trio restarted under 400,000 rows/s, on about a core a node, profiled from the
 | Ciphers optimised first, and the rest only after 16 times as many calls (chosen) | 2,250 | 2,930 | 210 | 3,390 | 1,590 |
 
 AES-GCM uses the processor's instructions only from optimised code, and one call now seals a whole record, so it stayed slow for seconds.
-The cache is now recorded from a node that has crashed once, and with some binary batches, since neither path was in it.
+The cache is now recorded with some binary batches. We also recorded it from a node that had crashed once, and took that back, since
+[it left the hot code out](idle-cost.md).
 
 At first every node had the ciphers' options. A new node's warm-up then took the quick compiler 14 s, not 2 to 5, and 45 nodes on eight cores never kept time.
 They now apply only to restarts.

@@ -87,5 +87,5 @@ Binary gained about a quarter, of which about a seventh shows at equal load. JSO
 missed. Small batches are bound by their sockets and syncs. A node also still has one thread for all its sockets.
 
 Lightly loaded nodes got dearer. The outside checker's `healthy` has 45 nodes at 100,000 rows/s. On eight cores, release 0.2 used 2.4 and 2.9 cores, and this code
-3.3, 3.4 and 4.4. The machine that gave 2.4 gave 3.3, and the one that gave 2.9 gave 4.4. Much else changed between the two, and we did not find the cause. The profile
-is flat, and TCP's own code is under a tenth of it. Turning the connections off is the first thing to try.
+3.3, 3.4 and 4.4. The machine that gave 2.4 gave 3.3, and the one that gave 2.9 gave 4.4. Most of that came from [the training of the ahead-of-time cache](idle-cost.md),
+and not from TCP. The new figures in the table above may have had that poorer cache too.
