@@ -39,6 +39,8 @@ for ever, so short gaps are subtracted, and only a long one restarts the count, 
 | 1 of 240 simulator seeds | A site with five sources lost its clients for 995 ms, just under the test for an outage | A member that hears no request at all needs only 400 ms |
 | 1 of 1,200 simulator seeds | A site with four sources lost its clients for 447 ms, and no member had two sources of its own to miss | A member that hears no request also looks at its peers' sources |
 | 2 of 160 simulator seeds | After a power cut, a resend of a dead source's last batch passed for its announcement, and cost 10 s | A starting member reads who was given up on from the seals |
+| A test written from the trace of such a seed | The same at a member with an empty disk, which gets the older seals only after it has started | It looks at the seal that follows a batch before it takes that for an announcement |
+| 1 of 1,300 simulator seeds | A release reached one member alone, which lacked a new source's later batches. The seal had them all, but counted the source as missing since they began in mid-window. | A source that only one member gave up on, and that has no batch in the window before, owes nothing before its first batch |
 
 ## The site's clock
 

@@ -108,6 +108,33 @@ its trio seal late, which puts a split off for as long as it goes on (`no-remedy
 have steady probes. Seed 1100513 came before closing was reworked. Seeds 1100674, 1100997, 1400295, 1500767, 1502507, 1600075, 1700125, 1700939, 1703359, 1704165 and 1704576 were put down to
 causes above from their traces or their kind, and not replayed with the fix.
 
+## Sweeps after closing on evidence
+
+| Commit | Shape | First seed | Seeds | Failures |
+| --- | --- | --- | --- | --- |
+| `e2e222d` | Small | 100,000 | 1,308 | 1 `consoles-disagree`, 2 `gave-up-wrongly`, 2 `late-through-no-fault` |
+| `a39a660` | Small | 200,100 | 260 | 1 `gave-up-wrongly` |
+| `04a8e8d` | Small | 300,000 | 123 | None |
+| `04a8e8d` | Default | 2,000 | 36 | None |
+| `04a8e8d` | Small | 111 | 1 | 1 `operation-stuck` |
+| `04a8e8d` with the change of `eccb278` | Default | 1 | 320 | 1 `invented-window` |
+| `46a6e05` | Default | 1 | 320 | None |
+| `46a6e05` | Small | 500,000 | Not counted: stopped after 37 CPU-minutes | None |
+
+**The final code has passed far too few seeds to rule out failures at the earlier rate of about 1 in 300.** Its 320 default seeds are also those that
+found the last failure. On a busy machine they took about 10 CPU-seconds each, against 2.2 above; we did not find out how much of that is the machine.
+
+| Seed | What | Kept in |
+| --- | --- | --- |
+| 200317, 101146 | A resend made a restarted member await a dead source again, which cost 10 s and counted it as missing twice | `FoundBugsTest`, after a power cut and after a lost disk |
+| 101289 | A new source counted as missing from a window that had all of its batches | `FoundBugsTest` |
+| 111 | A drain hung. The replicas of a new shared job restarted before their first output. Nobody reads such a job until it is on time, so nobody said where they should start. They now start at the present. | `SharingTest` |
+| 217 | The simulator's own fault. A regional feed that starts again takes its earlier run out of the catalog, and the check knew only the last catalog. It now compares that run with the reference too. | |
+
+Two of them failed in the same window, so we suspected the expiry prelude, but no trace showed a part for expiry. A violation gave only a count
+of missing sources. What settled each was a trace of whom each member awaits and whom each seal names, which `--trace` now has.
+Late sources that use one node at a time (default seeds 1033, 1039 and 1066, on earlier code) were not traced, and did not recur in these sweeps.
+
 ## One storm at 1,000 nodes
 
 `--sites 250 --storms 1 --seed 2`, just before commit `9ec05d0` and so not on the final code, passed: 140 faults and 22
