@@ -36,7 +36,7 @@ what it wrote), and separate machines.
 
 ## The strikes
 
-They ran on two cores of a machine that was overloaded throughout, so they judge answers and not timings.
+The machine was overloaded throughout, so they judge answers and not timings. 46a6e05 is the release.
 
 | Script | Commit | Seed | Outcome |
 | --- | --- | --- | --- |
@@ -51,17 +51,74 @@ They ran on two cores of a machine that was overloaded throughout, so they judge
 | `outlets` | 7d832a2 | 303896933 | **Void:** the script sent decimals as text, so its rows were rejected. |
 | `outlets` | a4f4f6f | 935756267 | Held |
 | `replacement` | a4f4f6f | 467382059 | Held; the spare had the seat after 601 s |
+| `faults` | 46a6e05 | 996302567 | Held |
+| `fencing` | 46a6e05 | 365032976 | Held; 810 races, each with one winner |
+| `outlets` | 46a6e05 | 740541433 | Held |
+| `changes` | 46a6e05 | 852425143 | 5,763 windows right. **Three queries were stopped** after a power cut. They had been paused for 25 s, which is over a quarter of the 90 s retention, so that is the rule. |
+| `pressure` | 46a6e05 | 671236876 | Answers right. **The export answered 410:** with more cores the flood passed the log's size limit, and the span had expired, with a warning. The flood is now bounded. |
+| `pressure`, bounded | 46a6e05 | 668211845 | Held |
+| `replacement` | 46a6e05 | 989041742 | Held |
 
 Five earlier reproductions from outside the repository all passed on 7d832a2: a garbled line, Atlas's live feed, fping's reply from another
 address, a shorter retention on full disks, and two proxies.
 
 **The stopped queries were a real fault.** A paused query was stopped by how far it lagged, not by how long it had been paused. After a long outage
-every query lags, and catching up loads the nodes enough to pause some for a moment. One was stopped 5 s after its pause.
+every query lags, and catching up loads the nodes enough to pause some for a moment. One was stopped 5 s after its pause. f84c8f9 counts only the lag
+that the pause adds. Paused queries still return slowly on a busy machine, about one in 8 to 30 s.
 
 **What `faults` shows on the last release.** It counted 40 rows as 68, and 100 one-offs as 64 and 79. It emptied a renamed table, merged 999 probes into one,
 gave 9 rows for 6 pings, ended at a garbled line, accepted all ten time bounds, stopped at 10,001 rows, and showed no stopped query. It failed all five checks
 of secrets, and every row through a slow clock was late. Three checks passed there too, and so prove nothing about their fixes: large one-offs, a new
 writer's first rows, and a table beside one slow clock. The two checks of routes can't run there, since its agent knows no `peer`.
+
+## The checker
+
+The plan was all 25 scenarios at their own size on a quiet machine. **That was not done.** The machine was never quiet, and the audit had 16 of its cores for half
+an hour. A cold node took 20 to 35 CPU-seconds to get ready, and 45 nodes or a busy site don't fit on 8 cores. So most runs are *small*: the scenario's own
+faults and demands, on 5 sites and 15 nodes, with 300 probes and 30,000 rows a second, on 5 or 6 cores. The time allowed for the first start was raised from 120 s to 200 or 300,
+except in the first four runs. `disk-loss` strikes `ams-1` for `sfo-1`, which a small cluster lacks.
+
+Delays are in ms, for `anomalies`, over all windows. They are upper bounds, and say nothing about the targets of a quiet machine. The floor is 150, or 300 in `harsh`.
+
+| Scenario | Size | Cores | Commit | Seed | Verdict | Wrong, missing, repeated, lost | On time, % | p50 | p99 | Worst | p99 under faults |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `smoke` | own | 2 | 2147021 | 761993662 | **fail** (R7, T1) | 0, 0, 0, 0 | 0.0 | 29354 | 32792 | 32792 | 32792 |
+| `crash` | own | 8 | 04a8e8d | 910154179 | **fail** (N1) | 0, 0, 0, 0 |  |  |  |  |  |
+| `dead-mate` | own | 8 | 04a8e8d | 18225664 | **fail** (N1) | 0, 0, 0, 0 |  |  |  |  |  |
+| `busy-site-faults` | own | 8 | 04a8e8d | 176695576 | **invalid** (R4, R7, S1, S5, T1, V1, V2) | 0, 1650, 0, 158113 | 0.0 | 70880 | 97723 | 97788 | 97741 |
+| `dead-mate` | own | 8 | 04a8e8d | 361318444 | pass | 0, 0, 0, 0 | 86.66 | 274 | 9522 | 10340 | 770 |
+| `ocean-cut` | own | 8 | 04a8e8d | 738188532 | **invalid** (R7, S3, T1, V1) | 0, 0, 0, 0 | 0.0 | 62327 | 79679 | 80986 | 77024 |
+| `site-restart` | small | 6 | 6ad6fdd | 490277627 | pass | 0, 0, 0, 0 | 12.98 | 14098 | 24263 | 24325 |  |
+| `dead-detour` | small | 5 | 6ad6fdd | 269321247 | pass | 0, 0, 0, 0 | 100.0 | 277 | 711 | 819 | 605 |
+| `ocean-cut` | small | 5 | 6ad6fdd | 862076776 | pass | 0, 0, 0, 0 | 100.0 | 337 | 1098 | 1284 | 724 |
+| `harsh` | small | 5 | 6ad6fdd | 3993350 | pass | 0, 0, 0, 0 | 100.0 | 483 | 851 | 871 | 860 |
+| `crash` | small | 6 | 6ad6fdd | 391340866 | pass | 0, 0, 0, 0 | 100.0 | 296 | 981 | 1518 | 416 |
+| `flapping` | small | 5 | 6ad6fdd | 447501531 | pass | 0, 0, 0, 0 | 100.0 | 304 | 517 | 542 | 517 |
+| `lossy` | small | 5 | 6ad6fdd | 12646215 | pass | 0, 0, 0, 0 | 100.0 | 286 | 517 | 594 | 517 |
+| `pause` | small | 6 | 6ad6fdd | 994625243 | pass | 0, 0, 0, 0 | 100.0 | 288 | 1649 | 1950 | 450 |
+| `lagging-replica` | small | 5 | 6ad6fdd | 657516416 | **fail** (T1) | 0, 0, 0, 0 | 98.09 | 584 | 2428 | 2717 | 2397 |
+| `lagging-replica` | small | 5 | c73b1ab | 657516416 | pass | 0, 0, 0, 0 | 100.0 | 452 | 1423 | 1819 | 1127 |
+| `lagging-replica` | small | 5 | 46a6e05 | 657516416 | **fail** (R6, R7) | 0, 0, 0, 0 | 97.34 | 607 | 2397 | 2714 | 1494 |
+| `site-isolated` | small | 5 | 46a6e05 | 637837482 | pass | 0, 0, 0, 0 | 42.55 | 4681 | 30165 | 31101 |  |
+
+The checker's codes: N1, nodes get ready; R4, every window arrives; R6, `stale` is truthful; R7, a status each second; S1, every batch gets a receipt; S3, no source is late
+through no fault of its own; S5, the export is whole; T1, 99% on time; V1 and V2, the checker kept up and tested everything.
+
+**No run gave a wrong or repeated window.** The runs that didn't pass:
+
+- `smoke`, `crash`, `dead-mate`, `busy-site-faults` and `ocean-cut` at their own size had too few cores, and were behind before their first fault, or never started. Two more were ended
+  by hand as they started, and one run of `dead-detour`.
+- In `busy-site-faults` the busy site had not caught up 60 s after its input ended, though the machine was by then a quarter idle. Its missing windows were not yet sealed, and its
+  "lost" batches are those for which the export answered 429. The run neither shows a loss nor rules one out.
+- **`lagging-replica` failed twice, and the last release passed on the same seed.** First one window took 2.45 s, as a frozen node woke onto capped links that dropped 766 packets. Then, on the release's
+  commit, five nodes woke at once on five cores, and one other node gave no status for 1.3 s. That run was side by side with c73b1ab's, and had a p99 of 2,397 ms against 1,423. Waking doubles
+  the cluster's CPU for five seconds, so shared cores may be the whole cause. One pair of runs can't tell; this needs a quiet machine.
+- In that first run `region_health` took 11.7 s while a node was frozen in every region. It waited for the placer's replacements, where the manual says that a stand-in serves within about 2 s if a node has room. No
+  promise covers five faults at once.
+
+`dead-mate` passes, but its worst window of 10.3 s misses the target of 7 s. A restarted node had to share 8 cores with 28 others.
+
+Not run: `busy-site`, `crowded`, `everyday`, `rush`, `lanternet`, `lanternet-faults`, `wide-keys`, `healthy` and `naive-probes`.
 
 ## Tests that were changed
 
@@ -79,5 +136,7 @@ Every change to an existing test, scenario or simulator check was read. These ar
 | `ReceiptCheck` in the lab | It also excuses the window whose last batch a silent probe withheld | Looser by one batch, and right |
 | `full-relays` | 40,000 rows a second through relays of 3 Mbit/s, not 150,000 through 32; a longer warm-up; a new limit on route changes | Another workload, which does fill the relays |
 | `neighbours/scan`, `slice-faults`, both new | 8 million skewed prefixes for 14 million even ones; the surge 40 s further from the restart | Eased after they were written |
+| The simulator's churn | No probe joins a site whose sources an operator is releasing | Narrower; such a probe is rightly given up on |
 
-`NarrowCableTest`, `RescueTest` and the sliding state's limit in `LargeStateTest` became stricter. The others follow a rename or an intended change.
+`NarrowCableTest`, `RescueTest` and the sliding state's limit in `LargeStateTest` became stricter. So did the simulator's `ResultCheck`, which now
+compares a regional feed's earlier runs with the reference. The others follow a rename or an intended change.

@@ -14,7 +14,7 @@ ROWS, statuses, flooded = 30_000, collections.Counter(), collections.Counter()
 def flood(lane, end):
     """Sends large batches back to back, and ignores Retry-After."""
     for number in itertools.count():
-        if time.time() > end:
+        if time.time() > end or statuses[200] > 1500:  # more would pass the log's size limit, and expire what is checked
             return
         at = now()
         body = f'{{"source": "f{lane}-{number}", "from": {at}, "until": {at + 1}, "last": true, "rows": [' + ",".join([f'{{"ts":{at},"v":1}}'] * ROWS) + "]}"
