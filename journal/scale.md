@@ -1,5 +1,78 @@
 # Scale: what held on separate machines, and what did not
 
+Release 0.3 holds a fifth of the target: 159 nodes, 50 queries and 3.9 million rows a second, through faults. Release 0.2 collapsed there.
+**The whole target, on 1,000 machines, did not hold.** The sections from [Release 0.2](#release-02) on are older.
+
+## Release 0.3
+
+Each run was made once, at 2147021, with probes coming and going. Nodes had virtual machines with one AMD EPYC core and 4 GiB, and 1,500-byte packets.
+Processors can differ by a factor of two, and traffic went through tunnels that use the same core. Five regions were 40 to 150 ms apart one way, and
+sites of one region had no delay between them. Delays are in ms, from `lab check --phase`. Cores are the JVMs' own, from `/proc`, and traffic is from the nodes' metrics.
+
+### A fifth of the target
+
+`scenarios/fifth.yaml`: 49 sites, 7,800 probes and 975 consoles. Another 27 machines with two cores played the probes and consoles. No stage was sliced by hand.
+
+| Seconds | Million rows/s | What went on | `anomalies`: p50 | p99 | Worst | Slowest query's p99 | Cores | Mbit/s between regions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 30 | 1.1 | The first split | 713 | 1,568 | 1,623 | 1,586 | 26 | 75 |
+| 30 to 60 | 1.7 | | 362 | 834 | 848 | 1,801 | 24 | 85 |
+| 60 to 90 | 2.6 | Three splits began | 360 | 839 | 853 | 1,469 | 27 | 112 |
+| 90 to 130 | 3.9 | Four more | 597 | 1,031 | 1,105 | **3,535** | 36 | 194 |
+| 130 to 180 | 3.9 | No fault | 712 | 869 | 987 | 1,611 | 31 | 145 |
+| 180 to 210 | 3.9 | An ocean cut of 20 s, with 60 Mbit/s on each of Europe's other links | 622 | 991 | 1,037 | **2,247** | 31 | 167 |
+| 222 to 257 | 3.9 | Power loss of a region replica's node, for 20 s | 660 | 963 | 1,057 | 1,321 | 28 | 144 |
+| 257 to 288 | 3.9 | A region replica paused for 30 s | 679 | 841 | 856 | 1,185 | 28 | 143 |
+| 288 to 322 | 3.9 | Its return, capped at 40 Mbit/s | 381 | 853 | 918 | 1,199 | 27 | 145 |
+| 326 to 353 | 3.9 | 5% loss across one ocean, and 1% across another | 653 | 849 | 867 | 1,428 | 27 | 150 |
+
+Every window of `anomalies` was on time. 200 answers, from the cut and from the return, were compared with DuckDB's, and 185,289 batches with the export. None was wrong, missing, repeated or lost.
+Receipts had p50 26 ms and p99 132. The median machine was 39% busy without a fault, the busiest 73%, and the largest node had 1.8 GiB.
+
+**`lab check` still failed the run.** The ten queries by prefix had 97.3% of their windows on time, where 99% is asked. They share one job, which was late for about 35 s after the last step of the
+ramp, until the placer had split its global stage and the last two regions. One of those took 968 ms a window by then. The job was also late at times in the cut. Without a fault its p99 of 1.6 s misses the target of 1 s.
+
+The paused replica's capped catch-up was not seen to its end, since the placer had a replacement serving 3 s after its return. The crash was repaired in 44 s, with no late window of `anomalies`, where
+release 0.2 had one of 4 s. The p50 is twice that of the older runs, which had no dying probes. Windows took 400 to 550 ms at worst until probes began to come and go, so we take the wait for those to be the cause.
+
+### 1,000 machines
+
+`scenarios/target-ramp.yaml`: 816 nodes at 250 sites, with 184 one-core machines for 40,000 probes and 5,000 consoles. The cluster formed. Just over a minute before the first probes, we asked for 8 slices
+of `anomalies` in each region, and 16 for each of the by-prefix job's two stages.
+
+**It fell behind in the warm-up, below 5.9 million rows a second, and the heavy queries never came back.** At one console, `anomalies` was 17 s late in the first ten windows, and about 50 s late at 5.9 and 8.9 million.
+The by-prefix job was over 100 s late. We stopped the probes just after the step to 20 million. The consoles' records were lost in stopping them, so no answer of that run was checked.
+
+Three things went wrong.
+
+- **Splits that were needed were called off.** Eight of the eleven that we asked for were done. The other three, `anomalies` in two regions and the by-prefix job's global stage, had begun as the probes joined.
+  A split of a stage with history is given up when any busy trio of its region seals late or any node there fails, and every split when many sites are silent or one of its new nodes is lost. The next try needs 30 s of quiet there, and each failure doubles a pause for the whole cluster. All later tries in the eight minutes that we watched were given up too.
+  So one core was left with 1.7 s of work for each of Oceania's windows, and another with 22 MB a second from all regions. Only a stage's size makes a split urgent. Its work never does, though such a stage can't catch up.
+- **The same share cost more.** Early in the warm-up, the median node of a console site was 84 to 91% busy, against 40% in the smaller cluster. Other nodes were at 47 to 52%, against 25%. The JVM's own part rose from 21 to 37%. About 100 of the 816 machines were saturated,
+  and on those the JVM got only 35 to 40% of the core, with over 20% shown as stolen. Warming up took the same time in both clusters, so the processors were alike. We didn't separate the causes: 16 slices
+  mean 16 times the streams from each trio, the probes met nodes that were still splitting, and the tunnels can hold a packet to a new peer for seconds at this size. A short profile of one saturated trio member had 46% in site stages, a fifth of it dividing frames into slices, 36% on the loop and 8% compiling.
+- **The placer took busy nodes for limping ones,** 81 of them, and began 260 moves for that. Before any load it also saw silent paths and clocks that were a second off, and started standby feeds. We suspect the tunnels' delays, and didn't check.
+
+**A second run on the same nodes showed how far ingest goes.** It began two minutes later, with warm JVMs, a warm-up of 40 s and five steps of 30 s. We had released two sites that still waited for the stopped probes.
+`anomalies`, `worst_prefixes` and the by-prefix job were still minutes behind, and their catching up loaded the same nodes. The other 38 queries, by site or region, were current.
+
+| Million rows/s offered | Saved | Receipts: p50 | p99 | Worst window of `q11`, by site, at one console |
+| --- | --- | --- | --- | --- |
+| 3.9 | 3.9 | 26 | 171 | 3,068 |
+| 5.9 | 5.9 | 34 | 1,483 | 5,161 |
+| 8.8 | 8.8 | 27 | 344 | 2,466 |
+| 13.2 | 13.2 | 27 | 590 | 4,335 |
+| 19.8 | 19.7 | 37 | 1,679 | 15,825 |
+
+So the trios took the target's rows for 30 s, and no step had every window on time. No batch went without a receipt on the 158 load machines that had finished, of 159. `lab check` failed the run: 2.7 million
+windows that consoles were due had not come when we gave up, and five requests for an export timed out. The 941,808 batches that were exported were right. So were 78 answers from two windows of the first step, which we compared with DuckDB's. None was of `anomalies` or the by-prefix job.
+The lab itself lagged up to 507 ms at the second step.
+
+The next things to try are to let a stage that needs over a second a window split at once, whatever else goes on; to call a split off only for trouble on its own nodes; and to let the slices settle before the load starts.
+No fault was brought about at this size, since nothing was on time to begin with.
+
+## Release 0.2
+
 The aim was 200 machines at Lanternet's load and ten times it, and then 1,000 at 20 million rows a second. **The first two
 were reached, and the third was not.** The most machines that we could get was 576. On them, 6.6 million rows a second held once
 the stages had been split, and 11.5 million, which is the target's load for each machine, held for one minute.
