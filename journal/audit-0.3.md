@@ -9,10 +9,10 @@ get, work out the right answers from the receipts, and compare. Every run is lis
 
 | Promise | From | Checked by |
 | --- | --- | --- |
-| Every window equals a fault-free run's, and comes once, in order, with no gap | Requirements | Checker; every strike |
-| An acknowledged batch is on two machines, and survives the loss of one copy | Requirements | Checker; `fencing`, `replacement` and `pressure` compare each member's export with the receipts |
-| 99% of windows arrive within 2 s through one cut or crash | Requirements | Checker |
-| Delayed windows arrive, `late` and `stale` are truthful, and nothing is invented | Requirements | Checker |
+| Every window equals a fault-free run's, and comes once, in order, with no gap | Brief | Checker; every strike |
+| An acknowledged batch is on two machines, and survives the loss of one copy | Brief | Checker; `fencing`, `replacement` and `pressure` compare each member's export with the receipts |
+| 99% of windows arrive within 2 s through one cut or crash | Brief | Checker |
+| Delayed windows arrive, `late` and `stale` are truthful, and nothing is invented | Brief | Checker |
 | A repeated batch gets the same answer; bad input and wrong roles are refused | Interface | Checker; every strike |
 | A source that keeps the rules is never late, and a dead one costs its grace and declared failover time | Interface | Checker, in the scenarios with churn; `fencing`, `pressure` |
 | Of overlapping batches at most one counts; the same rows in another order are the same batch | Interface | `fencing` races about 300 sets a run through its faults; `faults` |
@@ -100,6 +100,10 @@ Delays are in ms, for `anomalies`, over all windows. They are upper bounds, and 
 | `lagging-replica` | small | 5 | c73b1ab | 657516416 | pass | 0, 0, 0, 0 | 100.0 | 452 | 1423 | 1819 | 1127 |
 | `lagging-replica` | small | 5 | 46a6e05 | 657516416 | **fail** (R6, R7) | 0, 0, 0, 0 | 97.34 | 607 | 2397 | 2714 | 1494 |
 | `site-isolated` | small | 5 | 46a6e05 | 637837482 | pass | 0, 0, 0, 0 | 42.55 | 4681 | 30165 | 31101 |  |
+| `disk-loss` | small | 5 | 46a6e05 | 18378280 | **fail** (R7) | 0, 0, 0, 0 | 42.85 | 18769 | 41865 | 42451 | 556 |
+| `probe-churn` | small | 5 | 46a6e05 | 377925423 | pass | 0, 0, 0, 0 | 100.0 | 640 | 825 | 866 | 825 |
+| `chaos` | small | 6 | 46a6e05 | 800382956 | **fail** (R7) | 0, 0, 0, 0 | 10.0 | 74903 | 111249 | 111330 | 111249 |
+| `crash` | small | 5 | 46a6e05 | 882145898 | pass | 0, 0, 0, 0 | 91.76 | 329 | 5038 | 5167 | 497 |
 
 The checker's codes: N1, nodes get ready; R4, every window arrives; R6, `stale` is truthful; R7, a status each second; S1, every batch gets a receipt; S3, no source is late
 through no fault of its own; S5, the export is whole; T1, 99% on time; V1 and V2, the checker kept up and tested everything.
@@ -113,10 +117,14 @@ through no fault of its own; S5, the export is whole; T1, 99% on time; V1 and V2
 - **`lagging-replica` failed twice, and the last release passed on the same seed.** First one window took 2.45 s, as a frozen node woke onto capped links that dropped 766 packets. Then, on the release's
   commit, five nodes woke at once on five cores, and one other node gave no status for 1.3 s. That run was side by side with c73b1ab's, and had a p99 of 2,397 ms against 1,423. Waking doubles
   the cluster's CPU for five seconds, so shared cores may be the whole cause. One pair of runs can't tell; this needs a quiet machine.
-- In that first run `region_health` took 11.7 s while a node was frozen in every region. It waited for the placer's replacements, where the manual says that a stand-in serves within about 2 s if a node has room. No
+- **`disk-loss` and `chaos` broke the status each second,** with gaps of about 1.5 s at single nodes, and nothing else. Both had five or more nodes starting at once on five or six cores, which is
+  the likely cause, and is not confirmed. A node on an empty disk took 42 to 63 s to get ready there.
+- In the first `lagging-replica` run, `region_health` took 11.7 s while a node was frozen in every region. It waited for the placer's replacements, where the manual says that a stand-in serves within about 2 s if a node has room. No
   promise covers five faults at once.
 
 `dead-mate` passes, but its worst window of 10.3 s misses the target of 7 s. A restarted node had to share 8 cores with 28 others.
+
+The small `crash` passes too, but on the release's commit it took 5.2 s outside the span that is demanded, where the target is 2 s. The earlier run took 1.5 s.
 
 Not run: `busy-site`, `crowded`, `everyday`, `rush`, `lanternet`, `lanternet-faults`, `wide-keys`, `healthy` and `naive-probes`.
 
