@@ -18,6 +18,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [fencing](fencing.md) | Restarting beside a dead member |
 | [ingest-log](ingest-log.md) | The log: full disks, a quick start, and work off the loop |
 | [site-path](site-path.md) | TCP or datagrams inside a site |
+| [idle-cost](idle-cost.md) | Why lightly loaded nodes got dearer |
 
 ## Queries
 
