@@ -197,3 +197,8 @@ bent to agree, and [link delays that never rose](placement.md), because it doesn
 
 It had faults of its own. Two overlapping "full disk" faults could leave a disk full for good. And a client lost its request
 in a cut of 60 ms, and waited 3 s; it now resends after 200 and 600 ms, as TCP does.
+
+## The planted bugs on release 0.3
+
+All seven were found with `--sites 2 --storms 1`, and CI now repeats the search. The first failing seeds were 3 (a skipped input, and a late replay), 6 (an unconfirmed end of a version), 22 (no wait for a sync),
+53 (a receipt on one copy), 143 (an earlier vote ignored) and 168 (no merge after a restart). Seeds change with every change to the nodes, so the search goes on until one fails, and then checks that it passes without the patch.
