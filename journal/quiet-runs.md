@@ -44,3 +44,14 @@ Seeds in the order above:
 - healthy, p99 of the `worst_prefixes`: c73b1ab 349, 334, 331 ms; 46a6e05 444, 428, 418 ms: about 90 ms SLOWER. The summary line shows only anomalies, which is unchanged.
 - healthy: CPU +22% (median 1.94 to 2.36 cores), ack p99 34 to 39 ms, traffic -28%. Both commits MISS floor + 70 = 216 ms here.
 - Not run, for lack of time: dead-mate, and the comparison with 541ce9c.
+
+## 3. The scenarios that had failed on starved cores, at 46a6e05
+
+Two at a time, on 16 cores each, once. The first has the seed that had failed in [the audit](audit-0.3.md), where it ran at a third of the size on five shared cores. Passing here doesn't undo those failures: it shows that they come with a lack of CPU.
+
+| Scenario | Seed | Verdict | p99, ms | Worst window of `anomalies`, ms |
+| --- | --- | --- | --- | --- |
+| `lagging-replica` | 657516416 | Pass | 406; 243 in the fault's windows | 918 |
+| `dead-mate` | 504575416 | Pass | 4,223 | 4,706 |
+| `disk-loss` | 325468660 | Pass | 268 | 300 |
+| `chaos` | Not recorded | None: our time limit ended it while it was reading the exports back | | |
