@@ -202,3 +202,8 @@ in a cut of 60 ms, and waited 3 s; it now resends after 200 and 600 ms, as TCP d
 
 All seven were found with `--sites 2 --storms 1`, and CI now repeats the search. The first failing seeds were 3 (a skipped input, and a late replay), 6 (an unconfirmed end of a version), 22 (no wait for a sync),
 53 (a receipt on one copy), 143 (an earlier vote ignored) and 168 (no merge after a restart). Seeds change with every change to the nodes, so the search goes on until one fails, and then checks that it passes without the patch.
+
+## Still failing at 46a6e05
+
+Of 865 fresh seeds from 900000, with `--sites 2 --storms 1`, three fail as `gave-up-wrongly`: 900553, 900630 and 900675. In each, a window's `missing_sources` counts one source more than were dead or late for it.
+No seed gave a wrong row or lost a batch. They have not been traced, so it is open whether the nodes or the check are wrong.
