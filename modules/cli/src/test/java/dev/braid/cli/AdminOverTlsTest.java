@@ -26,7 +26,7 @@ class AdminOverTlsTest {
     @TempDir
     Path directory;
 
-    private OneSite site;
+    private RealCluster site;
     private String token = "";
 
     @AfterEach
@@ -38,7 +38,7 @@ class AdminOverTlsTest {
     void commandsTrustTheClustersCertificateAndNoOther() throws Exception {
         writeIdentity("node");
         writeIdentity("other");
-        site = new OneSite(directory, "tls: {certificate: node.crt, key: node.key}");
+        site = new RealCluster(directory, "tls: {certificate: node.crt, key: node.key}");
         assertThat(succeed("check-config")).contains("is usable");
         Files.writeString(
                 directory.resolve("mixed.yaml"),

@@ -27,7 +27,7 @@ class ExportTest {
         Files.writeString(directory.resolve("count.sql"), """
                 CREATE QUERY counted AS SELECT region, site, COUNT(*) AS n FROM measurements GROUP BY region, site;
                 """);
-        try (var site = new OneSite(directory, "")) {
+        try (var site = new RealCluster(directory, "")) {
             site.startAll();
             long first = System.currentTimeMillis() / 1000 - 100;
             String rows = LongStream.range(first, first + 70)
@@ -64,12 +64,12 @@ class ExportTest {
         }
     }
 
-    private static String run(OneSite site, String file, String option) throws IOException, InterruptedException {
+    private static String run(RealCluster site, String file, String option) throws IOException, InterruptedException {
         String example = Installation.ROOT.resolve("examples/lanternet.sql").toString();
         return site.outputOf("run", example, "count.sql", "--query=counted", "--input=measurements=" + file, option);
     }
 
-    private static void post(OneSite site, String batch) throws IOException, InterruptedException {
+    private static void post(RealCluster site, String batch) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(site.url(1) + "v1/streams/measurements/batches"))
                 .header("Authorization", "Bearer " + site.token("ingest"))
                 .POST(HttpRequest.BodyPublishers.ofString(batch))

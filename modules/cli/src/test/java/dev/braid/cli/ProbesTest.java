@@ -29,16 +29,16 @@ class ProbesTest {
     Path directory;
 
     private final List<Process> probes = new ArrayList<>();
-    private OneSite site;
+    private RealCluster site;
     private List<String> urls;
     private String token;
     private WindowReader reader;
 
     @BeforeEach
     void startSite() throws Exception {
-        site = new OneSite(directory, "");
+        site = new RealCluster(directory, "");
         site.startAll();
-        urls = IntStream.range(0, OneSite.NODES).mapToObj(site::url).toList();
+        urls = IntStream.range(0, RealCluster.NODES).mapToObj(site::url).toList();
         token = site.token("ingest");
         reader = new WindowReader(
                 Nodes.of(site.token("read"), urls.toArray(String[]::new)),
@@ -76,7 +76,7 @@ class ProbesTest {
         command.addAll(urls);
         Process probe = start(new ProcessBuilder(command));
         sendAndAwait(probe, 10);
-        for (int node = 0; node < OneSite.NODES; node++) {
+        for (int node = 0; node < RealCluster.NODES; node++) {
             site.signal(node, "STOP");
             sendAndAwait(probe, 100);
             site.signal(node, "CONT");

@@ -113,13 +113,13 @@ class RealInputTest {
     }
 
     private void startCluster(String moreSql) throws Exception {
-        var site = new OneSite(directory, "");
+        var site = new RealCluster(directory, "");
         Path script = Files.writeString(directory.resolve("all.sql"), Files.readString(SQL) + moreSql);
         Path cluster = directory.resolve("cluster.yaml");
         Files.writeString(cluster, Files.readString(cluster).replace(SQL.toString(), script.toString()));
         Files.writeString(directory.resolve("token"), site.token("ingest"));
         readToken = site.token("read");
-        for (int n = 0; n < OneSite.NODES; n++) {
+        for (int n = 0; n < RealCluster.NODES; n++) {
             addresses.add("http://" + site.address(n));
             Path home = directory.resolve("ams-" + n);
             nodes.add(new Installation(

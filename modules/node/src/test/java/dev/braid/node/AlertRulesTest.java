@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.node.shell.Sockets;
+import dev.braid.platform.FreePorts;
 import dev.braid.platform.Warning;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -31,7 +32,7 @@ class AlertRulesTest {
     @TempDir
     Path directory;
 
-    private final int port = TestNode.freePort();
+    private final int port = FreePorts.one();
     private final Set<String> raised = new TreeSet<>();
 
     @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.node.shell.Sockets;
+import dev.braid.platform.FreePorts;
 import dev.braid.platform.Warning;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -74,7 +75,7 @@ class MonitoringTest {
     @Test
     void prometheusScrapesANodeAndRunsTheDashboardsQueries() throws Exception {
         Path prometheus = Program.find("prometheus");
-        int port = TestNode.freePort();
+        int port = FreePorts.one();
         try (var node = new TestNode(directory)) {
             node.call("POST", TestNode.BATCHES, TestNode.INGEST, TestNode.batch(25));
             Files.writeString(directory.resolve("read.token"), TestNode.READ + "\n");
@@ -140,7 +141,7 @@ class MonitoringTest {
                 receivers: [{name: test, webhook_configs: [{url: "http://127.0.0.1:%d/"}]}]
                 """.formatted(
                         receiver.getAddress().getPort()));
-        int port = TestNode.freePort();
+        int port = FreePorts.one();
         String settings = "alertmanager: {urls: ['http://user:hunter2@127.0.0.1:" + port + "'], queries: [slow]}";
         try (var first = new TestNode(directory.resolve("1"), settings, Sockets.best(), HttpLimits.forThisProcess());
                 var second =

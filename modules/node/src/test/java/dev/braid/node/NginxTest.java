@@ -2,6 +2,7 @@ package dev.braid.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.platform.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
@@ -23,7 +24,7 @@ class NginxTest {
         String manual = Files.readString(Path.of(System.getProperty("braid.root"), "docs/http.md"));
         int start = manual.indexOf("location /braid/ {");
         String advised = manual.substring(start, manual.indexOf('}', start) + 1);
-        int inner = TestNode.freePort();
+        int inner = FreePorts.one();
         assertEventsPass(
                 directory,
                 (port, node) -> server(inner, advised.replace("https://braid/", "http://127.0.0.1:" + node + "/"))
@@ -38,7 +39,7 @@ class NginxTest {
     private static void assertEventsPass(Path directory, BiFunction<Integer, Integer, String> servers)
             throws Exception {
         Path nginx = Program.find("nginx");
-        int port = TestNode.freePort();
+        int port = FreePorts.one();
         try (var node = new TestNode(directory)) {
             String temporaryPaths = Stream.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
                     .map(kind -> kind + "_temp_path " + kind + ";")

@@ -7,6 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.node.shell.Sockets;
 import dev.braid.node.shell.WarmUp;
+import dev.braid.platform.FreePorts;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class StartTest {
-    private final int port = TestNode.freePort();
+    private final int port = FreePorts.one();
 
     @Test
     void theMemberCanGreetItsTrioBeforeAProbeCanConnect(@TempDir Path directory) throws Exception {

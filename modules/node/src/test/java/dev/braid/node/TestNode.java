@@ -11,10 +11,8 @@ import dev.braid.gateway.http.HttpLimits;
 import dev.braid.node.shell.NettyLoop;
 import dev.braid.node.shell.Sockets;
 import dev.braid.node.shell.WarmUp;
+import dev.braid.platform.FreePorts;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +32,7 @@ public final class TestNode implements AutoCloseable {
     static final String INGEST = token(Token.create(Role.INGEST));
     static final String READ = token(Token.create(Role.READ));
 
-    final int port = freePort();
+    final int port = FreePorts.one();
     final ScriptedMember member;
     private final List<Throwable> escaped = new CopyOnWriteArrayList<>();
     private final RunningNode node;
@@ -91,7 +89,7 @@ public final class TestNode implements AutoCloseable {
                       - {name: syd-1, peer: "127.0.0.1:5", http: "127.0.0.1:5"}
                       - {name: syd-2, peer: "127.0.0.1:6", http: "127.0.0.1:6"}
                       - {name: syd-3, peer: "127.0.0.1:7", http: "127.0.0.1:7"}
-                """.formatted(freePort(), http)));
+                """.formatted(FreePorts.one(), http)));
     }
 
     static String token(Token token) {
@@ -101,14 +99,6 @@ public final class TestNode implements AutoCloseable {
     static String batch(int rows) {
         return "{\"source\":\"p\",\"from\":1000,\"until\":2000,\"rows\":["
                 + String.join(",", Collections.nCopies(rows, "{\"ts\":1500,\"rtt_us\":42}")) + "]}";
-    }
-
-    public static int freePort() {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     static void await(String what, Callable<Boolean> condition) throws Exception {

@@ -7,6 +7,7 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.node.shell.Sockets;
+import dev.braid.platform.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +59,7 @@ class TlsTest {
     @Test
     void plainHttpBeyondLoopbackMustBeAskedFor() throws IOException {
         ClusterFile cluster = TestNode.clusterFile(
-                directory, "", "http: '127.0.0.1:%d', http_bind: '0.0.0.0:%<d'".formatted(TestNode.freePort()));
+                directory, "", "http: '127.0.0.1:%d', http_bind: '0.0.0.0:%<d'".formatted(FreePorts.one()));
         assertThatThrownBy(() -> new RunningNode(
                         cluster,
                         new NodeId("ams-1"),

@@ -3,9 +3,8 @@ package dev.braid.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import dev.braid.platform.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -65,7 +64,7 @@ class SinkTest {
                                 "--no-sync")
                         .waitFor())
                 .isZero();
-        String port = Integer.toString(freePort());
+        String port = Integer.toString(FreePorts.one());
         String url = "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=braid";
         Callable<Process> server = () -> unprivileged(programs + "/postgres", "-D", "data", "-p", port, "-k", "");
         Callable<List<String>> delivered = () -> {
@@ -86,7 +85,7 @@ class SinkTest {
 
     @Test
     void kafkaGetsEachWindowOnce() throws Exception {
-        String broker = "127.0.0.1:" + freePort();
+        String broker = "127.0.0.1:" + FreePorts.one();
         Files.writeString(directory.resolve("broker.properties"), """
                 process.roles=broker,controller
                 node.id=1
@@ -99,7 +98,7 @@ class SinkTest {
                 transaction.state.log.num.partitions=1
                 transaction.state.log.replication.factor=1
                 transaction.state.log.min.isr=1
-                """.formatted(broker, freePort()));
+                """.formatted(broker, FreePorts.one()));
         assertThat(java(
                                 "kafka.tools.StorageTool",
                                 "format",
@@ -225,11 +224,5 @@ class SinkTest {
                 .toList();
         all.forEach(ProcessHandle::destroyForcibly);
         all.forEach(each -> each.onExit().join());
-    }
-
-    private static int freePort() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.Playwright;
-import dev.braid.cli.OneSite;
+import dev.braid.cli.RealCluster;
+import dev.braid.platform.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -32,7 +33,7 @@ class ConsoleTest {
     static Path directory;
 
     private static final Deque<AutoCloseable> STARTED = new ArrayDeque<>();
-    private static OneSite site;
+    private static RealCluster site;
     private static Probe probe;
     private static Browser browser;
     private static String analyst;
@@ -43,7 +44,7 @@ class ConsoleTest {
     @BeforeAll
     static void start() throws Exception {
         Path chromium = Programs.find("chromium");
-        site = started(new OneSite(directory, ""));
+        site = started(new RealCluster(directory, ""));
         site.startAll();
         probe = started(new Probe(site, site.token("ingest")));
         analyst = site.token("analyst");
@@ -310,7 +311,7 @@ class ConsoleTest {
 
     @Test
     void aDefaultNginxIsEnoughEvenIfTheNodesAreOutOfReach() throws Exception {
-        int port = OneSite.freePort();
+        int port = FreePorts.one();
         Process nginx = Programs.nginx(directory, port, List.of(site.address(0), site.address(1)));
         try {
             context.route(url -> !url.contains(":" + port + "/"), route -> route.abort());

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.microsoft.playwright.Browser;
 import com.microsoft.playwright.Playwright;
-import dev.braid.cli.OneSite;
+import dev.braid.cli.RealCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -18,7 +18,7 @@ class LostSiteTest {
     void wholeRegionsStayLiveAndNothingUnseenIsCalledFine(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
         Path chromium = Programs.find("chromium");
-        try (var cluster = new OneSite(directory, "", 3);
+        try (var cluster = new RealCluster(directory, "", 3);
                 Playwright playwright = Programs.playwright();
                 Browser browser = Programs.browser(playwright, chromium)) {
             cluster.startAll();

@@ -1,6 +1,6 @@
 package dev.braid.cli.console;
 
-import dev.braid.cli.OneSite;
+import dev.braid.cli.RealCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -25,12 +25,12 @@ final class Probe implements AutoCloseable {
     volatile Mode mode = Mode.MEASURING;
 
     private final HttpClient http = HttpClient.newHttpClient();
-    private final OneSite site;
+    private final RealCluster site;
     private final String token;
     private final Thread thread;
     private int node;
 
-    Probe(OneSite site, String token) {
+    Probe(RealCluster site, String token) {
         this.site = site;
         this.token = token;
         thread = Thread.startVirtualThread(() -> {
@@ -52,7 +52,7 @@ final class Probe implements AutoCloseable {
     /** Tries the nodes in turn until one saves it. */
     synchronized void send(String stream, String batch) throws InterruptedException {
         while (!isSaved(stream, batch)) {
-            node = (node + 1) % OneSite.NODES;
+            node = (node + 1) % RealCluster.NODES;
             Thread.sleep(100);
         }
     }

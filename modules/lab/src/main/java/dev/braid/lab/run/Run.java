@@ -13,6 +13,7 @@ import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Records;
 import dev.braid.lab.record.WatchRecord;
 import dev.braid.lab.watch.Watch;
+import dev.braid.platform.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.metrics.NodeMetrics;
-import dev.braid.node.TestNode;
+import dev.braid.platform.FreePorts;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
@@ -26,7 +26,7 @@ class BacklogTest {
     private final CompletableFuture<Integer> passesTaken = new CompletableFuture<>();
     private final NettyLoop loop = new NettyLoop(Sockets.best(), passesTaken::completeExceptionally);
     private final List<AutoCloseable> clients = new ArrayList<>();
-    private final InetSocketAddress address = new InetSocketAddress("127.0.0.1", TestNode.freePort());
+    private final InetSocketAddress address = new InetSocketAddress("127.0.0.1", FreePorts.one());
     private int passes;
     private int taken;
 

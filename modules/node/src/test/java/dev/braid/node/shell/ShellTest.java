@@ -7,14 +7,13 @@ import dev.braid.cluster.NodeId;
 import dev.braid.platform.Connections;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.DiskFullException;
+import dev.braid.platform.FreePorts;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,10 +86,7 @@ class ShellTest {
     void recordsCrossAConnectionWholeAndItsEndIsHeard(Sockets sockets) throws Exception {
         loop.close();
         loop = new NettyLoop(sockets == Sockets.EPOLL ? Sockets.best() : sockets, seen::add);
-        int port;
-        try (var probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = probe.getLocalPort();
-        }
+        int port = FreePorts.one();
         var listener = new Connections.Listener() {
             @Override
             public void received(byte[] buffer, int offset, int length) {
@@ -129,10 +125,7 @@ class ShellTest {
     void datagramsOfMixedSizesArriveWholeAndInOrder(Sockets sockets) throws Exception {
         loop.close();
         loop = new NettyLoop(sockets == Sockets.EPOLL ? Sockets.best() : sockets, seen::add);
-        int port;
-        try (var probe = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-            port = probe.getLocalPort();
-        }
+        int port = FreePorts.one();
         var network = new UdpNetwork(loop, Metrics.NONE);
         network.listen((buffer, offset, length) -> seen.add(Arrays.copyOfRange(buffer, offset, offset + length)));
         CompletableFuture.supplyAsync(() -> network.bind(new InetSocketAddress("127.0.0.1", port)), loop::execute)

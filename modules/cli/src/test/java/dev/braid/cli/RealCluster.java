@@ -2,9 +2,8 @@ package dev.braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.platform.FreePorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Real nodes that run Lanternet's queries. */
-public final class OneSite implements AutoCloseable {
+public final class RealCluster implements AutoCloseable {
     public static final int NODES = 3;
 
     private record Site(String name, String region, String location) {}
@@ -31,12 +30,12 @@ public final class OneSite implements AutoCloseable {
     private final Process[] nodes;
 
     /** Writes the cluster file, with any further settings, and starts nothing. */
-    public OneSite(Path directory, String settings) throws IOException, InterruptedException {
+    public RealCluster(Path directory, String settings) throws IOException, InterruptedException {
         this(directory, settings, 1);
     }
 
     /** Each site has {@link #NODES} nodes, which are numbered through all sites. */
-    public OneSite(Path directory, String settings, int sites) throws IOException, InterruptedException {
+    public RealCluster(Path directory, String settings, int sites) throws IOException, InterruptedException {
         this.directory = directory;
         httpPorts = new int[sites * NODES];
         nodes = new Process[sites * NODES];
@@ -55,18 +54,12 @@ public final class OneSite implements AutoCloseable {
                         consoles: true
                         nodes:
                     """.formatted(site.name(), site.region(), site.location()));
-            httpPorts[node] = freePort();
+            httpPorts[node] = FreePorts.one();
             cluster.append("      - {name: %s, peer: \"127.0.0.1:%d\", http: \"%s\"}\n"
-                    .formatted(name(node), freePort(), address(node)));
+                    .formatted(name(node), FreePorts.one(), address(node)));
         }
         Files.writeString(directory.resolve("cluster.yaml"), cluster);
         Files.writeString(directory.resolve("cluster.key"), outputOf("keygen"));
-    }
-
-    public static int freePort() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 
     private static String name(int node) {
