@@ -135,7 +135,7 @@ final class TrioMember implements Peer.Handler {
         reconciler = new Reconciler(platform, calls, name, store, admission, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
         history = new HistoryMerge(loop, peers, ledger, reconciler);
-        peerWatch = new PeerWatch(peers, roster, availability, failed -> history.due(peers.other(failed)));
+        peerWatch = new PeerWatch(loop, peers, roster, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
         fencing = new Fencing(loop, self, peers, store, ledger, reconciler);
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing);

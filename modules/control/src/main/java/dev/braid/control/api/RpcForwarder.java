@@ -8,12 +8,11 @@ import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placer.Refusal;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Requests;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -30,22 +29,21 @@ final class RpcForwarder {
         boolean serve(Control.Request request, Consumer<Control.Response> reply);
     }
 
-    private final Loop loop;
     private final ControlChannel channel;
-    private final Map<Long, Consumer<Control.Response>> open = new HashMap<>();
+    private final Requests<Consumer<Control.Response>> open;
 
     /** The requests taken lately, with the answers to those that changed something. */
     private final LinkedHashMap<Long, Optional<Control.Response>> served = new LinkedHashMap<>();
 
     RpcForwarder(Loop loop, ControlChannel channel, Server server) {
-        this.loop = loop;
+        open = new Requests<>(loop);
         this.channel = channel;
         channel.on(MessageKind.CALL, received -> serve(received, server));
         channel.on(MessageKind.ANSWER, received -> {
             long id = received.body().i64();
             var response = new Control.Response(
                     Fields.readInt(received.body()), received.body().bytes());
-            Consumer<Control.Response> reply = open.remove(id);
+            Consumer<Control.Response> reply = open.finish(id);
             if (reply != null) reply.accept(response);
         });
     }
@@ -58,25 +56,16 @@ final class RpcForwarder {
             Runnable unanswered) {
         if (open.size() >= MOST_OPEN)
             throw new Refusal(429, "too many requests are waiting at this node; try again shortly");
-        long id = loop.random().nextLong();
+        open.start(reply, seconds, RESEND_NANOS, id -> channel.send(to.get(), encode(id, request)), unanswered);
+    }
+
+    private WireWriter encode(long id, Control.Request request) {
         WireWriter message = channel.start(MessageKind.CALL).i64(id).text(request.method());
         Fields.writeTexts(message, request.path());
         message.list(
                 new TreeMap<>(request.parameters()).entrySet(),
                 (out, entry) -> out.text(entry.getKey()).text(entry.getValue()));
-        open.put(id, reply);
-        send(id, to, message.bytes(request.body()), seconds, unanswered);
-    }
-
-    private void send(long id, Supplier<NodeId> to, WireWriter message, int triesLeft, Runnable unanswered) {
-        if (!open.containsKey(id)) return;
-        if (triesLeft == 0) {
-            open.remove(id);
-            unanswered.run();
-            return;
-        }
-        channel.send(to.get(), message);
-        loop.schedule(RESEND_NANOS, () -> send(id, to, message, triesLeft - 1, unanswered));
+        return message.bytes(request.body());
     }
 
     private void serve(ControlChannel.Message received, Server server) {

@@ -7,6 +7,7 @@ import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
+import dev.braid.platform.StallClock;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class PlacerElection {
     private record Beat(long nanos, boolean canVote, boolean missesPlacer) {}
 
     private final Loop loop;
+    private final StallClock stalls;
     private final ControlChannel channel;
     private final CatalogStore store;
     private final CatalogAcceptor catalogAcceptor;
@@ -33,7 +35,6 @@ public final class PlacerElection {
     private final Map<NodeId, Beat> beats = new HashMap<>();
     private @Nullable NodeId placer;
     private long placerHeardNanos;
-    private long tickNanos;
 
     public PlacerElection(
             Loop loop,
@@ -42,6 +43,7 @@ public final class PlacerElection {
             CatalogAcceptor catalogAcceptor,
             CatalogProposer proposer) {
         this.loop = loop;
+        stalls = new StallClock(loop, SILENCE_NANOS);
         this.channel = channel;
         this.store = store;
         this.catalogAcceptor = catalogAcceptor;
@@ -75,9 +77,7 @@ public final class PlacerElection {
     public void tick() {
         if (!catalogAcceptor.isMember()) return;
         NodeId named = store.encoded() == null ? null : store.state().placer();
-        // Silence during a pause of this node proves nothing about the placer.
-        boolean wasPaused = loop.nanos() - tickNanos >= SILENCE_NANOS;
-        tickNanos = loop.nanos();
+        boolean wasPaused = stalls.tick() > 0;
         if (!Objects.equals(named, placer) || isActing() || wasPaused) placerHeardNanos = loop.nanos();
         placer = named;
         beats.keySet().retainAll(catalogAcceptor.members());

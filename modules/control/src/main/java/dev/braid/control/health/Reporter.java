@@ -7,6 +7,7 @@ import dev.braid.control.messaging.Groups;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
+import dev.braid.platform.StallClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -31,12 +32,12 @@ public final class Reporter {
     }
 
     private final Loop loop;
+    private final StallClock stalls;
     private final ControlChannel channel;
     private final ReportBuilder reportBuilder;
     private final SortedMap<NodeId, Mate> group = new TreeMap<>();
     private @Nullable ClusterState state;
     private long periodNanos;
-    private long tickNanos;
     private long reportedNanos;
     private long detailedNanos;
     private long forwardedNanos;
@@ -47,7 +48,7 @@ public final class Reporter {
         this.loop = loop;
         this.channel = channel;
         this.reportBuilder = reportBuilder;
-        tickNanos = loop.nanos();
+        stalls = new StallClock(loop, HEARD_NANOS);
         detailedNanos = loop.nanos() - Seconds.nanos(3600);
         channel.onAny(this::notice);
         channel.on(
@@ -80,9 +81,7 @@ public final class Reporter {
 
     public void tick() {
         long now = loop.nanos();
-        // Silence during a pause of this node proves nothing about the others.
-        if (now - tickNanos > HEARD_NANOS) for (Mate mate : group.values()) mate.heardNanos = now;
-        tickNanos = now;
+        if (stalls.tick() > 0) for (Mate mate : group.values()) mate.heardNanos = now;
         if (state == null) return;
         boolean reports = reportBuilder.isAwaited() || now - reportedNanos >= periodNanos - SLACK_NANOS;
         NodeId head = head();
@@ -125,7 +124,7 @@ public final class Reporter {
     private void forward(NodeId placer) {
         long now = loop.nanos();
         forwardedNanos = now;
-        boolean awake = now - tickNanos <= HEARD_NANOS;
+        boolean awake = !stalls.isWaking();
         var statuses = new ArrayList<Liveness>();
         group.forEach((node, mate) -> {
             if (isAlive(node, mate))

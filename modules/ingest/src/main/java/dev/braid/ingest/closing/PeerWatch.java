@@ -3,6 +3,8 @@ package dev.braid.ingest.closing;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
+import dev.braid.platform.Loop;
+import dev.braid.platform.StallClock;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +19,7 @@ public final class PeerWatch {
     private static final Logger LOG = LoggerFactory.getLogger(PeerWatch.class);
 
     /** A gap between events longer than this is a stall, for which the peers' timeouts are put off. */
-    private static final long STALL_MILLIS = 150;
+    private static final long STALL_NANOS = 150_000_000;
 
     /** Time for the members to pass on what came during a pause, which may be the first batches of new sources. */
     private static final long SETTLING_MILLIS = 50;
@@ -30,6 +32,7 @@ public final class PeerWatch {
         long startedAt = ReadThrough.NEVER;
     }
 
+    private final StallClock stalls;
     private final Peers peers;
     private final Roster roster;
     private final Availability availability;
@@ -40,7 +43,8 @@ public final class PeerWatch {
     private boolean able;
     private boolean merged;
 
-    public PeerWatch(Peers peers, Roster roster, Availability availability, Consumer<Peer> onPeerLost) {
+    public PeerWatch(Loop loop, Peers peers, Roster roster, Availability availability, Consumer<Peer> onPeerLost) {
+        stalls = new StallClock(loop, STALL_NANOS);
         this.peers = peers;
         this.roster = roster;
         this.availability = availability;
@@ -52,18 +56,18 @@ public final class PeerWatch {
     public void wake() {
         long beforeAt = seenAt;
         seenAt = availability.nowAt();
-        long gap = seenAt - beforeAt;
+        long stallNanos = stalls.tick();
         if (!able) availability.wasDown(beforeAt);
         if (!merged) availability.shutOut(seenAt);
-        if (gap <= STALL_MILLIS) return;
+        if (stallNanos == 0) return;
         for (Peer peer : peers) {
-            peer.stalled(gap * 1_000_000);
+            peer.stalled(stallNanos);
             peer.send(Item.STATUS);
         }
-        if (gap <= FAILURE_MILLIS) return;
+        if (seenAt - beforeAt <= FAILURE_MILLIS) return;
         availability.wasStopped(beforeAt);
         settledAt = seenAt + SETTLING_MILLIS;
-        LOG.warn("This node stood still for {} ms", gap);
+        LOG.warn("This node stood still for {} ms", seenAt - beforeAt);
     }
 
     /** Call in place of {@link #wake} when the event is a peer's message or a source's request. */

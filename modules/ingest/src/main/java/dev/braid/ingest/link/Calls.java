@@ -3,12 +3,12 @@ package dev.braid.ingest.link;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Requests;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Requests and replies outside sessions, for transfers that are large or come from outside the trio. */
 public final class Calls {
@@ -32,17 +32,13 @@ public final class Calls {
     private static final Request[] REQUESTS = Request.values();
     private static final Messenger.Priority[] PRIORITIES = Messenger.Priority.values();
 
-    /** A timer that is later than this ran during a stall, and the reply may be waiting in the socket. */
-    private static final long STALL_NANOS = 200_000_000;
+    private record Waiting(NodeId to, Consumer<WireReader> replied, Runnable failed) {}
 
-    private record Waiting(NodeId to, Consumer<WireReader> replied, Runnable failed, Loop.Timer timer) {}
-
-    private final Loop loop;
     private final Messenger messenger;
-    private final Map<Long, Waiting> waiting = new HashMap<>();
+    private final Requests<Waiting> waiting;
 
     public Calls(Loop loop, Messenger messenger) {
-        this.loop = loop;
+        waiting = new Requests<>(loop);
         this.messenger = messenger;
     }
 
@@ -51,19 +47,12 @@ public final class Calls {
 
     /** Calls exactly one of {@code replied} and {@code failed}, or both in turn if the reply is malformed. */
     public void call(Target to, Request request, WireWriter content, Consumer<WireReader> replied, Runnable failed) {
-        long id = loop.random().nextLong();
-        WireWriter out = Envelope.REQUEST.begin(content.size() + 64).i64(id).text(to.trio);
-        out.u8(request.ordinal()).u8(to.priority.ordinal()).raw(content.array(), 0, content.size());
-        messenger.send(to.node, Messenger.Channel.INGEST, to.priority, out.toBytes());
-        long dueNanos = loop.nanos() + to.timeoutNanos;
-        Runnable expire = () -> {
-            if (waiting.remove(id) != null) failed.run();
+        LongConsumer send = id -> {
+            WireWriter out = Envelope.REQUEST.begin(content.size() + 64).i64(id).text(to.trio);
+            out.u8(request.ordinal()).u8(to.priority.ordinal()).raw(content.array(), 0, content.size());
+            messenger.send(to.node, Messenger.Channel.INGEST, to.priority, out.toBytes());
         };
-        Loop.Timer timer = loop.schedule(to.timeoutNanos, () -> {
-            if (loop.nanos() - dueNanos > STALL_NANOS) loop.schedule(STALL_NANOS, expire);
-            else expire.run();
-        });
-        waiting.put(id, new Waiting(to.node, replied, failed, timer));
+        waiting.start(new Waiting(to.node, replied, failed), 1, to.timeoutNanos, send, failed);
     }
 
     public void receiveRequest(NodeId from, WireReader in, Server server) {
@@ -80,10 +69,9 @@ public final class Calls {
 
     public void receiveReply(NodeId from, WireReader in) {
         long id = in.i64();
-        Waiting call = waiting.get(id);
+        Waiting call = waiting.peek(id);
         if (call == null || !call.to.equals(from)) return;
-        waiting.remove(id);
-        call.timer.cancel();
+        waiting.finish(id);
         try {
             call.replied.accept(in);
         } catch (MalformedException e) {

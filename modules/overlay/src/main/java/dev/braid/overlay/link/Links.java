@@ -16,6 +16,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Network;
 import dev.braid.platform.Platform;
+import dev.braid.platform.StallClock;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -70,8 +71,7 @@ public final class Links {
     private final IncompatiblePeers incompatible;
 
     private long ticks;
-    private long tickedAt;
-    private long wokeAt;
+    private final StallClock stalls;
 
     public Links(Platform platform, Geography geography, Keyring keyring, Detours detours) {
         loop = platform.loop();
@@ -80,8 +80,7 @@ public final class Links {
         this.keyring = keyring;
         this.detours = detours;
         self = geography.self().id().code();
-        tickedAt = loop.nanos();
-        wokeAt = tickedAt - Nanos.AGES;
+        stalls = new StallClock(loop, PAUSE_NANOS);
         pacer = new Pacer(loop);
         conditions = pacer.conditions;
         loopback = new Loopback(this);
@@ -157,17 +156,16 @@ public final class Links {
     }
 
     /** How long ago this node last stood still for some seconds. */
-    public long awakeNanos(long now) {
-        return now - tickedAt > PAUSE_NANOS ? 0 : now - wokeAt;
+    public long awakeNanos() {
+        return stalls.awakeNanos();
     }
 
     public void tick() {
         long now = loop.nanos();
-        long late = ticks == 0 ? 0 : now - tickedAt - TICK_NANOS;
+        long late = ticks == 0 ? 0 : stalls.sinceTickNanos() - TICK_NANOS;
         // A long pause is a single event, and says nothing about the packets that come after it.
         conditions.timerRan(late < TICK_NANOS ? late : 0, now);
-        if (now - tickedAt > PAUSE_NANOS) wokeAt = now;
-        tickedAt = now;
+        stalls.tick();
         for (Peer peer : peers()) if (!peer.tick(now)) forget(peer);
         if (++ticks % TICKS_PER_SWEEP != 0) return;
         keyring.forgetKeys();

@@ -73,7 +73,7 @@ final class PacketWriter {
     void challenge(Header refused, @Nullable PathHeader packet, long now) {
         // After a pause the socket holds many seconds of probes, and answering them all at once would fill a narrow
         // cable.
-        boolean backlog = links.awakeNanos(now) < BACKLOG_NANOS;
+        boolean backlog = links.awakeNanos() < BACKLOG_NANOS;
         if (backlog && (challenges > 0 || !refused.route().isDirect())) return;
         if (++challenges > MAX_CHALLENGES_PER_TICK) return;
         body.clear().i32(refused.echo()).u8(Protocol.NEWEST).u8(PathHeader.ABSENT);

@@ -185,13 +185,13 @@ final class RacingSubscription implements FrameStreams.Subscription {
         long now = loop.nanos();
         Entry awaited = entries.get(cursor);
         // Catch-up that a sender has begun may be slow by design, and more senders would only share its cable.
-        boolean begun = awaited != null && cursor < needed(now) && senderSet.hasSource(cursor);
+        boolean begun = awaited != null && cursor < needed() && senderSet.hasSource(cursor);
         long waited = cursor < limit && !begun ? now - Nanos.later(waitingSince, symbolAt) : 0;
         senderSet.review(
                 cursor,
                 waited > ASK_ALL_NANOS && !subscriptions.jammed() ? SenderSet.ALL : waited > STUCK_NANOS ? 1 : 0,
                 now);
-        boolean hurried = cursor >= needed(now) && !subscriptions.jammed();
+        boolean hurried = cursor >= needed() && !subscriptions.jammed();
         if (awaited != null) hedgeTimer.watch(cursor, hurried, awaited.seenAt, symbolAt, now);
         tellSenders(waited > STUCK_NANOS, now);
         if (reportedGone != cursor && senderSet.allSayGone(cursor)) {
@@ -203,7 +203,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     /** While small frames come on time, the news waits for the node's next round, in which all streams share packets. */
     private void tellSenders(boolean stuck, long now) {
         long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
-        long needed = Math.clamp(needed(now), cursor, end);
+        long needed = Math.clamp(needed(), cursor, end);
         for (Feed feed : senderSet.feeds()) {
             Share share = senderSet.share(feed, cursor);
             // A near sender that is alive but behind may be waiting for the very link that the far one's copy would
@@ -223,8 +223,8 @@ final class RacingSubscription implements FrameStreams.Subscription {
     }
 
     /** After a pause the twin is probably ahead, and the subscription's owner needs a moment to find that out. */
-    private long needed(long now) {
-        return subscriptions.justWoke(now) ? Long.MAX_VALUE : neededFrom;
+    private long needed() {
+        return subscriptions.justWoke() ? Long.MAX_VALUE : neededFrom;
     }
 
     private void deliver() {

@@ -69,8 +69,8 @@ public final class Subscriptions {
     }
 
     /** Whether this node stood still until less than a second ago. */
-    boolean justWoke(long now) {
-        return links.awakeNanos(now) < Nanos.SECOND;
+    boolean justWoke() {
+        return links.awakeNanos() < Nanos.SECOND;
     }
 
     Feed open(RacingSubscription race, NodeId sender, int strand, long cursor) {

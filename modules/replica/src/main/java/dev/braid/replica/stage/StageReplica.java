@@ -8,6 +8,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
+import dev.braid.platform.StallClock;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
@@ -61,6 +62,7 @@ public final class StageReplica {
 
     private final Assignment assignment;
     private final Loop loop;
+    private final StallClock stalls;
     private final Consumer<String> failed;
     private final WindowStore spool;
     private final RestartPoints restartPoints;
@@ -72,7 +74,6 @@ public final class StageReplica {
     private final long startNanos;
     private Loop.@Nullable Timer timer;
     private @Nullable StandIn standIn;
-    private long reviewedNanos;
     private long hopeNanos;
     private long producedBefore;
     private long producedMillis;
@@ -94,7 +95,8 @@ public final class StageReplica {
         recovery = new RecoveryController(assignment, restartPoints, spool, outcomes);
         backfill = new Backfill(assignment, restartPoints, spool, recovery, outcomes);
         snapshotServer = new SnapshotServer(assignment);
-        startNanos = hopeNanos = reviewedNanos = loop.nanos();
+        startNanos = hopeNanos = loop.nanos();
+        stalls = new StallClock(loop, PAUSE_NANOS);
         reviewIn(0);
         recovery.startIfNew();
     }
@@ -222,8 +224,7 @@ public final class StageReplica {
 
     private void review() {
         timer = null;
-        boolean woken = loop.nanos() - reviewedNanos > PAUSE_NANOS;
-        reviewedNanos = loop.nanos();
+        boolean woken = stalls.tick() > 0;
         if (woken) recovery.woken();
         boolean onTime = recovery.onTime();
         boolean calm = onTime && backfill.idle() && !isOnCall();
