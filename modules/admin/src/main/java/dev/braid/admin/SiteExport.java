@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.platform.Progress;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
+import dev.braid.client.ExactJson;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,9 +23,7 @@ import java.util.zip.GZIPOutputStream;
 final class SiteExport {
     private static final int PIECE_WINDOWS = 30;
 
-    private static final ObjectMapper JSON = new ObjectMapper()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
+    private static final ObjectMapper JSON = ExactJson.mapper().build();
 
     /** All sites write to the one output, a whole piece at a time. */
     record Job(String stream, long first, long last, boolean compressed, OutputStream out, Progress progress) {}

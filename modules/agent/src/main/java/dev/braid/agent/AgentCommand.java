@@ -87,7 +87,7 @@ public final class AgentCommand implements Tool {
             description = "Within this time a second node gets a batch that has no receipt. Default: ${DEFAULT-VALUE}.")
     int failoverMillis;
 
-    private final Progress progress = new Progress(this::log);
+    private final SendProgress progress = new SendProgress(this::log);
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
     @Override

@@ -46,7 +46,7 @@ class LiveSocketTest {
         server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
         var socket =
                 new LiveSocket(URI.create("ws://127.0.0.1:" + server.getLocalPort()), dialect, pingInterval, log::add);
-        Format.Sink sink = new Progress(log::add).reporting("a message", true, rows::add);
+        Format.Sink sink = new SendProgress(log::add).reporting("a message", true, rows::add);
         follower = Thread.startVirtualThread(() -> assertThatThrownBy(() -> socket.follow(format, sink, connected::add))
                 .isInstanceOf(InterruptedException.class));
     }

@@ -3,7 +3,7 @@ package dev.braid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.http.HttpClient;
@@ -32,7 +32,7 @@ class EndToEndTest {
         try (var lab = new Installation(directory, "lab", "run", scenario.toString(), "--out", out.toString())) {
             lab.assertSucceedsAndLeavesNoProcess();
         }
-        JsonNode report = Json.MAPPER.readTree(out.resolve("report.json").toFile());
+        JsonNode report = LabFiles.MAPPER.readTree(out.resolve("report.json").toFile());
         assertThat(report.path("compared_answers").asInt())
                 .as("26 windows of 5 queries")
                 .isEqualTo(130);

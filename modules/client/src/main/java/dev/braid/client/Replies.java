@@ -11,11 +11,7 @@ import java.net.HttpURLConnection;
 
 /** Tells a node's yes from its no and its "not now". */
 final class Replies {
-    /** A DECIMAL has up to 18 digits, which a double would round, and its trailing zeros show its scale. */
-    static final ObjectMapper JSON = JsonMapper.builder()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
+    static final ObjectMapper JSON = ExactJson.mapper().build();
 
     private Replies() {}
 

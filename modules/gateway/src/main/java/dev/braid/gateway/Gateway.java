@@ -21,7 +21,7 @@ public final class Gateway implements HttpServer.Handler {
     private final Doorkeeper doorkeeper;
     private final Sessions sessions;
     private final BatchIntake intake;
-    private final Exports exports;
+    private final ExportEndpoint exports;
     private final EventStreams eventStreams;
     private final MetricsPage metricsPage;
     private final ConsoleFiles consoleFiles;
@@ -31,7 +31,7 @@ public final class Gateway implements HttpServer.Handler {
         doorkeeper = new Doorkeeper(backend, secrets);
         sessions = new Sessions(backend, doorkeeper);
         intake = new BatchIntake(backend, metrics);
-        exports = new Exports(backend);
+        exports = new ExportEndpoint(backend);
         eventStreams = new EventStreams(backend, doorkeeper, metrics);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());

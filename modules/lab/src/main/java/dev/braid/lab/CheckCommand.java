@@ -1,10 +1,10 @@
 package dev.braid.lab;
 
 import dev.braid.lab.check.Check;
-import dev.braid.lab.check.Report;
+import dev.braid.lab.check.RunReport;
 import dev.braid.lab.check.Span;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -67,13 +67,13 @@ final class CheckCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         if (part < 0 || part >= parts) throw new IOException("--part must be from 0 up to --parts");
-        var check = new Check(Plan.read(plan), Records.read(directories));
+        var check = new Check(Plan.read(plan), RunRecords.read(directories));
         faults.forEach(check::addFault);
         phases.forEach((name, span) -> check.addPhase(name, Span.parse(span)));
         if (seconds.isEmpty()) seconds.add(check.usualSpan());
         List<Span> compared =
                 seconds.stream().map(span -> span.part(part, parts)).toList();
-        Report report = check.run(compared, Path.of(System.getProperty("java.io.tmpdir")));
+        RunReport report = check.run(compared, Path.of(System.getProperty("java.io.tmpdir")));
         if (reportFile != null) report.write(reportFile);
         report.print(System.out);
         return report.verdict().exitStatus();

@@ -2,14 +2,14 @@ package dev.braid.lab;
 
 import dev.braid.lab.check.Check;
 import dev.braid.lab.check.Ramp;
-import dev.braid.lab.check.Report;
+import dev.braid.lab.check.RunReport;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
 import dev.braid.lab.record.Promise;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.run.Directories;
 import dev.braid.lab.run.Run;
 import java.io.IOException;
@@ -73,14 +73,14 @@ final class CostCommand implements Callable<Integer> {
                 "probes.rows_per_second=" + Math.round(probes * rowsPerProbe),
                 "probes.binary=" + (format == Format.BINARY)));
         settings.addAll(options.settings);
-        return ScenarioFile.parse(Json.resource("cost.yaml"), settings);
+        return ScenarioFile.parse(LabFiles.resource("cost.yaml"), settings);
     }
 
     private int measure(String name, Scenario scenario, Path directory) throws IOException, InterruptedException {
         var newest = new AtomicLong();
         Consumer<String> say = System.out::println;
         Plan plan;
-        Records records;
+        RunRecords records;
         try (var run = new Run(
                 scenario,
                 options.placeIn(directory),
@@ -99,9 +99,9 @@ final class CostCommand implements Callable<Integer> {
                 .reduce((_, later) -> later)
                 .orElse(null);
         var check = new Check(plan, records);
-        Report report = check.run(top == null ? check.usualSpan() : top.seconds(), directory);
+        RunReport report = check.run(top == null ? check.usualSpan() : top.seconds(), directory);
         report.write(directory.resolve("report.json"));
-        if (report.verdict() != Report.Verdict.HELD) report.print(System.out);
+        if (report.verdict() != RunReport.Verdict.HELD) report.print(System.out);
         if (top == null || report.count(Promise.EXACT) > 0 || report.comparedAnswers() == 0) {
             System.out.println(name + ": no figure, since "
                     + (top == null ? "no step held" : "its answers were not shown to be right"));

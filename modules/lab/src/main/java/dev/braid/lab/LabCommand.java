@@ -11,7 +11,7 @@ import picocli.CommandLine.Spec;
         name = "lab",
         description = "Runs real clusters under load and faults, and checks them from outside.",
         subcommands = {
-            RunCommand.class,
+            RunScenarioCommand.class,
             CostCommand.class,
             PlanCommand.class,
             ServeCommand.class,

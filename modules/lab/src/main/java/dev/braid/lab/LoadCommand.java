@@ -3,10 +3,10 @@ package dev.braid.lab;
 import dev.braid.lab.load.Load;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Tokens;
-import dev.braid.lab.record.Lag;
+import dev.braid.lab.plan.RunTokens;
+import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.LoadRecord;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,16 +29,16 @@ final class LoadCommand implements Callable<Integer> {
         host.requirePart(plan.loadShares().keySet(), "sources");
         Clock clock = start.clock(plan);
         Interrupt interrupt = Interrupt.catchSignals();
-        try (var load = new Load(plan, host.name, clock, Tokens.in(host.directory))) {
+        try (var load = new Load(plan, host.name, clock, RunTokens.in(host.directory))) {
             while (System.currentTimeMillis() < load.endMillis()) {
                 if (interrupt.requested()) load.endSoon();
                 Thread.sleep(100);
             }
             LoadRecord record = load.settle();
             // Without this record no answer can be checked, so it doesn't wait for the export, which can be slow.
-            new Records(List.of(record), List.of(), List.of()).write(host.out);
+            new RunRecords(List.of(record), List.of(), List.of()).write(host.out);
             record = load.withExport(record);
-            new Records(List.of(record), List.of(), List.of()).write(host.out);
+            new RunRecords(List.of(record), List.of(), List.of()).write(host.out);
             System.out.printf(
                     "%d requests, %d batches with no receipt, %d late, lag %d ms, findings %s%n",
                     record.requests(),
@@ -48,7 +48,7 @@ final class LoadCommand implements Callable<Integer> {
                     record.sources().stream()
                             .mapToInt(sent -> sent.lateWindows().size())
                             .sum(),
-                    Lag.worst(record.lag(), clock.millisAt(0), clock.endMillis()),
+                    ScheduleLag.worst(record.lag(), clock.millisAt(0), clock.endMillis()),
                     record.findings());
         }
         return 0;

@@ -1,11 +1,11 @@
 package dev.braid.lab;
 
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Layout;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.run.ClusterFiles;
 import dev.braid.lab.run.Directories;
 import dev.braid.lab.run.Launcher;
@@ -47,7 +47,7 @@ final class PlanCommand implements Callable<Integer> {
         Scenario scenario = ScenarioFile.read(file, settings);
         if (!scenario.steps().isEmpty())
             throw new IOException("on many machines, faults and commands come from outside: add --set 'steps=[]'");
-        Plan plan = Layout.of(scenario, Hosts.read(hosts), firstPort, false);
+        Plan plan = PlanBuilder.of(scenario, Hosts.read(hosts), firstPort, false);
         ClusterFiles.write(plan, new Launcher(LabCommand.home(), Directories.fresh(out)));
         Files.write(
                 out.resolve("nodes.txt"),
@@ -58,7 +58,7 @@ final class PlanCommand implements Callable<Integer> {
                 "%d nodes on %d hosts, %d sources on %d, and %d consoles on %d. The input lasts %d s.%n",
                 plan.nodes().size(),
                 plan.nodes().stream().map(Plan.Node::host).distinct().count(),
-                Source.allOf(plan).size(),
+                PlannedSource.allOf(plan).size(),
                 plan.loadShares().size(),
                 scenario.consoles().count(),
                 plan.watchShares().size(),

@@ -1,10 +1,10 @@
 package dev.braid.lab;
 
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Tokens;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.plan.RunTokens;
+import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.run.Launcher;
-import dev.braid.lab.run.Nodes;
+import dev.braid.lab.run.NodeProcesses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,16 +31,16 @@ final class ServeCommand implements Callable<Integer> {
         Plan plan = Plan.read(host.directory);
         host.requirePart(plan.nodes().stream().map(Plan.Node::host).toList(), "nodes");
         var launcher = new Launcher(LabCommand.home(), host.directory);
-        var setup = new Nodes.Setup(
+        var setup = new NodeProcesses.Setup(
                 launcher, data, host.out, List.of(), plan.scenario().cluster().javaOptions());
-        String token = Tokens.in(host.directory).read();
+        String token = RunTokens.in(host.directory).read();
         Interrupt interrupt = Interrupt.catchSignals();
-        try (var nodes = new Nodes(plan, host.name, setup)) {
+        try (var nodes = new NodeProcesses(plan, host.name, setup)) {
             nodes.start();
             while (!interrupt.requested()) {
-                Thread.sleep(Nodes.millisUntilQuiet(RECORD_EVERY_MILLIS));
+                Thread.sleep(NodeProcesses.millisUntilQuiet(RECORD_EVERY_MILLIS));
                 nodes.measureTraffic(token);
-                new Records(List.of(), List.of(), List.of(nodes.record(List.of(), new TreeMap<>()))).write(host.out);
+                new RunRecords(List.of(), List.of(), List.of(nodes.record(List.of(), new TreeMap<>()))).write(host.out);
             }
         }
         return 0;

@@ -2,9 +2,9 @@ package dev.braid.lab;
 
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Query;
-import dev.braid.lab.plan.Tokens;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.plan.CheckedQuery;
+import dev.braid.lab.plan.RunTokens;
+import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.watch.Watch;
 import java.io.IOException;
 import java.util.List;
@@ -27,9 +27,9 @@ final class WatchCommand implements Callable<Integer> {
         Plan plan = Plan.read(host.directory);
         host.requirePart(plan.watchShares().keySet(), "consoles");
         Clock clock = start.clock(plan);
-        String main = Query.standing(plan.scenario()).getFirst().name();
+        String main = CheckedQuery.standing(plan.scenario()).getFirst().name();
         Interrupt interrupt = Interrupt.catchSignals();
-        try (var watch = new Watch(plan, host.name, clock, Tokens.in(host.directory), event -> {
+        try (var watch = new Watch(plan, host.name, clock, RunTokens.in(host.directory), event -> {
             long window = event.path("window").asLong();
             long second = window - clock.firstMeasuredWindow();
             if (second % PROGRESS_WINDOWS == 0 && event.path("query").asText().equals(main))
@@ -37,7 +37,7 @@ final class WatchCommand implements Callable<Integer> {
         })) {
             while (System.currentTimeMillis() < clock.endMillis() && !interrupt.requested()) Thread.sleep(100);
             long end = Math.min(clock.endMillis(), Clock.endOf(System.currentTimeMillis() / 1000 + 1));
-            new Records(List.of(), List.of(watch.finish(end)), List.of()).write(host.out);
+            new RunRecords(List.of(), List.of(watch.finish(end)), List.of()).write(host.out);
         }
         return 0;
     }

@@ -9,12 +9,12 @@ import com.sun.net.httpserver.HttpServer;
 import dev.braid.lab.load.Load;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Json;
-import dev.braid.lab.plan.Layout;
+import dev.braid.lab.plan.LabFiles;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.plan.Tokens;
+import dev.braid.lab.plan.RunTokens;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.Test;
 
 /** The lab's probes and consoles, against a node that misbehaves. */
 class ClientsTest {
-    private static final Tokens TOKENS = new Tokens("ingest", "read", "analyst");
+    private static final RunTokens TOKENS = new RunTokens("ingest", "read", "analyst");
 
     private HttpServer node;
     private Plan plan;
@@ -51,7 +51,7 @@ class ClientsTest {
                 reply(exchange, 200, "");
                 return;
             }
-            JsonNode batch = Json.MAPPER.readTree(exchange.getRequestBody());
+            JsonNode batch = LabFiles.MAPPER.readTree(exchange.getRequestBody());
             long from = batch.path("from").asLong() - clock.startMillis();
             int saved = batch.path("rows").size() - (from == 500 ? 1 : 0);
             String late = from == 250 ? "" + clock.firstWindow() : "";
@@ -105,7 +105,7 @@ class ClientsTest {
                  probes: {count: 1, rows_per_second: 40, resend_pct: 0}, consoles: {count: 1, queries_each: 1}}
                 """;
         Scenario scenario = ScenarioFile.parse(yaml, List.of());
-        plan = Layout.of(scenario, Hosts.thisMachine(), node.getAddress().getPort(), false);
+        plan = PlanBuilder.of(scenario, Hosts.thisMachine(), node.getAddress().getPort(), false);
         clock = Clock.of(scenario, System.currentTimeMillis() / 1000 + 1);
     }
 

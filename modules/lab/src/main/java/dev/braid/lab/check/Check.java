@@ -3,14 +3,14 @@ package dev.braid.lab.check;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Following;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
-import dev.braid.lab.record.Lag;
+import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -25,11 +25,11 @@ import java.util.stream.Collectors;
 public final class Check {
     static final int MOST_LAG_MILLIS = 400;
 
-    private final Evidence evidence;
+    private final RunFacts evidence;
     private final Map<String, Timing> timings = new TreeMap<>();
 
-    public Check(Plan plan, Records records) throws IOException {
-        evidence = new Evidence(plan, records);
+    public Check(Plan plan, RunRecords records) throws IOException {
+        evidence = new RunFacts(plan, records);
     }
 
     /** Tells of a fault that was injected from outside, to any node. */
@@ -55,13 +55,13 @@ public final class Check {
                 until);
     }
 
-    public Report run(Span compared, Path scratch) throws IOException {
+    public RunReport run(Span compared, Path scratch) throws IOException {
         return run(List.of(compared), scratch);
     }
 
     /** Everything but the comparison with the oracle covers the whole run. A check can be run once. */
-    public Report run(List<Span> compared, Path scratch) throws IOException {
-        var results = new ResultCheck(evidence);
+    public RunReport run(List<Span> compared, Path scratch) throws IOException {
+        var results = new AnswerCheck(evidence);
         long comparedAnswers;
         try {
             comparedAnswers = results.run(
@@ -71,8 +71,8 @@ public final class Check {
             throw new IOException("the oracle failed: " + e.getMessage(), e);
         }
         new ReceiptCheck(evidence).run(results);
-        Map<String, Report.Delays> delays = checkStreams();
-        Report.Usage usage = Costs.of(evidence);
+        Map<String, RunReport.Delays> delays = checkStreams();
+        RunReport.Usage usage = ResourceUse.of(evidence);
         long exported = evidence.records.loads().stream()
                 .mapToLong(LoadRecord::exportedBatches)
                 .sum();
@@ -85,16 +85,16 @@ public final class Check {
     /** What each step of a rising load cost, with no answer checked. */
     public List<Ramp.Level> levels() throws IOException {
         return Ramp.levels(
-                evidence, Objects.requireNonNull(checkStreams().get(evidence.mainQuery())), Costs.of(evidence));
+                evidence, Objects.requireNonNull(checkStreams().get(evidence.mainQuery())), ResourceUse.of(evidence));
     }
 
-    private Map<String, Report.Delays> checkStreams() {
+    private Map<String, RunReport.Delays> checkStreams() {
         var byConsoleAndQuery = evidence.records.watches().stream()
                 .flatMap(watch -> watch.subscriptions().stream())
                 .collect(Collectors.groupingBy(stream -> stream.console() + " " + stream.query()));
         var streams = new StreamCheck(evidence);
         timings.clear();
-        List<Query> standing = Query.standing(evidence.scenario);
+        List<CheckedQuery> standing = CheckedQuery.standing(evidence.scenario);
         for (int console = 0; console < evidence.scenario.consoles().count(); console++)
             for (Following following :
                     Following.of(console, evidence.scenario, standing, evidence.clock, evidence.endMillis)) {
@@ -104,7 +104,7 @@ public final class Check {
                 timings.computeIfAbsent(following.query(), _ -> new Timing(evidence))
                         .add(console, following, copies);
             }
-        var delays = new TreeMap<String, Report.Delays>();
+        var delays = new TreeMap<String, RunReport.Delays>();
         timings.forEach((query, timing) -> delays.put(query, timing.summary()));
         delays.forEach((query, summary) -> {
             if (summary.onTimePct() < evidence.scenario.expect().onTimePct())
@@ -116,20 +116,20 @@ public final class Check {
         return delays;
     }
 
-    private Report report(long comparedAnswers, long exported, Map<String, Report.Delays> delays, Report.Usage usage) {
+    private RunReport report(long comparedAnswers, long exported, Map<String, RunReport.Delays> delays, RunReport.Usage usage) {
         List<Phase> phases = evidence.phases.keySet().stream()
                 .map(name -> Phase.of(name, evidence, timings, usage))
                 .toList();
-        Limits.check(phases, evidence);
+        LimitCheck.check(phases, evidence);
         Clock clock = evidence.clock;
-        int lag = Lag.worst(evidence.lag, clock.millisAt(0), evidence.endMillis);
+        int lag = ScheduleLag.worst(evidence.lag, clock.millisAt(0), evidence.endMillis);
         boolean timed = evidence.scenario.expect().timed();
         boolean starved = timed && lag > MOST_LAG_MILLIS;
         Predicate<Finding> counts = finding -> !finding.promise().dependsOnSpeed() || (timed && !starved);
         List<Finding> broken = evidence.findings.list().stream().filter(counts).toList();
-        Report.Verdict otherwise = starved ? Report.Verdict.INVALID : Report.Verdict.HELD;
-        return new Report(
-                broken.isEmpty() ? otherwise : Report.Verdict.BROKEN,
+        RunReport.Verdict otherwise = starved ? RunReport.Verdict.INVALID : RunReport.Verdict.HELD;
+        return new RunReport(
+                broken.isEmpty() ? otherwise : RunReport.Verdict.BROKEN,
                 evidence.scenario.seed(),
                 clock.firstMeasuredWindow(),
                 broken,

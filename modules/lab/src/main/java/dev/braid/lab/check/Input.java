@@ -4,7 +4,7 @@ import dev.braid.lab.data.MadeRows;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.LoadRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +13,10 @@ import java.util.List;
 final class Input {
     /** Is told the rows from the batch's arrays. */
     interface RowVisitor<E extends Exception> {
-        void visit(Source source, MadeRows rows, int row) throws E;
+        void visit(PlannedSource source, MadeRows rows, int row) throws E;
     }
 
-    record Played(Source source, LoadRecord.Sent sent) {}
+    record Played(PlannedSource source, LoadRecord.Sent sent) {}
 
     private final List<Played> played = new ArrayList<>();
     private final Clock clock;
@@ -25,7 +25,7 @@ final class Input {
     Input(Plan plan, Clock clock, List<LoadRecord> loads) {
         this.clock = clock;
         maker = new RowMaker(plan.scenario(), clock);
-        List<Source> sources = Source.allOf(plan);
+        List<PlannedSource> sources = PlannedSource.allOf(plan);
         for (LoadRecord load : loads)
             for (LoadRecord.Sent sent : load.sources()) played.add(new Played(sources.get(sent.source()), sent));
     }
@@ -49,7 +49,7 @@ final class Input {
     long measurementsBetween(long fromMillis, long untilMillis) {
         long rows = 0;
         for (Played one : played) {
-            Source source = one.source();
+            PlannedSource source = one.source();
             if (source.feed()) continue;
             int end = Math.min(one.sent().batches(), source.batchAt(untilMillis - clock.startMillis()));
             for (int batch = Math.max(1, source.batchAt(fromMillis - clock.startMillis())); batch < end; batch++)

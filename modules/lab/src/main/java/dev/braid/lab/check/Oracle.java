@@ -2,9 +2,9 @@ package dev.braid.lab.check;
 
 import dev.braid.lab.data.MadeRows;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.CheckedQuery;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -28,7 +28,7 @@ final class Oracle implements AutoCloseable {
     private final Input input;
     private final List<String> sometimesLeftOut;
     private final DuckDBConnection database;
-    private final String remember = Json.resource("oracle/remember.sql");
+    private final String remember = LabFiles.resource("oracle/remember.sql");
     private final int loaders;
     private long window;
 
@@ -44,7 +44,7 @@ final class Oracle implements AutoCloseable {
         settings.setProperty("preserve_insertion_order", "false");
         settings.setProperty("temp_directory", spillDirectory.toString());
         database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:", settings);
-        execute(Json.resource("oracle/tables.sql"));
+        execute(LabFiles.resource("oracle/tables.sql"));
         try (DuckDBAppender sources = database.createAppender("sources")) {
             for (Input.Played one : input.played()) {
                 Plan.Site site = one.source().site();
@@ -72,7 +72,7 @@ final class Oracle implements AutoCloseable {
     }
 
     /** The present window's rows, with each value as JSON, as if the left-out sites had never sent anything. */
-    List<SortedMap<String, String>> answer(Query query, List<String> leftOutSites) throws SQLException {
+    List<SortedMap<String, String>> answer(CheckedQuery query, List<String> leftOutSites) throws SQLException {
         execute("TRUNCATE left_out");
         for (String site : leftOutSites) execute("INSERT INTO left_out VALUES (" + cohortOf(site) + ")");
         var rows = new ArrayList<SortedMap<String, String>>();

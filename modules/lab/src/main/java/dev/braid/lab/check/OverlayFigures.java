@@ -24,7 +24,7 @@ public record OverlayFigures(
     private static final int MINUTE_SECONDS = 60;
 
     /** Null if no node was asked. */
-    static @Nullable OverlayFigures of(Evidence evidence, Span span) {
+    static @Nullable OverlayFigures of(RunFacts evidence, Span span) {
         long zero = evidence.clock.firstMeasuredWindow();
         // A sample is taken late in its second, so the one before the span is where its counters start.
         Collection<List<OverlaySample>> nodes = evidence.records.clusters().stream()
@@ -66,7 +66,7 @@ public record OverlayFigures(
     }
 
     /** A node counts its streams by region, so only the regions to which all its flows take detours count. */
-    private static long detouredStreams(OverlaySample sample, Evidence evidence) {
+    private static long detouredStreams(OverlaySample sample, RunFacts evidence) {
         var allDetoured = new HashMap<String, Boolean>();
         for (OverlaySample.Flow flow : sample.flows())
             allDetoured.merge(evidence.node(flow.to()).region(), flow.detoured(), Boolean::logicalAnd);
@@ -89,7 +89,7 @@ public record OverlayFigures(
                 // Two samples 59 s apart have less than a minute between them, however late the second one was.
                 most = Math.max(
                         most,
-                        Costs.total(changes.tailMap(sample.second() - MINUTE_SECONDS + 1, false)
+                        ResourceUse.total(changes.tailMap(sample.second() - MINUTE_SECONDS + 1, false)
                                 .values()));
             }
         return most;

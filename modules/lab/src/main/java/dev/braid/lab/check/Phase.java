@@ -3,7 +3,7 @@ package dev.braid.lab.check;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
-import dev.braid.lab.record.Lag;
+import dev.braid.lab.record.ScheduleLag;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -40,7 +40,7 @@ public record Phase(
         int labLagMs,
         @Nullable OverlayFigures overlay) {
 
-    static Phase of(String name, Evidence evidence, Map<String, Timing> timings, Report.Usage usage) {
+    static Phase of(String name, RunFacts evidence, Map<String, Timing> timings, RunReport.Usage usage) {
         Scenario.Phase wanted = evidence.phase(name);
         Span span = Span.of(wanted);
         Span against = Span.of(
@@ -71,12 +71,12 @@ public record Phase(
         return new Phase(
                 name,
                 span,
-                Costs.total(usage.rowsBySecond()
+                ResourceUse.total(usage.rowsBySecond()
                                 .subMap(span.from(), span.until())
                                 .values())
                         / length,
                 evidence.records.loads().stream()
-                                .mapToLong(load -> Costs.total(load.savedRowsBySecond()
+                                .mapToLong(load -> ResourceUse.total(load.savedRowsBySecond()
                                         .subMap(span.from(), span.until())
                                         .values()))
                                 .sum()
@@ -92,7 +92,7 @@ public record Phase(
                 slowest.getValue().during(span).getValueAtPercentile(99),
                 receipts.getValueAtPercentile(50) / 1000.0,
                 receipts.getValueAtPercentile(99) / 1000.0,
-                Costs.total(cpuMillis.values()) / 1000.0 / length,
+                ResourceUse.total(cpuMillis.values()) / 1000.0 / length,
                 busiest.getKey(),
                 busiest.getValue() / 1000.0 / length,
                 resident,
@@ -101,17 +101,17 @@ public record Phase(
                 traffic(evidence, span)
                         .mapToLong(ClusterRecord.Traffic::dropped)
                         .sum(),
-                Lag.worst(evidence.lag, 1000 * (zero + span.from()), 1000 * (zero + span.until()) - 1),
+                ScheduleLag.worst(evidence.lag, 1000 * (zero + span.from()), 1000 * (zero + span.until()) - 1),
                 OverlayFigures.of(evidence, span));
     }
 
     /** The emulator counts the bytes, and where there is none the nodes do. */
-    private static double regionMbit(Evidence evidence, Span span, @Nullable String cable) {
+    private static double regionMbit(RunFacts evidence, Span span, @Nullable String cable) {
         long from = evidence.clock.firstMeasuredWindow() + span.from();
         long until = evidence.clock.firstMeasuredWindow() + span.until();
         long bytes = traffic(evidence, span)
                 .mapToLong(second -> cable == null
-                        ? Costs.total(second.bytes().values())
+                        ? ResourceUse.total(second.bytes().values())
                         : second.bytes().getOrDefault(cable, 0L))
                 .sum();
         for (ClusterRecord cluster : evidence.records.clusters())
@@ -119,7 +119,7 @@ public record Phase(
         return 8e-6 * bytes / Math.max(1, until - from);
     }
 
-    private static Stream<ClusterRecord.Traffic> traffic(Evidence evidence, Span span) {
+    private static Stream<ClusterRecord.Traffic> traffic(RunFacts evidence, Span span) {
         return evidence.records.clusters().stream()
                 .flatMap(cluster -> cluster.traffic().values().stream())
                 .filter(traffic -> span.contains(traffic.second() - evidence.clock.firstMeasuredWindow()));

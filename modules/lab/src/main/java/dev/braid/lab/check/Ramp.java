@@ -1,7 +1,7 @@
 package dev.braid.lab.check;
 
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.record.Lag;
+import dev.braid.lab.record.ScheduleLag;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,7 +31,7 @@ public final class Ramp {
         }
     }
 
-    static List<Level> levels(Evidence evidence, Report.Delays delays, Report.Usage usage) {
+    static List<Level> levels(RunFacts evidence, RunReport.Delays delays, RunReport.Usage usage) {
         int every = evidence.scenario.probes().ramp().every();
         var levels = new ArrayList<Level>();
         for (long until = every; until <= usage.rowsBySecond().size(); until += every) {
@@ -40,10 +40,10 @@ public final class Ramp {
             var worst = delays.worstMsBySecond().subMap(from, until).values();
             levels.add(new Level(
                     new Span(from, until),
-                    Costs.total(usage.rowsBySecond().subMap(from, until).values()) / length,
-                    Costs.total(usage.cpuMillisBySecond().subMap(from, until).values()) / 1000.0 / length,
+                    ResourceUse.total(usage.rowsBySecond().subMap(from, until).values()) / length,
+                    ResourceUse.total(usage.cpuMillisBySecond().subMap(from, until).values()) / 1000.0 / length,
                     worst.size() < length ? Integer.MAX_VALUE : Collections.max(worst),
-                    Lag.worst(
+                    ScheduleLag.worst(
                             evidence.lag,
                             evidence.clock.millisAt((double) from),
                             evidence.clock.millisAt((double) until) - 1)));

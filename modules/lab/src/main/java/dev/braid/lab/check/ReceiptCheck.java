@@ -1,8 +1,8 @@
 package dev.braid.lab.check;
 
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Query;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.CheckedQuery;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
 import java.util.HashMap;
@@ -14,17 +14,17 @@ final class ReceiptCheck {
     /** How long a source may take to be awaited again once it has caught up. */
     private static final long RETURN_MILLIS = 3000;
 
-    private final Evidence evidence;
+    private final RunFacts evidence;
     private final Map<Long, Integer> mayBeMissing = new HashMap<>();
     private final Map<Long, Integer> mustBeMissing = new HashMap<>();
 
-    ReceiptCheck(Evidence evidence) {
+    ReceiptCheck(RunFacts evidence) {
         this.evidence = evidence;
     }
 
-    void run(ResultCheck results) {
+    void run(AnswerCheck results) {
         evidence.input.played().forEach(this::checkSource);
-        String query = Query.standing(evidence.scenario).getFirst().name();
+        String query = CheckedQuery.standing(evidence.scenario).getFirst().name();
         long last = Math.min(evidence.lastWindow(), evidence.input.firstUncertainWindow() - 1);
         for (long window = evidence.clock.firstMeasuredWindow(); window <= last; window++) {
             int said = results.missingSources(query, window);
@@ -39,7 +39,7 @@ final class ReceiptCheck {
     }
 
     private void checkSource(Input.Played one) {
-        Source source = one.source();
+        PlannedSource source = one.source();
         LoadRecord.Sent sent = one.sent();
         if (!sent.withoutReceipt().isEmpty())
             evidence.findings.add(
@@ -63,7 +63,7 @@ final class ReceiptCheck {
         }
     }
 
-    private boolean isExcused(Source source, long window) {
+    private boolean isExcused(PlannedSource source, long window) {
         long end = Clock.endOf(window);
         long time = end - evidence.clock.startMillis();
         // The batch that covers the window's end may be made up to a batch's length after it.

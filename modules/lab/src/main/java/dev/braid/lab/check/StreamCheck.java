@@ -10,11 +10,11 @@ import dev.braid.lab.record.WatchRecord;
 final class StreamCheck {
     private static final long FIRST_STATUS_MILLIS = 1000;
 
-    private final Evidence evidence;
+    private final RunFacts evidence;
     private final int toleranceMillis;
     private final int clockErrorMillis;
 
-    StreamCheck(Evidence evidence) {
+    StreamCheck(RunFacts evidence) {
         this.evidence = evidence;
         toleranceMillis = evidence.scenario.expect().toleranceMs();
         boolean oneMachine =

@@ -17,7 +17,7 @@ import org.HdrHistogram.Histogram;
 final class Timing {
     private static final long AFTER_FAULT_MILLIS = 10_000;
 
-    private final Evidence evidence;
+    private final RunFacts evidence;
     private final Histogram all = new Histogram(3);
     private final Histogram underFaults = new Histogram(3);
     private final SortedMap<Long, Integer> worstBySecond = new TreeMap<>();
@@ -27,7 +27,7 @@ final class Timing {
     private int worstConsole;
     private long worstConsoleP99;
 
-    Timing(Evidence evidence) {
+    Timing(RunFacts evidence) {
         this.evidence = evidence;
         evidence.phases.values().forEach(phase -> byPhase.put(Span.of(phase), new Histogram(3)));
     }
@@ -73,12 +73,12 @@ final class Timing {
                 .orElse(0);
     }
 
-    Report.Delays summary() {
+    RunReport.Delays summary() {
         long worstSecond = worstBySecond.entrySet().stream()
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .orElse(0L);
-        return new Report.Delays(
+        return new RunReport.Delays(
                 demanded == 0 ? 100 : 100.0 * onTime / demanded,
                 all.getValueAtPercentile(50),
                 all.getValueAtPercentile(99),

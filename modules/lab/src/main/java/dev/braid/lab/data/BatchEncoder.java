@@ -8,7 +8,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Scenario;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -42,22 +42,22 @@ public final class BatchEncoder {
         binaryPct = scenario.probes().binary() ? 100 : scenario.probes().binaryPct();
     }
 
-    public String contentType(Source source) {
+    public String contentType(PlannedSource source) {
         return isBinary(source) ? "application/vnd.braid.batch" : "application/json";
     }
 
-    public byte[] encode(Source source, int batch, boolean last) {
+    public byte[] encode(PlannedSource source, int batch, boolean last) {
         maker.make(source, batch, made);
         long from = startMillis + source.from(batch);
         long until = startMillis + source.until(batch);
         return isBinary(source) ? binary(source, from, until, last) : json(source, from, until, last);
     }
 
-    private boolean isBinary(Source source) {
+    private boolean isBinary(PlannedSource source) {
         return source.index() % 100 < binaryPct && !source.feed();
     }
 
-    private byte[] binary(Source source, long from, long until, boolean last) {
+    private byte[] binary(PlannedSource source, long from, long until, boolean last) {
         columns.truncate(0);
         for (int row = 0; row < made.size; row++) {
             long address = made.addresses[row];
@@ -70,7 +70,7 @@ public final class BatchEncoder {
         return Batch.of(source.name(), from, until, last, columns).bytes();
     }
 
-    private byte[] json(Source source, long from, long until, boolean last) {
+    private byte[] json(PlannedSource source, long from, long until, boolean last) {
         byte[] head = ascii("{\"source\":\"" + source.name() + "\",\"from\":" + from + ",\"until\":" + until
                 + (last ? ",\"last\":true" : "") + ",\"rows\":[");
         int most = head.length + MOST_ROW_BYTES * (made.size + 1);

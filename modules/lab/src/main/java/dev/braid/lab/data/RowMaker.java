@@ -1,9 +1,9 @@
 package dev.braid.lab.data;
 
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Dice;
+import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.plan.Scenario;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import java.util.Arrays;
 
 /** Makes any batch of any source, as a pure function of the seed and the start. Threads may share one. */
@@ -27,7 +27,7 @@ public final class RowMaker {
     public RowMaker(Scenario scenario, Clock clock) {
         this.scenario = scenario;
         startMillis = clock.startMillis();
-        seed = Dice.roll(scenario.seed(), -2);
+        seed = StatelessRandom.roll(scenario.seed(), -2);
         popularity = new Zipf(scenario.data().prefixes(), scenario.data().zipf());
         instability = new Zipf(scenario.data().prefixes(), 0.4);
         Scenario.Probes probes = scenario.probes();
@@ -39,28 +39,28 @@ public final class RowMaker {
                         * (probes.ramp().byRows() ? probes.ramp().share(step) : 1));
     }
 
-    public int rowCount(Source source, int batch) {
+    public int rowCount(PlannedSource source, int batch) {
         if (batch == 0) return 0;
         double perBatch = rowsPerSecond(source, batch) * source.batchMs() / 1000;
         double turn = batch + source.index() % 16 / 16.0;
         return (int) ((long) ((turn + 1) * perBatch) - (long) (turn * perBatch));
     }
 
-    public void make(Source source, int batch, MadeRows rows) {
+    public void make(PlannedSource source, int batch, MadeRows rows) {
         rows.resize(rowCount(source, batch));
-        long dice = Dice.roll(Dice.roll(seed, source.index()), batch);
+        long dice = StatelessRandom.roll(StatelessRandom.roll(seed, source.index()), batch);
         long from = source.from(batch);
         long region = source.site().region().hashCode();
         for (int row = 0; row < rows.size; row++) {
-            long roll = Dice.roll(dice, row);
-            long time = from + Dice.below(roll, source.batchMs());
+            long roll = StatelessRandom.roll(dice, row);
+            long time = from + StatelessRandom.below(roll, source.batchMs());
             rows.times[row] = startMillis + time;
             if (source.feed()) change(roll, rows, row);
             else measure(roll, time, region, rows, row);
         }
     }
 
-    private double rowsPerSecond(Source source, int batch) {
+    private double rowsPerSecond(PlannedSource source, int batch) {
         if (!source.feed()) {
             long step = (source.from(batch) / 1000 - scenario.warmUp())
                     / Math.max(1, scenario.probes().ramp().every());
@@ -79,24 +79,24 @@ public final class RowMaker {
     private void measure(long roll, long time, long region, MadeRows rows, int row) {
         Scenario.Data data = scenario.data();
         int rank = popularity.rank(roll);
-        long traits = Dice.roll(~seed, rank);
-        long luck = Dice.roll(roll, 0);
+        long traits = StatelessRandom.roll(~seed, rank);
+        long luck = StatelessRandom.roll(roll, 0);
         int host = 1 + (int) (luck & 0x7f);
         long net = net(rank, traits);
         rows.addresses[row] = MadeRows.isV4(net) ? net | host : net | ((luck >> 7) & 3);
         rows.details[row] = MadeRows.isV4(net) ? 0 : host;
 
-        long path = Dice.roll(traits, region);
-        long usual = 8000L + Dice.below(path, 240_000);
+        long path = StatelessRandom.roll(traits, region);
+        long usual = 8000L + StatelessRandom.below(path, 240_000);
         long rtt = usual + usual * ((luck >> 9) & 0xff) / 4096;
         double lossPct = data.lossPct();
-        long episode = Dice.roll(path, (time + (path & 0xffff)) / EPISODE_MILLIS);
-        if (Dice.hits(episode, data.anomalyPct())) {
+        long episode = StatelessRandom.roll(path, (time + (path & 0xffff)) / EPISODE_MILLIS);
+        if (StatelessRandom.hits(episode, data.anomalyPct())) {
             if ((episode & 1) == 0) rtt += usual * ((episode >> 1) & 15) / 2;
             else lossPct = 5 + 3 * ((episode >> 1) & 15);
         }
-        if (Dice.hits(luck, lossPct)) rtt = MadeRows.NULL;
-        else if (Dice.hits(~luck, data.oddPct())) rtt = odd((int) (luck >> 17) & 511);
+        if (StatelessRandom.hits(luck, lossPct)) rtt = MadeRows.NULL;
+        else if (StatelessRandom.hits(~luck, data.oddPct())) rtt = odd((int) (luck >> 17) & 511);
         rows.values[row] = rtt;
     }
 
@@ -107,19 +107,19 @@ public final class RowMaker {
 
     private void change(long roll, MadeRows rows, int row) {
         int rank = instability.rank(roll);
-        long traits = Dice.roll(~seed, rank);
-        long luck = Dice.roll(roll, 0);
+        long traits = StatelessRandom.roll(~seed, rank);
+        long luck = StatelessRandom.roll(roll, 0);
         long net = net(rank, traits);
         int length = (MadeRows.isV4(net) ? 24 : 48) - SHORTER_BY[(int) (luck & 7)];
         rows.addresses[row] = net & (-1L << ((MadeRows.isV4(net) ? 32 : 64) - length));
         rows.details[row] = length;
-        rows.values[row] = Dice.hits(luck, 20) ? MadeRows.NULL : 1 + (traits & 0x3ffff);
+        rows.values[row] = StatelessRandom.hits(luck, 20) ? MadeRows.NULL : 1 + (traits & 0x3ffff);
     }
 
     /** The first address of a rank's /24 or /48. Multiplying by an odd number scatters the ranks without a clash. */
     private long net(int rank, long traits) {
         long number = (rank * 0x5bd1e9L + seed) & ((1 << NET_BITS) - 1);
-        if (Dice.below(traits, 100) >= scenario.data().ipv6Pct()) return (number + (16 << 16)) << 8;
+        if (StatelessRandom.below(traits, 100) >= scenario.data().ipv6Pct()) return (number + (16 << 16)) << 8;
         return ((0x2a00 + (number >> 16)) << 48) | (((number >> 4) & 0xfff) << 32) | ((number & 15) << 16);
     }
 }

@@ -3,12 +3,12 @@ package dev.braid.lab.demo;
 import dev.braid.lab.Interrupt;
 import dev.braid.lab.LabCommand;
 import dev.braid.lab.check.Check;
-import dev.braid.lab.check.Report;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.check.RunReport;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.run.Directories;
 import dev.braid.lab.run.Run;
 import dev.braid.platform.Tool;
@@ -36,13 +36,13 @@ public final class DemoCommand implements Tool {
     @Override
     public Integer call() throws IOException, InterruptedException {
         if (seconds < 1 || seconds > MOST_SECONDS) throw new IOException("--seconds must be from 1 to " + MOST_SECONDS);
-        Scenario scenario = ScenarioFile.parse(Json.resource("demo.yaml"), List.of("duration=" + seconds));
+        Scenario scenario = ScenarioFile.parse(LabFiles.resource("demo.yaml"), List.of("duration=" + seconds));
         Path directory = Directories.fresh(null);
         var place = new Run.Place(directory, LabCommand.home(), LabCommand.home(), null);
         Consumer<String> say = System.out::println;
         var ticker = new Ticker(System.out);
         Plan plan;
-        Records records;
+        RunRecords records;
         try (var run = new Run(scenario, place, say, ticker);
                 var panel = new FaultPanel(run.plan, run.nodes::isRunning, run.faults)) {
             Interrupt interrupt = Interrupt.catchSignals();
@@ -52,9 +52,9 @@ public final class DemoCommand implements Tool {
         }
         System.out.println("\nChecking what the consoles got against DuckDB.");
         var check = new Check(plan, records);
-        Report report = check.run(check.usualSpan(), directory);
+        RunReport report = check.run(check.usualSpan(), directory);
         report.print(System.out);
-        if (report.verdict() == Report.Verdict.HELD) Directories.delete(directory);
+        if (report.verdict() == RunReport.Verdict.HELD) Directories.delete(directory);
         else System.out.println("The logs and records are in " + directory);
         return report.verdict().exitStatus();
     }

@@ -5,7 +5,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.braid.lab.plan.Condition;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Step;
 import dev.braid.lab.run.Faults;
@@ -64,7 +64,7 @@ final class FaultPanel implements AutoCloseable {
             exchange.getResponseHeaders().add("Access-Control-Allow-Headers", "Authorization, Content-Type");
             exchange.getResponseHeaders().add("Content-Type", "application/json");
             Reply reply = answer(exchange);
-            byte[] json = Json.MAPPER.writeValueAsBytes(reply.body());
+            byte[] json = LabFiles.MAPPER.writeValueAsBytes(reply.body());
             exchange.sendResponseHeaders(reply.status(), json.length);
             exchange.getResponseBody().write(json);
         }
@@ -114,7 +114,7 @@ final class FaultPanel implements AutoCloseable {
     }
 
     private static JsonNode body(HttpExchange exchange) throws IOException {
-        return Json.MAPPER.readTree(exchange.getRequestBody().readNBytes(MOST_BODY_BYTES));
+        return LabFiles.MAPPER.readTree(exchange.getRequestBody().readNBytes(MOST_BODY_BYTES));
     }
 
     private static int seconds(JsonNode request) throws IOException {

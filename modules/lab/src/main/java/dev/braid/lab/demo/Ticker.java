@@ -2,7 +2,7 @@ package dev.braid.lab.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.CheckedQuery;
 import java.io.PrintStream;
 import java.time.Instant;
 import java.time.LocalTime;
@@ -19,7 +19,7 @@ final class Ticker implements Consumer<JsonNode> {
 
     @Override
     public void accept(JsonNode event) {
-        if (!event.path("query").asText().equals(Query.MAIN)) return;
+        if (!event.path("query").asText().equals(CheckedQuery.MAIN)) return;
         long window = event.path("window").asLong();
         out.printf(
                 "%tT  after %4d ms%s  %s%n",

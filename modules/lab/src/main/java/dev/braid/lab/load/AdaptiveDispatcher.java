@@ -1,7 +1,7 @@
 package dev.braid.lab.load;
 
 import dev.braid.client.SendSchedule;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Future;
@@ -9,12 +9,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends as the Java client does, by the same {@link SendSchedule}. */
-final class AdaptiveDispatcher implements Dispatcher {
-    private final Lane lane;
+final class AdaptiveDispatcher implements BatchSender {
+    private final LoadLane lane;
     private final SendSchedule<NodeClient, Flight> schedule;
     private @Nullable Future<?> timer;
 
-    AdaptiveDispatcher(Lane lane, Source source, List<NodeClient> nodes) {
+    AdaptiveDispatcher(LoadLane lane, PlannedSource source, List<NodeClient> nodes) {
         this.lane = lane;
         schedule = new SendSchedule<>(
                 nodes,

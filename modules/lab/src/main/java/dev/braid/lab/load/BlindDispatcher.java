@@ -1,6 +1,6 @@
 package dev.braid.lab.load;
 
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -10,19 +10,19 @@ import org.jspecify.annotations.Nullable;
  * Sends as a careless probe does, which ignores {@code Retry-After} and the receipt's trio. A blind one offers a batch to
  * one more node every {@code hedge_ms}. A naive one moves on only when its node fails.
  */
-final class BlindDispatcher implements Dispatcher {
+final class BlindDispatcher implements BatchSender {
     private static final int RETRY_MILLIS = 50;
     private static final int MOST_RETRY_MILLIS = 400;
 
-    private final Lane lane;
+    private final LoadLane lane;
     private final List<NodeClient> nodes;
     private final boolean hedges;
     private int favourite;
 
-    BlindDispatcher(Lane lane, Source source, List<NodeClient> nodes) {
+    BlindDispatcher(LoadLane lane, PlannedSource source, List<NodeClient> nodes) {
         this.lane = lane;
         this.nodes = nodes;
-        hedges = source.manner() == Source.Manner.BLIND;
+        hedges = source.manner() == PlannedSource.Manner.BLIND;
         favourite = source.index() % nodes.size();
     }
 

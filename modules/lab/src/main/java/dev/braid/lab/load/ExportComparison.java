@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.lab.data.MadeRows;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Dice;
-import dev.braid.lab.plan.Json;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.StatelessRandom;
+import dev.braid.lab.plan.LabFiles;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
@@ -30,7 +30,7 @@ final class ExportComparison {
     /** Most of a busy site's lines are other hosts', and are not worth parsing. */
     private static final Pattern SOURCE = Pattern.compile("\"source\": ?\"([^\"]*)\"");
 
-    private record Expected(Source source, LoadRecord.Sent sent) {}
+    private record Expected(PlannedSource source, LoadRecord.Sent sent) {}
 
     private final Map<String, Expected> byName = new TreeMap<>();
     private final long startMillis;
@@ -38,9 +38,9 @@ final class ExportComparison {
     private final Findings findings;
     private final MadeRows made = new MadeRows();
 
-    ExportComparison(List<Source> sources, List<LoadRecord.Sent> log, Clock clock, RowMaker maker, Findings findings) {
+    ExportComparison(List<PlannedSource> sources, List<LoadRecord.Sent> log, Clock clock, RowMaker maker, Findings findings) {
         for (LoadRecord.Sent sent : log) {
-            Source source = sources.get(sent.source());
+            PlannedSource source = sources.get(sent.source());
             byName.put(source.name(), new Expected(source, sent));
         }
         startMillis = clock.startMillis();
@@ -60,7 +60,7 @@ final class ExportComparison {
                 Matcher source = SOURCE.matcher(line);
                 Expected expected = source.find() ? byName.get(source.group(1)) : null;
                 if (expected == null) continue;
-                JsonNode exported = Json.MAPPER.readTree(line);
+                JsonNode exported = LabFiles.MAPPER.readTree(line);
                 int batch = expected.source().batchAt(exported.path("from").asLong() - startMillis);
                 String name = nameOf(expected.source(), batch);
                 String flaw = seen.add(name) ? flaw(expected, batch, exported, from, until) : "twice";
@@ -69,7 +69,7 @@ final class ExportComparison {
             }
         }
         for (Expected expected : byName.values()) {
-            Source source = expected.source();
+            PlannedSource source = expected.source();
             int end = Math.min(expected.sent().batches(), source.batchAt(until - 1) + 1);
             for (int batch = Math.max(0, source.batchAt(from)); batch < end; batch++)
                 if (!seen.contains(nameOf(source, batch))
@@ -80,7 +80,7 @@ final class ExportComparison {
     }
 
     private @Nullable String flaw(Expected expected, int batch, JsonNode exported, long from, long until) {
-        Source source = expected.source();
+        PlannedSource source = expected.source();
         LoadRecord.Sent sent = expected.sent();
         if (batch < 0 || batch >= sent.batches()) return "though it was never sent";
         if (source.until(batch) <= from || source.from(batch) >= until) return "outside the range";
@@ -112,10 +112,10 @@ final class ExportComparison {
     }
 
     private static long hash(long time, long address, long detail, long value) {
-        return Dice.roll(Dice.roll(Dice.roll(Dice.roll(0, time), address), detail), value);
+        return StatelessRandom.roll(StatelessRandom.roll(StatelessRandom.roll(StatelessRandom.roll(0, time), address), detail), value);
     }
 
-    private static String nameOf(Source source, int batch) {
+    private static String nameOf(PlannedSource source, int batch) {
         return "batch " + batch + " of " + source.name();
     }
 }

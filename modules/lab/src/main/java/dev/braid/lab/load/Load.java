@@ -3,10 +3,10 @@ package dev.braid.lab.load;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
-import dev.braid.lab.plan.Source;
-import dev.braid.lab.plan.Tokens;
+import dev.braid.lab.plan.PlannedSource;
+import dev.braid.lab.plan.RunTokens;
 import dev.braid.lab.record.Findings;
-import dev.braid.lab.record.Lag;
+import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.ReceiptTimes;
 import io.netty.channel.EventLoop;
@@ -26,27 +26,27 @@ public final class Load implements AutoCloseable {
     private final Plan plan;
     private final String host;
     private final Clock clock;
-    private final Tokens tokens;
+    private final RunTokens tokens;
     private final EventLoopGroup group;
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<LoadLane> lanes = new ArrayList<>();
     private final Findings findings = new Findings();
-    private final Lag lag = new Lag();
+    private final ScheduleLag lag = new ScheduleLag();
     private volatile long endMillis;
 
-    public Load(Plan plan, String host, Clock clock, Tokens tokens) {
+    public Load(Plan plan, String host, Clock clock, RunTokens tokens) {
         this.plan = plan;
         this.host = host;
         this.clock = clock;
         this.tokens = tokens;
         endMillis = clock.endMillis();
-        List<Source> all = Source.allOf(plan);
+        List<PlannedSource> all = PlannedSource.allOf(plan);
         List<Integer> share = plan.loadShares().getOrDefault(host, List.of());
         group = new MultiThreadIoEventLoopGroup(threadsFor(share.size()), NioIoHandler.newFactory());
         group.forEach(
-                loop -> lanes.add(new Lane((EventLoop) loop, plan.scenario(), clock, tokens.ingest(), findings, lag)));
+                loop -> lanes.add(new LoadLane((EventLoop) loop, plan.scenario(), clock, tokens.ingest(), findings, lag)));
         for (int i = 0; i < share.size(); i++) {
-            Lane lane = lanes.get(i % lanes.size());
-            Source source = all.get(share.get(i));
+            LoadLane lane = lanes.get(i % lanes.size());
+            PlannedSource source = all.get(share.get(i));
             lane.loop.execute(() -> lane.senders.add(new Sender(lane, source)));
         }
     }
@@ -63,7 +63,7 @@ public final class Load implements AutoCloseable {
     public void endSoon() {
         long end = Math.min(endMillis, Clock.endOf(System.currentTimeMillis() / 1000 + 1));
         endMillis = end;
-        for (Lane lane : lanes) lane.loop.execute(() -> lane.endMillis = end);
+        for (LoadLane lane : lanes) lane.loop.execute(() -> lane.endMillis = end);
     }
 
     public long endMillis() {
@@ -104,7 +104,7 @@ public final class Load implements AutoCloseable {
 
     /** Reads back a sample of what the sites saved. */
     public LoadRecord withExport(LoadRecord record) throws InterruptedException {
-        long exported = new ExportCheck(plan, clock, tokens.read(), findings).run(record.sources(), endMillis);
+        long exported = new ExportSampler(plan, clock, tokens.read(), findings).run(record.sources(), endMillis);
         return record.withExport(exported, findings.list());
     }
 

@@ -1,9 +1,9 @@
 package dev.braid.lab.load;
 
 import dev.braid.client.SendSchedule;
-import dev.braid.lab.plan.Dice;
+import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
 import java.io.IOException;
@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class Sender {
     private static final Set<Integer> WORTH_RETRYING = Set.of(NodeClient.NO_REPLY, 408, 421, 429, 503);
 
-    private final Lane lane;
-    private final Source source;
+    private final LoadLane lane;
+    private final PlannedSource source;
     private final byte[] head;
     private final List<NodeClient> nodes;
-    private final Dispatcher dispatcher;
+    private final BatchSender dispatcher;
     private final Set<Integer> inFlight = new HashSet<>();
     private final List<Integer> refused = new ArrayList<>();
     private final Map<Integer, List<Long>> lateWindows = new TreeMap<>();
@@ -35,7 +35,7 @@ final class Sender {
     private boolean ended;
     private long openFrom;
 
-    Sender(Lane lane, Source source) {
+    Sender(LoadLane lane, PlannedSource source) {
         this.lane = lane;
         this.source = source;
         head = lane.requestHead(source);
@@ -43,7 +43,7 @@ final class Sender {
                 .map(Plan.Node::url)
                 .map(lane::clientOf)
                 .toList();
-        dispatcher = source.manner() == Source.Manner.ADAPTIVE
+        dispatcher = source.manner() == PlannedSource.Manner.ADAPTIVE
                 ? new AdaptiveDispatcher(lane, source, nodes)
                 : new BlindDispatcher(lane, source, nodes);
         lane.at(dueMillis(0), this::tick);
@@ -77,7 +77,7 @@ final class Sender {
         if (made == 0 && dueMillis(0) >= lane.endMillis) return;
         lane.lag.note(dueMillis(made));
         long time = source.until(made);
-        Source.Life life = source.life();
+        PlannedSource.Life life = source.life();
         ended = dueMillis(made) >= lane.endMillis || time >= life.stopsAt();
         made++;
         if (ended || time < life.silentFrom() || time >= life.silentUntil()) sendBacklog();
@@ -92,14 +92,14 @@ final class Sender {
     }
 
     private void sendBacklog() {
-        int limit = source.manner() == Source.Manner.NAIVE ? 1 : SendSchedule.MOST_IN_FLIGHT;
+        int limit = source.manner() == PlannedSource.Manner.NAIVE ? 1 : SendSchedule.MOST_IN_FLIGHT;
         while (sent < made && inFlight.size() < limit) {
             inFlight.add(sent);
             dispatcher.send(new Flight(sent++));
         }
     }
 
-    private final class Flight implements Dispatcher.Flight {
+    private final class Flight implements BatchSender.Flight {
         private final int batch;
         private final byte[] body;
         private final long firstSentNanos = System.nanoTime();
@@ -156,7 +156,7 @@ final class Sender {
             lane.receiptTimes.add(
                     Math.floorDiv(dueMillis(batch) - lane.clock.millisAt(0), 1000),
                     (System.nanoTime() - firstSentNanos) / 1000);
-            if (Dice.hits(Dice.roll(source.index(), batch), lane.settings.resendPct())) {
+            if (StatelessRandom.hits(StatelessRandom.roll(source.index(), batch), lane.settings.resendPct())) {
                 NodeClient other = nodes.get((nodes.indexOf(node) + 1) % nodes.size());
                 post(other, (status, reply, _) -> answered(other, status, reply));
             }

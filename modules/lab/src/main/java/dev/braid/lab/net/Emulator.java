@@ -2,7 +2,7 @@ package dev.braid.lab.net;
 
 import dev.braid.lab.plan.Condition;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.record.ClusterRecord;
 import java.io.BufferedReader;
@@ -108,7 +108,7 @@ public final class Emulator {
     private void follow(BufferedReader orders) {
         try {
             for (String line = orders.readLine(); line != null; line = orders.readLine())
-                newFaults.set(Json.MAPPER.readValue(line, Condition[].class));
+                newFaults.set(LabFiles.MAPPER.readValue(line, Condition[].class));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } finally {
@@ -145,7 +145,7 @@ public final class Emulator {
     private void report(long second, PrintStream reports) throws IOException {
         var traffic =
                 new ClusterRecord.Traffic(second, wan.takeTraffic(), packets, dropped, (int) (lagNanos / 1_000_000));
-        reports.println(Json.MAPPER.writeValueAsString(traffic));
+        reports.println(LabFiles.MAPPER.writeValueAsString(traffic));
         packets = 0;
         dropped = 0;
         lagNanos = 0;

@@ -13,7 +13,7 @@ final class Cities {
 
     /** The named cities, or else as many as the scenario asks for, from each region in turn. */
     static List<City> of(Scenario.Cluster cluster) throws IOException {
-        List<City> known = Json.resource("cities.txt")
+        List<City> known = LabFiles.resource("cities.txt")
                 .lines()
                 .map(line -> line.split(" +"))
                 .map(cells -> new City(cells[0], cells[1], Double.parseDouble(cells[2]), Double.parseDouble(cells[3])))

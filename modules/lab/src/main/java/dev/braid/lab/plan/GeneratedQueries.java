@@ -21,7 +21,7 @@ final class GeneratedQueries {
 
     private GeneratedQueries() {}
 
-    static Query number(int number) {
+    static CheckedQuery number(int number) {
         String name = "q" + number;
         if (number <= SCORES.size()) return byPrefix(name, SCORES.get(number - 1));
         String select = "SELECT %1$s, %2$s AS score, COUNT(*) AS sent FROM %3$s WHERE rtt_us > %4$d GROUP BY %1$s"
@@ -29,14 +29,14 @@ final class GeneratedQueries {
         String key = number % 2 == 0 ? "region" : "site";
         String score = SCORES.get(number % PLAIN_SCORES);
         int slowerThan = 4000 * (number % 50);
-        return new Query(
+        return new CheckedQuery(
                 name,
                 select.formatted(key, score, "pings", slowerThan),
                 select.formatted(key, forOracle(score), "kept", slowerThan));
     }
 
-    private static Query byPrefix(String name, String score) {
-        return new Query(
+    private static CheckedQuery byPrefix(String name, String score) {
+        return new CheckedQuery(
                 name,
                 "SELECT prefix, " + score + " AS score, COUNT(*) AS sent FROM pings GROUP BY prefix"
                         + " HAVING COUNT(rtt_us) >= 3 ORDER BY score DESC, prefix LIMIT 10",

@@ -74,11 +74,11 @@ public record Plan(
     }
 
     public static Plan read(Path directory) throws IOException {
-        return Json.MAPPER.readValue(Files.readAllBytes(directory.resolve(FILE)), Plan.class);
+        return LabFiles.MAPPER.readValue(Files.readAllBytes(directory.resolve(FILE)), Plan.class);
     }
 
     public void write(Path directory) throws IOException {
-        Json.MAPPER.writeValue(directory.resolve(FILE).toFile(), this);
+        LabFiles.MAPPER.writeValue(directory.resolve(FILE).toFile(), this);
     }
 
     public List<Node> nodes() {

@@ -35,7 +35,7 @@ public final class ScenarioFile {
     }
 
     private static Scenario finish(ObjectNode own, List<String> settings) throws IOException {
-        ObjectNode all = merge(tree(Json.resource("defaults.yaml")), own);
+        ObjectNode all = merge(tree(LabFiles.resource("defaults.yaml")), own);
         for (String setting : settings) merge(all, asTree(setting));
         if (!all.has("seed")) all.put("seed", new SecureRandom().nextInt(Integer.MAX_VALUE));
         all.set("steps", unrolled(all.path("steps")));
@@ -64,7 +64,7 @@ public final class ScenarioFile {
         steps.addAll(repeats);
         if (!repeats.isEmpty())
             steps.sort(Comparator.comparingDouble(step -> step.path("at").asDouble()));
-        return Json.YAML.createArrayNode().addAll(steps);
+        return LabFiles.YAML.createArrayNode().addAll(steps);
     }
 
     private static Scenario checked(Scenario scenario) throws IOException {
@@ -92,7 +92,7 @@ public final class ScenarioFile {
                     "no phase is named " + phase.against());
             require(
                     phase.query() == null
-                            || Query.standing(scenario).stream()
+                            || CheckedQuery.standing(scenario).stream()
                                     .anyMatch(query -> query.name().equals(phase.query())),
                     "no query is named " + phase.query());
         }
@@ -113,14 +113,14 @@ public final class ScenarioFile {
     private static ObjectNode asTree(String setting) throws IOException {
         String[] sides = setting.split("=", 2);
         require(sides.length == 2, "a setting looks like probes.count=100, not " + setting);
-        JsonNode value = Json.YAML.readTree(sides[1]);
+        JsonNode value = LabFiles.YAML.readTree(sides[1]);
         for (String key : List.of(sides[0].split("\\.")).reversed())
-            value = Json.YAML.createObjectNode().set(key, value);
+            value = LabFiles.YAML.createObjectNode().set(key, value);
         return (ObjectNode) value;
     }
 
     private static ObjectNode tree(String yaml) throws IOException {
-        if (Json.YAML.readTree(yaml) instanceof ObjectNode object) return object;
+        if (LabFiles.YAML.readTree(yaml) instanceof ObjectNode object) return object;
         throw new IOException("bad scenario: it must be a YAML mapping");
     }
 

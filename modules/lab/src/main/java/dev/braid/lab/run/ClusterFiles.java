@@ -1,11 +1,11 @@
 package dev.braid.lab.run;
 
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Scenario;
-import dev.braid.lab.plan.Source;
-import dev.braid.lab.plan.Tokens;
+import dev.braid.lab.plan.PlannedSource;
+import dev.braid.lab.plan.RunTokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,16 +29,16 @@ public final class ClusterFiles {
 
     private ClusterFiles() {}
 
-    public static Tokens write(Plan plan, Launcher launcher) throws IOException, InterruptedException {
+    public static RunTokens write(Plan plan, Launcher launcher) throws IOException, InterruptedException {
         Path directory = Files.createDirectories(launcher.directory());
         plan.write(directory);
         writeQueries(plan.scenario(), launcher);
-        Json.YAML.writeValue(directory.resolve(CLUSTER).toFile(), cluster(plan, node -> !node.spare()));
+        LabFiles.YAML.writeValue(directory.resolve(CLUSTER).toFile(), cluster(plan, node -> !node.spare()));
         if (plan.nodes().stream().anyMatch(Plan.Node::spare))
-            Json.YAML.writeValue(directory.resolve(GROWN_CLUSTER).toFile(), cluster(plan, _ -> true));
+            LabFiles.YAML.writeValue(directory.resolve(GROWN_CLUSTER).toFile(), cluster(plan, _ -> true));
         writeSecret(directory.resolve(KEY), launcher.output("keygen"));
-        var tokens = new Tokens(token(launcher, "ingest"), token(launcher, "read"), token(launcher, "analyst"));
-        writeSecret(directory.resolve(Tokens.FILE), Json.MAPPER.writeValueAsString(tokens));
+        var tokens = new RunTokens(token(launcher, "ingest"), token(launcher, "read"), token(launcher, "analyst"));
+        writeSecret(directory.resolve(RunTokens.FILE), LabFiles.MAPPER.writeValueAsString(tokens));
         return tokens;
     }
 
@@ -54,13 +54,13 @@ public final class ClusterFiles {
 
     private static void writeQueries(Scenario scenario, Launcher launcher) throws IOException {
         String sql = Files.readString(launcher.home().resolve("examples/lanternet.sql"));
-        for (String name : Query.LANTERNET)
+        for (String name : CheckedQuery.LANTERNET)
             if (!scenario.queries().lanternet().contains(name))
                 sql = Pattern.compile("(?s)CREATE QUERY " + name + " (AS|WITH).*?;\n")
                         .matcher(sql)
                         .replaceFirst("");
         var script = new StringBuilder(sql);
-        for (Query query : Query.standing(scenario))
+        for (CheckedQuery query : CheckedQuery.standing(scenario))
             if (!query.braidSelect().isEmpty())
                 script.append("\nCREATE QUERY " + query.name() + " AS " + query.braidSelect() + ";\n");
         Files.writeString(launcher.directory().resolve(QUERIES), script);
@@ -71,7 +71,7 @@ public final class ClusterFiles {
                 Files.writeString(
                         launcher.directory().resolve(query.name() + "-" + (i + 1) + ".sql"),
                         (i == 0 ? "CREATE" : "CREATE OR REPLACE") + " QUERY " + query.name() + " AS "
-                                + Query.named(query.versions().get(i)).braidSelect() + ";\n");
+                                + CheckedQuery.named(query.versions().get(i)).braidSelect() + ";\n");
     }
 
     private static Map<String, Object> cluster(Plan plan, Predicate<Plan.Node> included) {
@@ -96,7 +96,7 @@ public final class ClusterFiles {
         entry.put("location", List.of(site.latitude(), site.longitude()));
         entry.put(
                 "streams",
-                site.feed() ? List.of(Source.MEASUREMENTS, Source.ROUTE_CHANGES) : List.of(Source.MEASUREMENTS));
+                site.feed() ? List.of(PlannedSource.MEASUREMENTS, PlannedSource.ROUTE_CHANGES) : List.of(PlannedSource.MEASUREMENTS));
         entry.put("consoles", site.consoles());
         if (site.trios() > 1)
             entry.put(

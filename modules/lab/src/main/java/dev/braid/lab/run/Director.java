@@ -2,7 +2,7 @@ package dev.braid.lab.run;
 
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Condition;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Step;
 import dev.braid.lab.record.Promise;
 import java.io.IOException;
@@ -24,12 +24,12 @@ final class Director {
 
     private final Clock clock;
     private final Launcher launcher;
-    private final Nodes nodes;
+    private final NodeProcesses nodes;
     private final Faults faults;
     private final Consumer<String> say;
     private final Map<String, String> variables = new HashMap<>();
 
-    Director(Clock clock, Launcher launcher, Nodes nodes, Faults faults, Consumer<String> say) {
+    Director(Clock clock, Launcher launcher, NodeProcesses nodes, Faults faults, Consumer<String> say) {
         this.clock = clock;
         this.launcher = launcher;
         this.nodes = nodes;
@@ -59,8 +59,8 @@ final class Director {
             case Step.Pause pause -> faults.pause(fill(pause.nodes()), pause.lasting());
             case Step.Stutter stutter -> faults.stutter(fill(stutter.nodes()), stutter);
             case Step.Impair impair -> {
-                String paths = fill(Json.MAPPER.writeValueAsString(impair.paths()));
-                faults.impair(Json.MAPPER.readValue(paths, Condition.class), impair.lasting());
+                String paths = fill(LabFiles.MAPPER.writeValueAsString(impair.paths()));
+                faults.impair(LabFiles.MAPPER.readValue(paths, Condition.class), impair.lasting());
             }
             case Step.CopyDisk copy -> {
                 for (NodeProcess node : nodes.in(fill(copy.nodes())))

@@ -2,7 +2,7 @@ package dev.braid.lab.run;
 
 import dev.braid.lab.net.Emulator;
 import dev.braid.lab.plan.Condition;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.record.ClusterRecord;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -34,7 +34,7 @@ final class EmulatorProcess {
     private void collect(BufferedReader reports) {
         try {
             for (String line = reports.readLine(); line != null; line = reports.readLine()) {
-                var second = Json.MAPPER.readValue(line, ClusterRecord.Traffic.class);
+                var second = LabFiles.MAPPER.readValue(line, ClusterRecord.Traffic.class);
                 traffic.put(second.second(), second);
             }
         } catch (IOException e) {
@@ -45,7 +45,7 @@ final class EmulatorProcess {
     synchronized void set(Condition fault, boolean inForce) throws IOException {
         if (inForce) faults.add(fault);
         else faults.remove(fault);
-        orders.write(Json.MAPPER.writeValueAsString(faults) + "\n");
+        orders.write(LabFiles.MAPPER.writeValueAsString(faults) + "\n");
         orders.flush();
     }
 

@@ -24,14 +24,14 @@ public final class Faults {
     }
 
     private final Plan plan;
-    private final Nodes nodes;
+    private final NodeProcesses nodes;
     private final @Nullable EmulatorProcess emulator;
     private final Consumer<String> say;
     private final List<ClusterRecord.Fault> log = Collections.synchronizedList(new ArrayList<>());
     private final List<Thread> undoing = Collections.synchronizedList(new ArrayList<>());
     private final CountDownLatch ending = new CountDownLatch(1);
 
-    Faults(Plan plan, Nodes nodes, @Nullable EmulatorProcess emulator, Consumer<String> say) {
+    Faults(Plan plan, NodeProcesses nodes, @Nullable EmulatorProcess emulator, Consumer<String> say) {
         this.plan = plan;
         this.nodes = nodes;
         this.emulator = emulator;

@@ -1,7 +1,7 @@
 package dev.braid.lab.run;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Step;
 import dev.braid.lab.record.Findings;
@@ -44,7 +44,7 @@ final class NodeProcess {
     private long countedCpuMillis;
     private long countedRegionBytes;
 
-    NodeProcess(Plan.Node node, Nodes.Setup setup, Reaper reaper, Findings findings) {
+    NodeProcess(Plan.Node node, NodeProcesses.Setup setup, Reaper reaper, Findings findings) {
         this.node = node;
         this.reaper = reaper;
         this.findings = findings;
@@ -178,7 +178,7 @@ final class NodeProcess {
         Optional<byte[]> routes = get("/v1/nodes/" + node.name() + "/routes", token);
         if (metrics.isEmpty() || routes.isEmpty()) return Optional.empty();
         try {
-            List<OverlaySample.Flow> flows = Json.MAPPER
+            List<OverlaySample.Flow> flows = LabFiles.MAPPER
                     .readerForListOf(OverlaySample.Flow.class)
                     .at("/flows")
                     .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

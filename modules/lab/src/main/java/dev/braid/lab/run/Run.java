@@ -4,13 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.lab.load.Load;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Layout;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
-import dev.braid.lab.plan.Tokens;
+import dev.braid.lab.plan.RunTokens;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.LoadRecord;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.record.WatchRecord;
 import dev.braid.lab.watch.Watch;
 import dev.braid.platform.FreePorts;
@@ -35,9 +35,9 @@ public final class Run implements AutoCloseable {
             @Nullable String cpus) {}
 
     public final Plan plan;
-    public final Tokens tokens;
+    public final RunTokens tokens;
     public final Clock clock;
-    public final Nodes nodes;
+    public final NodeProcesses nodes;
     public final Faults faults;
 
     private final Place place;
@@ -52,15 +52,15 @@ public final class Run implements AutoCloseable {
         this.place = place;
         boolean emulated = scenario.network().emulated();
         int nodeCount =
-                Layout.of(scenario, Hosts.thisMachine(), 0, emulated).nodes().size();
-        plan = Layout.of(scenario, Hosts.thisMachine(), FreePorts.firstOf(Layout.PORTS_PER_NODE * nodeCount), emulated);
+                PlanBuilder.of(scenario, Hosts.thisMachine(), 0, emulated).nodes().size();
+        plan = PlanBuilder.of(scenario, Hosts.thisMachine(), FreePorts.firstOf(PlanBuilder.PORTS_PER_NODE * nodeCount), emulated);
         var launcher = new Launcher(place.nodeHome(), place.directory());
         tokens = ClusterFiles.write(plan, launcher);
         Path directory = launcher.directory();
-        nodes = new Nodes(
+        nodes = new NodeProcesses(
                 plan,
                 Hosts.LOOPBACK,
-                new Nodes.Setup(
+                new NodeProcesses.Setup(
                         launcher,
                         directory.resolve("data"),
                         directory.resolve("logs"),
@@ -95,7 +95,7 @@ public final class Run implements AutoCloseable {
     }
 
     /** Plays until the input ends, or until told to stop, then heals everything and writes the records. */
-    public Records play(BooleanSupplier shouldStop) throws IOException, InterruptedException {
+    public RunRecords play(BooleanSupplier shouldStop) throws IOException, InterruptedException {
         while (System.currentTimeMillis() < load.endMillis()) {
             if (shouldStop.getAsBoolean()) load.endSoon();
             Thread.sleep(100);
@@ -106,7 +106,7 @@ public final class Run implements AutoCloseable {
         LoadRecord sent = load.finish();
         WatchRecord got = watch.finish(sent.endMillis());
         ClusterRecord cluster = nodes.record(log, emulator == null ? new TreeMap<>() : emulator.traffic());
-        var records = new Records(List.of(sent), List.of(got), List.of(cluster));
+        var records = new RunRecords(List.of(sent), List.of(got), List.of(cluster));
         records.write(place.directory());
         nodes.saveMetrics(tokens.read());
         return records;

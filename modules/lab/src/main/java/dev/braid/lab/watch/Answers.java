@@ -1,7 +1,7 @@
 package dev.braid.lab.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.record.RowsDigest;
 import dev.braid.lab.record.WatchRecord;
 import java.io.IOException;
@@ -31,7 +31,7 @@ final class Answers {
     Heard hear(String text) throws IOException {
         Heard heard = recent.get(text);
         if (heard != null) return heard;
-        JsonNode event = Json.MAPPER.readTree(text);
+        JsonNode event = LabFiles.MAPPER.readTree(text);
         if (!event.path("rows").isArray()
                 || !event.path("late").isBoolean()
                 || !event.path("missing_sources").isInt()) throw new IOException("it lacks a field");

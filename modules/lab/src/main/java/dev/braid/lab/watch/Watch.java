@@ -2,13 +2,13 @@ package dev.braid.lab.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Dice;
+import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.plan.Following;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Query;
-import dev.braid.lab.plan.Tokens;
+import dev.braid.lab.plan.CheckedQuery;
+import dev.braid.lab.plan.RunTokens;
 import dev.braid.lab.record.Findings;
-import dev.braid.lab.record.Lag;
+import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.WatchRecord;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -30,37 +30,37 @@ public final class Watch implements AutoCloseable {
     private final Clock clock;
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final EventLoop loop = group.next();
-    private final Subscriber.Desk desk;
-    private final Map<Subscriber, Following> subscribers = new LinkedHashMap<>();
-    private final Lag lag = new Lag();
+    private final ConsoleStream.Desk desk;
+    private final Map<ConsoleStream, Following> subscribers = new LinkedHashMap<>();
+    private final ScheduleLag lag = new ScheduleLag();
 
     /** The listener gets each window's event when it is first seen, on the consoles' thread. */
-    public Watch(Plan plan, String host, Clock clock, Tokens tokens, Consumer<JsonNode> listener) {
+    public Watch(Plan plan, String host, Clock clock, RunTokens tokens, Consumer<JsonNode> listener) {
         this.plan = plan;
         this.host = host;
         this.clock = clock;
-        desk = new Subscriber.Desk(loop, tokens.read(), new Answers(listener), new Findings());
+        desk = new ConsoleStream.Desk(loop, tokens.read(), new Answers(listener), new Findings());
         lag.watch(loop);
-        List<Query> standing = Query.standing(plan.scenario());
+        List<CheckedQuery> standing = CheckedQuery.standing(plan.scenario());
         for (int console : plan.watchShares().getOrDefault(host, List.of()))
             for (Following following : Following.of(console, plan.scenario(), standing, clock, clock.endMillis()))
                 follow(console, following);
     }
 
     private void follow(int console, Following following) {
-        long dice = Dice.roll(plan.scenario().seed(), console);
+        long dice = StatelessRandom.roll(plan.scenario().seed(), console);
         List<Plan.Node> nodes = plan.siteOfConsole(console).nodes();
-        var copies = new ArrayList<Subscriber>();
+        var copies = new ArrayList<ConsoleStream>();
         for (int copy = 0; copy < 2; copy++) {
-            int firstNode = Dice.below(dice, nodes.size()) + copy;
+            int firstNode = StatelessRandom.below(dice, nodes.size()) + copy;
             var subscriber =
-                    new Subscriber(desk, console, following.query(), following.firstWindow(), nodes, firstNode);
+                    new ConsoleStream(desk, console, following.query(), following.firstWindow(), nodes, firstNode);
             subscribers.put(subscriber, following);
             copies.add(subscriber);
         }
         copies.getFirst().pairWith(copies.getLast());
         for (int copy = 0; copy < 2; copy++) {
-            long at = following.atMillis() - Dice.below(Dice.roll(dice, copy), CONNECT_SPREAD_MILLIS);
+            long at = following.atMillis() - StatelessRandom.below(StatelessRandom.roll(dice, copy), CONNECT_SPREAD_MILLIS);
             loop.schedule(copies.get(copy)::connect, at - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
         }
     }
@@ -75,7 +75,7 @@ public final class Watch implements AutoCloseable {
                 host,
                 clock.firstWindow(),
                 desk.answers().list(),
-                subscribers.keySet().stream().map(Subscriber::record).toList(),
+                subscribers.keySet().stream().map(ConsoleStream::record).toList(),
                 lag.bySecond(),
                 desk.findings().list());
     }

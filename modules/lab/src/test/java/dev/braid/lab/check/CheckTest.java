@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Layout;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.OverlaySample;
 import dev.braid.lab.record.Promise;
 import dev.braid.lab.record.ReceiptTimes;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.record.RowsDigest;
 import dev.braid.lab.record.WatchRecord;
 import java.io.IOException;
@@ -61,7 +61,7 @@ class CheckTest {
                  churn: {die_pct: 0, drop_out_pct: 0, join_pct: 0}},
                  data: {prefixes: 200}, consoles: {count: 1, sites: 1}, queries: {lanternet: [anomalies, region_health]}}
                 """;
-        return Layout.of(ScenarioFile.parse(yaml, settings), Hosts.thisMachine(), 7000, true);
+        return PlanBuilder.of(ScenarioFile.parse(yaml, settings), Hosts.thisMachine(), 7000, true);
     }
 
     @BeforeAll
@@ -72,7 +72,7 @@ class CheckTest {
         try (var oracle = new Oracle(plan, clock, input, List.of(), scratch)) {
             for (long window = START; window < START + WINDOWS; window++) {
                 oracle.advanceTo(window);
-                for (Query query : Query.standing(plan.scenario())) {
+                for (CheckedQuery query : CheckedQuery.standing(plan.scenario())) {
                     var rows = oracle.answer(query, List.of());
                     RIGHT.add(new WatchRecord.Answer(
                             query.name(), window, RowsDigest.of(rows), rows.size(), 0, List.of()));
@@ -83,8 +83,8 @@ class CheckTest {
 
     @Test
     void aPerfectRunHolds() throws IOException {
-        Report report = check();
-        assertThat(report.verdict()).isEqualTo(Report.Verdict.HELD);
+        RunReport report = check();
+        assertThat(report.verdict()).isEqualTo(RunReport.Verdict.HELD);
         assertThat(report.comparedAnswers()).isEqualTo(2 * WINDOWS);
         assertThat(report.mainDelays().p99Ms()).isEqualTo(300);
         assertThat(report.usage().rowsPerSecond()).isEqualTo(2000);
@@ -96,7 +96,7 @@ class CheckTest {
         var check = new Check(plan, records());
         check.addPhase("calm", new Span(0, 5));
         check.addPhase("slow", new Span(5, 7));
-        Report report = check.run(List.of(new Span(0, 1), new Span(5, 7)), scratch);
+        RunReport report = check.run(List.of(new Span(0, 1), new Span(5, 7)), scratch);
         assertThat(report.comparedAnswers()).isEqualTo(6);
         assertThat(report.phases()).extracting(Phase::maxMs).containsExactly(300L, 900L);
         assertThat(report.phases())
@@ -147,7 +147,7 @@ class CheckTest {
     @Test
     void catchesConsolesThatDisagreeOutsideTheSample() throws IOException {
         answers.add(changed(answers.get(2 * VICTIM), 1, List.of()));
-        Report report = new Check(plan, records()).run(new Span(1, 2), scratch);
+        RunReport report = new Check(plan, records()).run(new Span(1, 2), scratch);
         assertThat(report.broken()).extracting(Finding::promise).containsExactly(Promise.EXACT);
     }
 
@@ -227,39 +227,39 @@ class CheckTest {
     @Test
     void aStarvedRunIsInvalidUnlessAnAnswerIsWrong() throws IOException {
         lag.put(START + 3, 900);
-        assertThat(check().verdict()).isEqualTo(Report.Verdict.INVALID);
+        assertThat(check().verdict()).isEqualTo(RunReport.Verdict.INVALID);
         catchesAWrongWindow();
     }
 
     @Test
     void nothingHoldsWithARecordMissing() throws IOException {
         assertThatThrownBy(
-                        () -> new Check(plan, new Records(List.of(), records().watches(), List.of())))
+                        () -> new Check(plan, new RunRecords(List.of(), records().watches(), List.of())))
                 .hasMessageContaining("load record of 127.0.0.1 is missing");
-        Report report =
-                new Check(plan, new Records(List.of(load()), List.of(), List.of())).run(new Span(0, 1), scratch);
+        RunReport report =
+                new Check(plan, new RunRecords(List.of(load()), List.of(), List.of())).run(new Span(0, 1), scratch);
         assertThat(report.broken()).extracting(Finding::promise).contains(Promise.EVIDENCE);
     }
 
     private void assertBreaks(Promise... promises) throws IOException {
-        Report report = check();
+        RunReport report = check();
         assertThat(report.broken()).extracting(Finding::promise).containsExactly(promises);
-        assertThat(report.verdict()).isEqualTo(Report.Verdict.BROKEN);
+        assertThat(report.verdict()).isEqualTo(RunReport.Verdict.BROKEN);
     }
 
-    private Report check() throws IOException {
+    private RunReport check() throws IOException {
         records().write(scratch);
-        var check = new Check(plan, Records.read(List.of(scratch)));
+        var check = new Check(plan, RunRecords.read(List.of(scratch)));
         return check.run(check.usualSpan(), scratch);
     }
 
-    private Records records() {
+    private RunRecords records() {
         var connections = List.of(new WatchRecord.Connection("ams-1", 1000 * START));
-        var streams = Query.standing(plan.scenario()).stream()
+        var streams = CheckedQuery.standing(plan.scenario()).stream()
                 .map(query -> new WatchRecord.Subscription(
                         0, query.name(), START, steps, delays, flags, connections, alarms, silences))
                 .toList();
-        return new Records(
+        return new RunRecords(
                 List.of(load()),
                 List.of(new WatchRecord(Hosts.LOOPBACK, START, answers, streams, lag, List.of())),
                 List.of(new ClusterRecord(
@@ -267,7 +267,7 @@ class CheckTest {
     }
 
     private LoadRecord load() {
-        var sent = Source.allOf(plan).stream()
+        var sent = PlannedSource.allOf(plan).stream()
                 .map(source -> source.index() == 0
                         ? new LoadRecord.Sent(0, 4 * WINDOWS + 1, true, 1000 * START, lateWindows, withoutReceipt)
                         : new LoadRecord.Sent(source.index(), 4 * WINDOWS + 1, true, 1000 * START, Map.of(), List.of()))

@@ -9,10 +9,10 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Layout;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,7 +42,7 @@ class BatchEncoderTest {
     private static byte[] encode(String setting) throws IOException {
         Scenario scenario = ScenarioFile.parse("{seed: 3, probes: {count: 1}}", List.of(setting));
         Clock clock = Clock.of(scenario, START);
-        Source probe = Source.allOf(Layout.of(scenario, Hosts.thisMachine(), 7000, false)).stream()
+        PlannedSource probe = PlannedSource.allOf(PlanBuilder.of(scenario, Hosts.thisMachine(), 7000, false)).stream()
                 .filter(source -> !source.feed())
                 .findFirst()
                 .orElseThrow();

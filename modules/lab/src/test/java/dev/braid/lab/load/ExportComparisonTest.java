@@ -7,11 +7,11 @@ import dev.braid.lab.data.BatchEncoder;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Layout;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.LoadRecord;
 import java.io.ByteArrayInputStream;
@@ -33,7 +33,7 @@ class ExportComparisonTest {
     ExportComparisonTest() throws IOException {
         Scenario scenario =
                 ScenarioFile.parse("{cluster: {sites: 1}, probes: {count: 1, rows_per_second: 400}}", List.of());
-        plan = Layout.of(scenario, Hosts.thisMachine(), 7000, false);
+        plan = PlanBuilder.of(scenario, Hosts.thisMachine(), 7000, false);
         clock = Clock.of(scenario, START);
         maker = new RowMaker(scenario, clock);
     }
@@ -95,13 +95,13 @@ class ExportComparisonTest {
         var encoder = new BatchEncoder(plan.scenario(), clock, maker);
         var lines = new ArrayList<String>();
         for (int batch = 1; batch <= 4; batch++)
-            lines.add(new String(encoder.encode(Source.allOf(plan).get(source), batch, false), StandardCharsets.UTF_8));
+            lines.add(new String(encoder.encode(PlannedSource.allOf(plan).get(source), batch, false), StandardCharsets.UTF_8));
         return lines;
     }
 
     private long compare(int source, List<String> lines) throws IOException {
         var sent = new LoadRecord.Sent(source, 9, true, 0, Map.of(), List.of());
-        return new ExportComparison(Source.allOf(plan), List.of(sent), clock, maker, findings)
+        return new ExportComparison(PlannedSource.allOf(plan), List.of(sent), clock, maker, findings)
                 .compare(
                         "ams-1",
                         START,

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.lab.plan.Condition;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.Json;
-import dev.braid.lab.plan.Layout;
+import dev.braid.lab.plan.LabFiles;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.ScenarioFile;
 import java.io.IOException;
@@ -65,7 +65,7 @@ class WanTest {
             wan.takeTraffic();
         }
         String cap = "{\"between\": [\"*\", \"*\"], \"times_usual\": 2, \"mbit\": 0.8, \"queue_ms\": 100}";
-        wan.faults(List.of(Json.MAPPER.readValue(cap, Condition.class)));
+        wan.faults(List.of(LabFiles.MAPPER.readValue(cap, Condition.class)));
         assertThat(passOf300(wan, "ams-1", "nyc-1")).as("twice 4 Mbit/s").isEqualTo(101);
         assertThat(passOf300(wan, "nyc-1", "ams-1")).as("the least cap").isEqualTo(11);
     }
@@ -101,7 +101,7 @@ class WanTest {
 
     private Wan wan(String condition) throws IOException {
         String yaml = "{seed: 1, cluster: {sites: 6}, network: {jitter_ms: 0, conditions: [" + condition + "]}}";
-        plan = Layout.of(ScenarioFile.parse(yaml, List.of()), Hosts.thisMachine(), 7000, true);
+        plan = PlanBuilder.of(ScenarioFile.parse(yaml, List.of()), Hosts.thisMachine(), 7000, true);
         return new Wan(plan);
     }
 

@@ -21,8 +21,8 @@ class LayoutTest {
     void everyShippedScenarioCanBeLaidOut() throws IOException {
         try (Stream<Path> files = Files.walk(SCENARIOS)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-                Plan plan = Layout.of(ScenarioFile.read(file, List.of()), Hosts.thisMachine(), 7000, true);
-                assertThat(Query.standing(plan.scenario())).as(file.toString()).isNotEmpty();
+                Plan plan = PlanBuilder.of(ScenarioFile.read(file, List.of()), Hosts.thisMachine(), 7000, true);
+                assertThat(CheckedQuery.standing(plan.scenario())).as(file.toString()).isNotEmpty();
             }
         }
     }
@@ -36,16 +36,16 @@ class LayoutTest {
                         region + i,
                         region,
                         Set.of(i < 150 ? Hosts.Job.NODE : i < 157 ? Hosts.Job.LOAD : Hosts.Job.WATCH)));
-        Plan plan = Layout.of(
+        Plan plan = PlanBuilder.of(
                 ScenarioFile.read(SCENARIOS.resolve("target.yaml"), List.of()), new Hosts(hosts), 7000, false);
-        List<Source> sources = Source.allOf(plan);
+        List<PlannedSource> sources = PlannedSource.allOf(plan);
 
         assertThat(plan.nodes().stream().map(Plan.Node::host).distinct()).hasSize(750);
         assertThat(plan.sites().getFirst().probes() / plan.sites().get(124).probes())
                 .isBetween(19, 21);
         assertThat(sources.stream()
                         .filter(source -> source.site().name().equals("ams"))
-                        .map(Source::ingestNodes)
+                        .map(PlannedSource::ingestNodes)
                         .distinct())
                 .hasSize(6);
         assertThat(sources.stream().filter(source -> !source.feed())).hasSize(40_000);
@@ -68,11 +68,11 @@ class LayoutTest {
                  probes: {count: 4, rows_per_second: 6400, join_over: 8, ramp: {steps: 3, every: 5, factor: 2, by_rows: true}}}
                 """;
         Scenario scenario = ScenarioFile.parse(yaml, List.of());
-        List<Source> probes = Source.allOf(Layout.of(scenario, Hosts.thisMachine(), 7000, true));
+        List<PlannedSource> probes = PlannedSource.allOf(PlanBuilder.of(scenario, Hosts.thisMachine(), 7000, true));
         var maker = new RowMaker(scenario, Clock.of(scenario, 0));
-        Source last = probes.getLast();
+        PlannedSource last = probes.getLast();
 
-        assertThat(probes).extracting(Source::joinsAt).containsExactly(1000L, 3000L, 5000L, 7000L);
+        assertThat(probes).extracting(PlannedSource::joinsAt).containsExactly(1000L, 3000L, 5000L, 7000L);
         assertThat(IntStream.of(7000, 14_999, 15_000, 20_000, 99_000)
                         .map(time -> maker.rowCount(last, last.batchAt(time))))
                 .containsExactly(100, 100, 200, 400, 400);

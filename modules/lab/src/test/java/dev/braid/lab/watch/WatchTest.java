@@ -8,7 +8,7 @@ import dev.braid.lab.plan.Hosts;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.plan.Tokens;
+import dev.braid.lab.plan.RunTokens;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +47,7 @@ class WatchTest {
         var site = new Plan.Site("ams", "europe", 0, 0, 0, 1, false, true, nodes);
         var plan = new Plan(Plan.FORMAT, scenario, List.of(site), Map.of(), Map.of(Hosts.LOOPBACK, List.of(0)));
 
-        try (var watch = new Watch(plan, Hosts.LOOPBACK, clock, new Tokens("", "", ""), _ -> {})) {
+        try (var watch = new Watch(plan, Hosts.LOOPBACK, clock, new RunTokens("", "", ""), _ -> {})) {
             assertThat(watch.finish(clock.endMillis()).subscriptions())
                     .filteredOn(stream -> !stream.connections().isEmpty())
                     .hasSize(1);

@@ -15,7 +15,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/streams/STREAM/batches}: saved batches, a line each, read only as fast as the client takes them. */
-final class Exports {
+final class ExportEndpoint {
     /** Each holds a page of batches. */
     private static final int MOST_AT_ONCE = 4;
 
@@ -30,7 +30,7 @@ final class Exports {
     /** One batch's line may take 100 MiB, so only one export at a time may hold a line larger than a step. */
     private @Nullable Export holdingLargeLine;
 
-    Exports(Backend backend) {
+    ExportEndpoint(Backend backend) {
         this.backend = backend;
         loop = backend.loop();
     }

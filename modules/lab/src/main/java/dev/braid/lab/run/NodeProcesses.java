@@ -22,7 +22,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** One host's node processes, and a meter of what they use. */
-public final class Nodes implements AutoCloseable {
+public final class NodeProcesses implements AutoCloseable {
     /** The wrapper is a command that runs each node, such as {@code nice}. */
     public record Setup(Launcher launcher, Path data, Path logs, List<String> wrapper, String javaOptions) {}
 
@@ -42,7 +42,7 @@ public final class Nodes implements AutoCloseable {
     private final Queue<OverlaySample> overlay = new ConcurrentLinkedQueue<>();
     private long regionBytes;
 
-    public Nodes(Plan plan, String host, Setup setup) throws IOException {
+    public NodeProcesses(Plan plan, String host, Setup setup) throws IOException {
         this.plan = plan;
         this.host = host;
         logs = Files.createDirectories(setup.logs());

@@ -7,7 +7,7 @@ import java.util.List;
  * A probe or a feed of routing changes. Times are milliseconds after the input's start. Batch 0 is empty and ends at
  * {@code joinsAt}; each later one covers the next {@code batchMs}.
  */
-public record Source(
+public record PlannedSource(
         int index,
         String name,
         Plan.Site site,
@@ -35,22 +35,22 @@ public record Source(
         static final Life STEADY = new Life(NEVER, false, NEVER, NEVER);
     }
 
-    public static List<Source> allOf(Plan plan) {
-        var sources = new ArrayList<Source>();
+    public static List<PlannedSource> allOf(Plan plan) {
+        var sources = new ArrayList<PlannedSource>();
         for (Plan.Site site : plan.sites()) {
             for (int i = 0; i < site.probes(); i++) sources.add(probe(plan.scenario(), site, i, sources.size()));
             int batchMs = plan.scenario().probes().batchMs();
             Manner feedManner = plan.scenario().probes().blindPct() >= 100 ? Manner.BLIND : Manner.ADAPTIVE;
             if (site.feed())
-                sources.add(new Source(
+                sources.add(new PlannedSource(
                         sources.size(), site.name() + "-feed", site, 0, true, feedManner, batchMs, 0, Life.STEADY));
         }
         return sources;
     }
 
-    private static Source probe(Scenario scenario, Plan.Site site, int number, int index) {
+    private static PlannedSource probe(Scenario scenario, Plan.Site site, int number, int index) {
         Scenario.Probes probes = scenario.probes();
-        long dice = Dice.roll(scenario.seed(), index);
+        long dice = StatelessRandom.roll(scenario.seed(), index);
         double place = (number + 0.5) / site.probes();
         long joinsAt = joinOnRamp(scenario, place);
         Life life = Life.STEADY;
@@ -71,20 +71,20 @@ public record Source(
         // Only every third probe takes part, since a site that misses half of its sources waits as for an outage.
         if (probes.groups().isEmpty() && number % 3 == 2) {
             Scenario.Churn churn = probes.churn();
-            long fate = Dice.roll(dice, 1);
-            long at = 1000L * scenario.warmUp() + Dice.below(Dice.roll(dice, 2), 1000 * scenario.duration());
-            long back = at + 1000 + Dice.below(Dice.roll(dice, 3), MOST_DROP_OUT_MILLIS - 1000);
-            if (Dice.hits(fate, 3 * churn.diePct())) life = new Life(at, true, NEVER, NEVER);
-            else if (Dice.hits(fate, 3 * (churn.diePct() + churn.dropOutPct())))
+            long fate = StatelessRandom.roll(dice, 1);
+            long at = 1000L * scenario.warmUp() + StatelessRandom.below(StatelessRandom.roll(dice, 2), 1000 * scenario.duration());
+            long back = at + 1000 + StatelessRandom.below(StatelessRandom.roll(dice, 3), MOST_DROP_OUT_MILLIS - 1000);
+            if (StatelessRandom.hits(fate, 3 * churn.diePct())) life = new Life(at, true, NEVER, NEVER);
+            else if (StatelessRandom.hits(fate, 3 * (churn.diePct() + churn.dropOutPct())))
                 life = new Life(NEVER, false, at, back);
-            else if (Dice.hits(fate, 3 * (churn.diePct() + churn.dropOutPct() + churn.joinPct())))
+            else if (StatelessRandom.hits(fate, 3 * (churn.diePct() + churn.dropOutPct() + churn.joinPct())))
                 joinsAt = Math.max(joinsAt, at - at % probes.batchMs());
         }
-        joinsAt += Dice.below(dice, Math.min(probes.spreadMs(), probes.batchMs()));
-        Manner manner = Dice.hits(Dice.roll(dice, 0), probes.naivePct())
+        joinsAt += StatelessRandom.below(dice, Math.min(probes.spreadMs(), probes.batchMs()));
+        Manner manner = StatelessRandom.hits(StatelessRandom.roll(dice, 0), probes.naivePct())
                 ? Manner.NAIVE
-                : Dice.hits(Dice.roll(dice, 4), probes.blindPct()) ? Manner.BLIND : Manner.ADAPTIVE;
-        return new Source(
+                : StatelessRandom.hits(StatelessRandom.roll(dice, 4), probes.blindPct()) ? Manner.BLIND : Manner.ADAPTIVE;
+        return new PlannedSource(
                 index,
                 site.name() + "-probe-" + number,
                 site,

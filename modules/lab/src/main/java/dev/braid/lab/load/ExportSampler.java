@@ -4,7 +4,7 @@ import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.plan.Step;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.LoadRecord;
@@ -27,7 +27,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Asks each ingest node for a sample of windows, and has the replies compared with what was sent. */
-final class ExportCheck {
+final class ExportSampler {
     private static final int WINDOWS_PER_REQUEST = 2;
     private static final long LEAST_PATIENCE_MILLIS = 5000;
 
@@ -35,15 +35,15 @@ final class ExportCheck {
     private final Clock clock;
     private final String token;
     private final Findings findings;
-    private final List<Source> sources;
+    private final List<PlannedSource> sources;
     private final long deadlineMillis;
 
-    ExportCheck(Plan plan, Clock clock, String token, Findings findings) {
+    ExportSampler(Plan plan, Clock clock, String token, Findings findings) {
         this.plan = plan;
         this.clock = clock;
         this.token = token;
         this.findings = findings;
-        sources = Source.allOf(plan);
+        sources = PlannedSource.allOf(plan);
         deadlineMillis = System.currentTimeMillis() + 1000L * plan.scenario().drain();
     }
 
@@ -51,7 +51,7 @@ final class ExportCheck {
     long run(List<LoadRecord.Sent> sent, long endMillis) throws InterruptedException {
         var byLog = new TreeMap<String, List<LoadRecord.Sent>>();
         for (LoadRecord.Sent one : sent) {
-            Source source = sources.get(one.source());
+            PlannedSource source = sources.get(one.source());
             if (one.batches() > 0)
                 byLog.computeIfAbsent(source.site().name() + " " + source.stream(), _ -> new ArrayList<>())
                         .add(one);
@@ -65,7 +65,7 @@ final class ExportCheck {
                 var comparison = new ExportComparison(sources, log, clock, maker, findings);
                 // A node exports all of its site's trios, so one trio's members are asked, and hosts choose
                 // differently.
-                Source any = sources.get(log.getFirst().source());
+                PlannedSource any = sources.get(log.getFirst().source());
                 int answering = 0;
                 for (Plan.Node node : any.ingestNodes()) {
                     OptionalLong atNode = readAll(http, node, any.stream(), ranges, comparison);

@@ -23,7 +23,7 @@ import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the user how sending goes: every five seconds, and at the end. */
-final class Progress {
+final class SendProgress {
     private static final long EVERY_NANOS = 5_000_000_000L;
     private static final int MOST_UNPACED_NOTICES = 20;
 
@@ -38,7 +38,7 @@ final class Progress {
     private long reportedAt = System.nanoTime();
     private volatile Supplier<String> place = () -> "";
 
-    Progress(Consumer<String> log) {
+    SendProgress(Consumer<String> log) {
         this.log = log;
     }
 
@@ -96,7 +96,7 @@ final class Progress {
 
             @Override
             public void delayed(IOException cause) {
-                Progress.this.delayed(cause);
+                SendProgress.this.delayed(cause);
             }
         };
     }

@@ -1,6 +1,6 @@
 package dev.braid.lab.check;
 
-import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.record.Promise;
 import dev.braid.lab.record.RowsDigest;
 import dev.braid.lab.record.WatchRecord;
@@ -16,14 +16,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Compares what consoles were told with each other, in every window, and with the oracle, in the chosen ones. */
-final class ResultCheck {
-    private final Evidence evidence;
+final class AnswerCheck {
+    private final RunFacts evidence;
     private final SortedMap<Long, Map<String, Set<WatchRecord.Answer>>> answers = new TreeMap<>();
     private final Set<String> leftOut = new TreeSet<>();
-    private final Map<String, List<Query>> possibleVersions = new HashMap<>();
+    private final Map<String, List<CheckedQuery>> possibleVersions = new HashMap<>();
     private final Map<String, Integer> windowsWithRows = new TreeMap<>();
 
-    ResultCheck(Evidence evidence) {
+    AnswerCheck(RunFacts evidence) {
         this.evidence = evidence;
         for (WatchRecord watch : evidence.records.watches())
             for (WatchRecord.Answer answer : watch.answers()) {
@@ -76,8 +76,8 @@ final class ResultCheck {
 
     /** A replaced query may go on to its next version at any window, but never back. */
     private void compare(WatchRecord.Answer answer, Oracle oracle) throws SQLException {
-        List<Query> versions =
-                possibleVersions.computeIfAbsent(answer.query(), name -> Query.versionsOf(name, evidence.scenario));
+        List<CheckedQuery> versions =
+                possibleVersions.computeIfAbsent(answer.query(), name -> CheckedQuery.versionsOf(name, evidence.scenario));
         windowsWithRows.merge(answer.query(), Math.min(1, answer.rows()), Integer::sum);
         List<SortedMap<String, String>> right = List.of();
         for (int i = 0; i < versions.size(); i++) {

@@ -14,12 +14,12 @@ import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
 
 /** What a run used after its warm-up. */
-final class Costs {
+final class ResourceUse {
     private static final double MIB = 1 << 20;
 
-    private Costs() {}
+    private ResourceUse() {}
 
-    static Report.Usage of(Evidence evidence) throws IOException {
+    static RunReport.Usage of(RunFacts evidence) throws IOException {
         long from = evidence.clock.firstMeasuredWindow();
         long until = Math.max(from + 1, evidence.lastWindow() + 1);
         var cpuMillis = new TreeMap<Long, Long>();
@@ -43,7 +43,7 @@ final class Costs {
         for (long window = from; window < until; window++)
             rows.put(window - from, evidence.input.measurementsBetween(1000 * window, Clock.endOf(window)));
         Histogram receipts = evidence.receipts.between(0, Long.MAX_VALUE);
-        return new Report.Usage(
+        return new RunReport.Usage(
                 total(rows.values()) / (until - from),
                 receipts.getValueAtPercentile(50) / 1000.0,
                 receipts.getValueAtPercentile(99) / 1000.0,
@@ -60,7 +60,7 @@ final class Costs {
     }
 
     /** Each node's live heap in MiB at each measurement, none of which may be far above its first. */
-    private static Map<String, List<Double>> heaps(Evidence evidence) {
+    private static Map<String, List<Double>> heaps(RunFacts evidence) {
         var heaps = new TreeMap<String, List<Double>>();
         for (ClusterRecord cluster : evidence.records.clusters())
             for (Map<String, Long> measured : cluster.liveHeaps())

@@ -15,13 +15,13 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
 /** The lab's files: JSON and YAML with snake-case keys. */
-public final class Json {
+public final class LabFiles {
     public static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
     public static final ObjectMapper YAML = new YAMLMapper();
 
-    private Json() {}
+    private LabFiles() {}
 
     /** The file is never seen half written. */
     public static void writeCompressed(Path file, Object value) throws IOException {
@@ -40,7 +40,7 @@ public final class Json {
 
     /** One of the files that ship inside the lab. */
     public static String resource(String name) {
-        try (var in = Objects.requireNonNull(Json.class.getResourceAsStream("/dev/braid/lab/" + name), name)) {
+        try (var in = Objects.requireNonNull(LabFiles.class.getResourceAsStream("/dev/braid/lab/" + name), name)) {
             return new String(in.readAllBytes(), StandardCharsets.UTF_8);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,8 +1,8 @@
 package dev.braid.lab.plan;
 
 /** Randomness with no state, so that any machine can roll the same number again. */
-public final class Dice {
-    private Dice() {}
+public final class StatelessRandom {
+    private StatelessRandom() {}
 
     /** SplitMix64's output for the given position in the sequence that the seed names. */
     public static long roll(long seed, long position) {

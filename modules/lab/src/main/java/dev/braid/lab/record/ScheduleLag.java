@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** How far behind its own schedule a part of the lab ran, at worst, in each second. */
-public final class Lag {
+public final class ScheduleLag {
     private static final int TICK_MILLIS = 50;
 
     private final SortedMap<Long, Integer> worstMillis = new TreeMap<>();

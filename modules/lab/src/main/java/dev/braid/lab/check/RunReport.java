@@ -1,6 +1,6 @@
 package dev.braid.lab.check;
 
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.Promise;
 import java.io.IOException;
@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a run. Seconds count from the end of the warm-up. Findings that don't count against it are notes. */
-public record Report(
+public record RunReport(
         Verdict verdict,
         long seed,
         long firstMeasuredWindow,
@@ -86,7 +86,7 @@ public record Report(
     }
 
     public void write(Path file) throws IOException {
-        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
+        LabFiles.MAPPER.writerWithDefaultPrettyPrinter().writeValue(file.toFile(), this);
     }
 
     public void print(PrintStream out) {

@@ -1,7 +1,7 @@
 package dev.braid.lab.watch;
 
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Json;
+import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.Promise;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One of a console's two streams of a query. When its connection ends, it resumes at the site's next node that
  * the other stream is not at. */
-final class Subscriber implements EventStream.Listener {
+final class ConsoleStream implements EventStream.Listener {
     private static final int RECONNECT_MILLIS = 100;
     private static final int MOST_RECONNECT_MILLIS = 1000;
     private static final int NOTABLE_SILENCE_MILLIS = 1200;
@@ -40,7 +40,7 @@ final class Subscriber implements EventStream.Listener {
     private final List<WatchRecord.Connection> connections = new ArrayList<>();
     private final List<WatchRecord.Alarm> alarms = new ArrayList<>();
     private final List<WatchRecord.Silence> silences = new ArrayList<>();
-    private @Nullable Subscriber twin;
+    private @Nullable ConsoleStream twin;
     private int node;
     private int failures;
     private int failuresAlone;
@@ -49,7 +49,7 @@ final class Subscriber implements EventStream.Listener {
     private boolean stale;
     private long statusMillis;
 
-    Subscriber(Desk desk, int console, String query, long from, List<Plan.Node> nodes, int firstNode) {
+    ConsoleStream(Desk desk, int console, String query, long from, List<Plan.Node> nodes, int firstNode) {
         this.desk = desk;
         this.console = console;
         this.query = query;
@@ -59,7 +59,7 @@ final class Subscriber implements EventStream.Listener {
         latest = from - 1;
     }
 
-    void pairWith(Subscriber other) {
+    void pairWith(ConsoleStream other) {
         twin = other;
         other.twin = this;
     }
@@ -94,7 +94,7 @@ final class Subscriber implements EventStream.Listener {
         try {
             if (type.equals("window")) window(now, id, desk.answers().hear(data));
             else if (type.equals("status"))
-                status(now, Json.MAPPER.readTree(data).path("stale").asBoolean());
+                status(now, LabFiles.MAPPER.readTree(data).path("stale").asBoolean());
         } catch (IOException e) {
             desk.findings()
                     .add(Promise.EXACT, nodes.get(node).name() + " sent a bad event, " + e.getMessage() + ": " + data);

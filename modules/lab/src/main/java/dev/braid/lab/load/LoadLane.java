@@ -4,9 +4,9 @@ import dev.braid.lab.data.BatchEncoder;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Scenario;
-import dev.braid.lab.plan.Source;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.Findings;
-import dev.braid.lab.record.Lag;
+import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.ReceiptTimes;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
@@ -21,14 +21,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One thread of the load generator, and what its sources share. */
-final class Lane {
+final class LoadLane {
     final EventLoop loop;
     final Scenario.Probes settings;
     final Clock clock;
     final RowMaker maker;
     final BatchEncoder encoder;
     final Findings findings;
-    final Lag lag;
+    final ScheduleLag lag;
     final ReceiptTimes receiptTimes = new ReceiptTimes();
     final List<Sender> senders = new ArrayList<>();
     /** By the second of their first receipt, counted from the end of the warm-up. */
@@ -42,7 +42,7 @@ final class Lane {
     private byte[] lastReceiptJson = {};
     private @Nullable Receipt lastReceipt;
 
-    Lane(EventLoop loop, Scenario scenario, Clock clock, String token, Findings findings, Lag lag) {
+    LoadLane(EventLoop loop, Scenario scenario, Clock clock, String token, Findings findings, ScheduleLag lag) {
         this.loop = loop;
         this.clock = clock;
         this.token = token;
@@ -67,9 +67,9 @@ final class Lane {
         return clients.computeIfAbsent(url, _ -> new NodeClient(loop, URI.create(url)));
     }
 
-    byte[] requestHead(Source source) {
+    byte[] requestHead(PlannedSource source) {
         String failover =
-                source.manner() == Source.Manner.ADAPTIVE ? "\r\nBraid-Failover-Ms: " + settings.failoverMs() : "";
+                source.manner() == PlannedSource.Manner.ADAPTIVE ? "\r\nBraid-Failover-Ms: " + settings.failoverMs() : "";
         return ("POST /v1/streams/" + source.stream() + "/batches HTTP/1.1\r\nHost: "
                         + source.site().name() + "\r\nAuthorization: Bearer " + token + failover + "\r\nContent-Type: "
                         + encoder.contentType(source) + "\r\nContent-Length: ")

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Turns a scenario into a plan. The same arguments always give the same plan. */
-public final class Layout {
+public final class PlanBuilder {
     public static final int PORTS_PER_NODE = 3;
 
     private final Scenario scenario;
@@ -21,7 +21,7 @@ public final class Layout {
     private final Map<String, Integer> nodesInRegion = new HashMap<>();
     private final Map<String, Integer> nodesOnHost = new HashMap<>();
 
-    private Layout(Scenario scenario, Hosts hosts, int firstPort, boolean emulated) {
+    private PlanBuilder(Scenario scenario, Hosts hosts, int firstPort, boolean emulated) {
         this.scenario = scenario;
         this.hosts = hosts;
         this.firstPort = firstPort;
@@ -29,7 +29,7 @@ public final class Layout {
     }
 
     public static Plan of(Scenario scenario, Hosts hosts, int firstPort, boolean emulated) throws IOException {
-        return new Layout(scenario, hosts, firstPort, emulated).plan();
+        return new PlanBuilder(scenario, hosts, firstPort, emulated).plan();
     }
 
     private Plan plan() throws IOException {
@@ -93,11 +93,11 @@ public final class Layout {
     /** Neighbouring sources go to one host, so that it talks to few nodes and reads few exports. */
     private Map<String, List<Integer>> shareLoad(Plan plan) throws IOException {
         var shares = new TreeMap<String, List<Integer>>();
-        var byRegion = Source.allOf(plan).stream()
+        var byRegion = PlannedSource.allOf(plan).stream()
                 .collect(Collectors.groupingBy(source -> source.site().region(), TreeMap::new, Collectors.toList()));
         for (var region : byRegion.entrySet()) {
             List<String> names = hosts.doing(Hosts.Job.LOAD, region.getKey());
-            List<Source> sources = region.getValue();
+            List<PlannedSource> sources = region.getValue();
             for (int i = 0; i < sources.size(); i++)
                 shares.computeIfAbsent(names.get(i * names.size() / sources.size()), _ -> new ArrayList<>())
                         .add(sources.get(i).index());

@@ -1,11 +1,11 @@
 package dev.braid.lab;
 
 import dev.braid.lab.check.Check;
-import dev.braid.lab.check.Report;
+import dev.braid.lab.check.RunReport;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.run.Directories;
 import dev.braid.lab.run.Run;
 import java.io.IOException;
@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "run",
         description = "Runs a scenario on this machine. Exits with 1 if a promise broke, and 3 if the lab fell behind.")
-final class RunCommand implements Callable<Integer> {
+final class RunScenarioCommand implements Callable<Integer> {
     @Parameters(paramLabel = "SCENARIO.yaml")
     private Path file;
 
@@ -35,14 +35,14 @@ final class RunCommand implements Callable<Integer> {
         Path directory = Directories.fresh(options.out);
         Consumer<String> say = System.out::println;
         Plan plan;
-        Records records;
+        RunRecords records;
         try (Writer windows = Files.newBufferedWriter(directory.resolve("windows.jsonl"));
                 var run = new Run(scenario, options.placeIn(directory), say, event -> append(windows, event + "\n"))) {
             plan = run.plan;
             records = run.play(Interrupt.catchSignals()::requested);
         }
         var check = new Check(plan, records);
-        Report report = check.run(check.usualSpan(), directory);
+        RunReport report = check.run(check.usualSpan(), directory);
         report.write(directory.resolve("report.json"));
         report.print(System.out);
         return report.verdict().exitStatus();

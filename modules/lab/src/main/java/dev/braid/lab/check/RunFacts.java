@@ -2,15 +2,15 @@ package dev.braid.lab.check;
 
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Query;
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.Findings;
-import dev.braid.lab.record.Lag;
+import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.ReceiptTimes;
-import dev.braid.lab.record.Records;
+import dev.braid.lab.record.RunRecords;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** A run's plan and records, with what every part of the check derives from them, and where they put what they find. */
-final class Evidence {
+final class RunFacts {
     /** How long after a node is back it may still serve its clients badly. */
     private static final long RECOVERY_MILLIS = 3000;
 
@@ -32,7 +32,7 @@ final class Evidence {
 
     final Plan plan;
     final Scenario scenario;
-    final Records records;
+    final RunRecords records;
     final Clock clock;
     final long endMillis;
     final Input input;
@@ -45,7 +45,7 @@ final class Evidence {
 
     private final Map<String, Plan.Node> nodes = new HashMap<>();
 
-    Evidence(Plan plan, Records records) throws IOException {
+    RunFacts(Plan plan, RunRecords records) throws IOException {
         this.plan = plan;
         this.records = records;
         scenario = plan.scenario();
@@ -83,7 +83,7 @@ final class Evidence {
     }
 
     String mainQuery() {
-        return Query.standing(scenario).getFirst().name();
+        return CheckedQuery.standing(scenario).getFirst().name();
     }
 
     long lastWindow() {
@@ -92,7 +92,7 @@ final class Evidence {
 
     /** Whether the warm-up or the lab's own lag could explain slowness at some time in a span. */
     boolean labWasSlow(long fromMillis, long untilMillis) {
-        return fromMillis < clock.millisAt(0) || Lag.worst(lag, fromMillis, untilMillis) > NOTABLE_LAG_MILLIS;
+        return fromMillis < clock.millisAt(0) || ScheduleLag.worst(lag, fromMillis, untilMillis) > NOTABLE_LAG_MILLIS;
     }
 
     Plan.Node node(String name) {
