@@ -3,6 +3,8 @@ package dev.braid.agent;
 import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextInput;
+import dev.braid.agent.sessions.RouteLog;
+import dev.braid.agent.sessions.RouteTable;
 import dev.braid.client.BatchSender;
 import dev.braid.client.Nodes;
 import dev.braid.client.RowValues;
@@ -13,6 +15,7 @@ import dev.braid.frame.Schema;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -88,6 +91,7 @@ public final class AgentCommand implements Tool {
     int failoverMillis;
 
     private final SendProgress progress = new SendProgress(this::log);
+    private volatile @Nullable RouteLog routes;
 
     /** Exits with 1 if some rows were skipped, rejected or late, and so count in no result. */
     @Override
@@ -104,7 +108,7 @@ public final class AgentCommand implements Tool {
         Schema schema = input.schema();
         var printer = new RowPrinter(
                 new RowLayout(schema, input.key), spec.commandLine().getOut());
-        var changes = new RouteChanges(schema.equals(RouteChanges.SCHEMA));
+        var changes = new RouteChanges(schema.equals(RouteChanges.SCHEMA) ? new RouteTable() : null);
         for (String name : inputs) read(name, input.newFormat(schema, changes, true), printer, _ -> {});
     }
 
@@ -116,13 +120,23 @@ public final class AgentCommand implements Tool {
         if (schema.equals(RouteChanges.SCHEMA) && !sender(reached, schema).columnsMatch(name, progress::delayed))
             schema = RouteChanges.WITHOUT_PEER;
         var layout = new RowLayout(schema, input.key);
-        var changes = new RouteChanges(schema.equals(RouteChanges.SCHEMA));
         Path directory = spool.resolve(URLEncoder.encode(
                 input.stream() + " " + name + " " + nodes.getFirst().getAuthority(), StandardCharsets.UTF_8));
         try (var writer =
-                new StreamWriter(sender(reached, schema), name, schema, directory, progress.listener(schema))) {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
-            for (String each : inputs) send(each, input.newFormat(schema, changes, false), layout, writer);
+                new StreamWriter(sender(reached, schema), name, schema, directory, progress.listener(schema, this::flushRoutes))) {
+            // Opened only now, when the writer has locked the directory.
+            boolean bySession = input.isRouting() && schema.equals(RouteChanges.SCHEMA);
+            try (var opened = bySession ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
+                routes = opened;
+                Runtime.getRuntime().addShutdownHook(new Thread(() -> closeOnSignal(writer)));
+                var changes = new RouteChanges(opened);
+                try {
+                    for (String each : inputs) send(each, input.newFormat(schema, changes, false), layout, writer);
+                    finish(writer);
+                } finally {
+                    routes = null;
+                }
+            }
         } finally {
             log(progress.summary());
         }
@@ -175,9 +189,22 @@ public final class AgentCommand implements Tool {
         return Nodes.fromOptions(nodes, tokenFile, authority);
     }
 
+    private void flushRoutes() {
+        try {
+            if (routes instanceof RouteLog open) open.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private synchronized void finish(StreamWriter writer) throws IOException {
+        writer.close();
+        if (routes instanceof RouteLog open) open.flushAll();
+    }
+
     private void closeOnSignal(StreamWriter writer) {
         try {
-            writer.close();
+            finish(writer);
         } catch (IOException e) {
             log(String.valueOf(e.getMessage()));
         }

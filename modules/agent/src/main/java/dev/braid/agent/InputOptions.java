@@ -106,7 +106,7 @@ final class InputOptions {
         };
     }
 
-    private boolean isRouting() {
+    boolean isRouting() {
         return format.equals("ris-live") || format.equals("bgpdump");
     }
 }

@@ -87,11 +87,12 @@ final class SendProgress {
         };
     }
 
-    StreamWriter.Listener listener(Schema schema) {
+    StreamWriter.Listener listener(Schema schema, Runnable onSaved) {
         return new StreamWriter.Listener() {
             @Override
             public void saved(Batch batch, Receipt receipt) {
                 count(receipt, lateRows(batch, schema, receipt));
+                onSaved.run();
             }
 
             @Override

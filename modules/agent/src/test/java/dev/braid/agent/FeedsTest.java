@@ -8,6 +8,8 @@ import com.sun.net.httpserver.HttpServer;
 import dev.braid.agent.formats.RouteChanges;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.frame.JsonRows;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -152,9 +154,14 @@ class FeedsTest {
 
     /** The node's stream has no peer column, and its receipts are those of the function. */
     private Run sendRoutes(Function<Batch, String> receipts) throws Exception {
+        String text = "BGP4MP|1171158060|A|192.0.2.1|1|10.0.0.0/8|1 9|IGP~BGP4MP|1171158060|W|192.0.2.2|2|10.0.0.0/8";
+        return sendRoutes(RouteChanges.WITHOUT_PEER, receipts, List.of(text));
+    }
+
+    /** Runs an agent for each text, all with one spool. */
+    private Run sendRoutes(Schema schema, Function<Batch, String> receipts, List<String> texts) throws Exception {
         var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            boolean matches = RouteChanges.WITHOUT_PEER.encodesLike(
-                    exchange.getRequestHeaders().getFirst("Braid-Columns"));
+            boolean matches = schema.encodesLike(exchange.getRequestHeaders().getFirst("Braid-Columns"));
             String body = matches
                     ? receipts.apply(Batch.decode(exchange.getRequestBody().readAllBytes()))
                     : "{}";
@@ -164,15 +171,59 @@ class FeedsTest {
         });
         node.start();
         try {
-            return pipe(
-                    "BGP4MP|1171158060|A|192.0.2.1|1|10.0.0.0/8|1 9|IGP~BGP4MP|1171158060|W|192.0.2.2|2|10.0.0.0/8",
-                    "--format=bgpdump",
-                    "--to=http://127.0.0.1:" + node.getAddress().getPort(),
-                    "--spool=" + directory,
-                    "--token-file=" + Files.writeString(directory.resolve("token"), "t"));
+            var runs = new ArrayList<Run>();
+            for (String text : texts)
+                runs.add(pipe(
+                        text,
+                        "--format=bgpdump",
+                        "--to=http://127.0.0.1:" + node.getAddress().getPort(),
+                        "--spool=" + directory,
+                        "--token-file=" + Files.writeString(directory.resolve("token"), "t")));
+            return runs.getLast();
         } finally {
             node.stop(0);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6|1", "5|6"})
+    void aRestartedAgentWithdrawsWhatAnEndedSessionHadAnnounced(String states) throws Exception {
+        Set<String> saved = ConcurrentHashMap.newKeySet();
+        Run run = sendRoutes(
+                RouteChanges.SCHEMA,
+                batch -> {
+                    var rows = new Rows(RouteChanges.SCHEMA);
+                    batch.appendTo(rows);
+                    saved.add(new String(JsonRows.array(rows), StandardCharsets.UTF_8));
+                    return "{\"saved\": " + rows.size() + ", \"open_from\": 0}";
+                },
+                List.of("""
+                        BGP4MP|1171158060|A|192.0.2.1|1|10.0.0.0/8|1 9|IGP
+                        BGP4MP|1171158060|A|192.0.2.1|1|11.0.0.0/8|1 9|IGP
+                        BGP4MP|1171158060|A|192.0.2.2|1|12.0.0.0/8|1 9|IGP
+                        BGP4MP|1171158060|W|192.0.2.1|1|11.0.0.0/8
+                        """, "BGP4MP|1171158061|STATE|192.0.2.1|1|" + states));
+        assertThat(run.log()).contains("1 rows sent, 1 saved");
+        assertThat(saved).anyMatch(rows -> rows.contains("\"10.0.0.0/8\",\"kind\":\"withdraw\""));
+    }
+
+    @Test
+    void cumulativeIntervalsNeverCountAPingTwice() throws Exception {
+        String text = "";
+        for (int sent = 2; sent <= 12; sent += 2)
+            text += "[10:53:57]~::1 : xmt/rcv/%%loss = %d/%1$d/0%%, min/avg/max = 1.0/1.5/2.0~".formatted(sent);
+        Run run = print("fping", text);
+        assertThat(run.rows()).hasSize(2);
+        assertThat(run.log()).contains("cumulative");
+        assertThat(run.status()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6", "9"})
+    void theFinalSummaryTellsWhetherAShortRunWasCumulative(int total) throws Exception {
+        String line = "::1 : xmt/rcv/%%loss = %d/0/100%%~";
+        String text = "[10:53:57]~" + line.formatted(2) + "[10:53:58]~" + line.formatted(5) + line.formatted(total);
+        assertThat(print("fping", text).rows()).hasSize(total);
     }
 
     @Test

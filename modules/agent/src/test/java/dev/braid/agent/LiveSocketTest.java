@@ -8,6 +8,7 @@ import dev.braid.agent.formats.Format;
 import dev.braid.agent.formats.RisLive;
 import dev.braid.agent.formats.RouteChanges;
 import dev.braid.agent.formats.TextValues;
+import dev.braid.agent.sessions.RouteTable;
 import dev.braid.frame.Net;
 import dev.braid.frame.NetText;
 import dev.braid.wire.WireWriter;
@@ -52,7 +53,7 @@ class LiveSocketTest {
     }
 
     private void followRis(String filter, Duration pingInterval) throws IOException {
-        follow(LiveSocket.Dialect.ris(filter), pingInterval, new RisLive(VALUES, new RouteChanges(true)));
+        follow(LiveSocket.Dialect.ris(filter), pingInterval, new RisLive(VALUES, new RouteChanges(new RouteTable())));
     }
 
     @AfterEach

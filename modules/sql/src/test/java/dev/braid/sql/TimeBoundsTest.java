@@ -44,6 +44,23 @@ class TimeBoundsTest {
             m WHERE EXISTS (SELECT * FROM r WHERE r.n = m.n AND r.ts > m.ts - INTERVAL '9' SECOND) | this second alone
             counts a JOIN counts b ON a.tag = b.tag AND b.ts > a.ts - INTERVAL '9' SECOND | this second alone
             (SELECT ts FROM m UNION ALL SELECT ts FROM r) WHERE ts > THIS_SECOND() - INTERVAL '9' SECOND | this second alone
+            m WHERE ts > CASE WHEN ok THEN THIS_SECOND() ELSE THIS_SECOND() - INTERVAL '5' MINUTE END | INTERVAL '301' SECOND
+            m WHERE ts > THIS_SECOND() - CASE WHEN ok THEN INTERVAL '9' SECOND END | INTERVAL '10' SECOND
+            m WHERE COALESCE(ts, THIS_SECOND()) > THIS_SECOND() - INTERVAL '9' SECOND | INTERVAL '10' SECOND
+            m WHERE NULLIF(ts, THIS_SECOND()) > THIS_SECOND() - INTERVAL '9' SECOND | INTERVAL '10' SECOND
+            m WHERE ts > LEAST(THIS_SECOND(), THIS_SECOND() - INTERVAL '9' SECOND) | INTERVAL '10' SECOND
+            m JOIN r ON m.n = r.n AND GREATEST(m.ts, r.ts) < LEAST(m.ts, r.ts) + INTERVAL '9' SECOND | this second alone
+            m JOIN r ON m.n = r.n AND ABS(EPOCH_MS(m.ts) - EPOCH_MS(r.ts)) / 1000 < 5 | this second alone
+            m WHERE FLOOR((EPOCH_MS(THIS_SECOND()) - EPOCH_MS(ts)) / 1000.0) < 60 | INTERVAL '61' SECOND
+            m WHERE EPOCH_MS(ts) / 60000 = EPOCH_MS(THIS_SECOND()) / 60000 | this second alone
+            m WHERE FLOOR(ts TO SECOND) IN (THIS_SECOND(), THIS_SECOND() - INTERVAL '2' SECOND) | this second alone
+            m WHERE NOT (FLOOR(ts TO SECOND) <> THIS_SECOND() - INTERVAL '2' SECOND) | this second alone
+            m, (VALUES (0), (9)) v(s) WHERE ts >= THIS_SECOND() - s * INTERVAL '1' SECOND | INTERVAL '10' SECOND
+            lag5, (VALUES (2), (9)) v(s) WHERE ts >= THIS_SECOND() - s * INTERVAL '1' SECOND | only 5 s back
+            m WHERE ts > THIS_SECOND() - n * INTERVAL '1' SECOND | how far back
+            m JOIN r ON m.n = r.n AND m.ts < r.ts + r.n * INTERVAL '1' SECOND | how far back
+            m WHERE POWER(EPOCH_MS(THIS_SECOND()) - EPOCH_MS(ts), 2) < 1e9 | how far back
+            m WHERE CAST(ts AS VARCHAR) > CAST(THIS_SECOND() - INTERVAL '9' SECOND AS VARCHAR) | how far back
             """)
     void refusesABoundThatCannotTakeEffect(String from, String advice) {
         assertThatThrownBy(() -> Agreement.plan(VIEWS + from))
@@ -60,6 +77,11 @@ class TimeBoundsTest {
                 "m JOIN r ON m.n = r.n AND m.ts >= r.ts AND FLOOR(m.ts TO SECOND) = FLOOR(r.ts TO SECOND)",
                 "m JOIN lag5 l ON m.n = l.n AND m.ts BETWEEN l.ts AND l.ts + INTERVAL '5' SECOND",
                 "hop5 WHERE ts >= window_start AND ts < window_end AND ts > THIS_SECOND() - INTERVAL '4' SECOND",
+                "lag5 WHERE ts > THIS_SECOND() - CASE WHEN n > 1 THEN INTERVAL '2' SECOND ELSE INTERVAL '5' SECOND END",
+                "lag5 WHERE ts > THIS_SECOND() - n * INTERVAL '1' SECOND",
+                "m LEFT JOIN lag5 l ON m.n = l.n WHERE COALESCE(l.ts, m.ts) <= m.ts",
+                "m WHERE EPOCH_MS(ts) / 1000 = EPOCH_MS(THIS_SECOND()) / 1000 AND MOD(EPOCH_MS(ts), 2) = n",
+                "m HAVING SUM(n) / (EPOCH_MS(MAX(ts)) - EPOCH_MS(MIN(ts))) > 1",
                 "lag5 WHERE ts < THIS_SECOND() AND window_start < window_end",
                 "hop5 a JOIN hop5 b ON a.n = b.n AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '2' SECOND",
                 "LATEST(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE ts < THIS_SECOND() - INTERVAL '9' DAY",

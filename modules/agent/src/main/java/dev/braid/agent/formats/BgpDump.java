@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import dev.braid.agent.sessions.BgpRoute;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -60,11 +61,11 @@ public final class BgpDump implements Format {
                 };
         if (fields.size() < needed) throw new MalformedException("the line is cut short");
         if (kind.equals("STATE")) {
-            if (fields.get(5).equals(ESTABLISHED) && !fields.get(6).equals(ESTABLISHED))
-                changes.sessionDown(millis, peer, sink);
+            if (fields.get(5).equals(ESTABLISHED) != fields.get(6).equals(ESTABLISHED))
+                changes.resetSession(millis, peer, sink);
             return;
         }
-        var route = new RouteChanges.Route(RouteChanges.prefix(fields.get(5)), hasPathId ? fields.get(6) : "");
+        var route = new BgpRoute(RouteChanges.prefix(fields.get(5)), hasPathId ? fields.get(6) : "");
         if (kind.equals("W")) changes.withdraw(millis, peer, route, sink);
         else changes.announce(millis, peer, route, fields.get(hasPathId ? 7 : 6).strip(), sink);
     }

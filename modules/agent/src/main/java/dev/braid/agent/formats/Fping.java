@@ -42,9 +42,6 @@ public final class Fping implements Format {
     /** Such as a name that doesn't resolve, or a failure to send. */
     private static final Pattern COMPLAINT = Pattern.compile("(?:fping error|[^\\s{]*[^\\s:]|\\S+ \\(\\S+\\)): .*");
 
-    /** An ordinary interval's count wobbles, and grows only while the first timeouts run out. */
-    private static final int MOST_GROWING_INTERVALS = 5;
-
     /** The pings of one target that have become rows, and that no final summary has accounted for yet. */
     private static final class Counted {
         int pings;
@@ -53,7 +50,7 @@ public final class Fping implements Format {
         boolean byIntervals;
     }
 
-    private record Summary(Net target, int sent, int received, List<String> times) {}
+    record Summary(Net target, int sent, int received, List<String> times) {}
 
     private final TextValues values;
     private final Map<Net, Counted> counted = new HashMap<>();
@@ -62,7 +59,7 @@ public final class Fping implements Format {
     private @Nullable List<Summary> interval;
 
     private List<Summary> previousInterval = List.of();
-    private int growingIntervals;
+    private FpingIntervals intervals = new FpingIntervals();
     private boolean runHasEnded;
     private @Nullable Long millis;
 
@@ -85,6 +82,8 @@ public final class Fping implements Format {
             else
                 throw new MalformedException("this is not the output of fping with -c, -C or -l, and without -J or -N");
         });
+        if (intervals.holdsAny())
+            sink.bad(new MalformedException("the input ends before it shows whether its intervals are cumulative"));
     }
 
     private void read(Matcher parts, Sink sink) throws IOException {
@@ -116,19 +115,11 @@ public final class Fping implements Format {
     private void readSummary(Summary summary, Sink sink) throws IOException {
         Counted before = countedOf(summary.target());
         if (interval instanceof List<Summary> open && !startsFinalSummary(open, summary)) {
-            if (open.isEmpty()) noteGrowth(summary);
             open.add(summary);
-            if (before.byLines) return;
-            if (growingIntervals > MOST_GROWING_INTERVALS)
-                throw new MalformedException(
-                        "the intervals seem to be cumulative, which counts each ping many times; give -Q only the seconds");
-            before.byIntervals = true;
-            before.pings += summary.sent();
-            before.replies += summary.received();
-            Measurements.fromSummary(
-                    millis, summary.target(), summary.sent(), summary.received(), summary.times(), sink);
+            if (!before.byLines) readInterval(open.size() - 1, summary, sink);
             return;
         }
+        for (Summary released : intervals.end(summary, before.pings)) count(released, sink);
         // What the final summary has beyond what was counted is the last interval, which fping doesn't print,
         // or the lost pings, which have no lines of their own before version 5.
         int fresh = summary.sent() - accountFor(before, summary.sent());
@@ -151,10 +142,19 @@ public final class Fping implements Format {
         return next.sent() > open.getFirst().sent() || (next.received() > 0 && next.equals(open.getFirst()));
     }
 
-    private void noteGrowth(Summary first) {
-        int before =
-                previousInterval.isEmpty() ? 0 : previousInterval.getFirst().sent();
-        growingIntervals = first.sent() > before ? growingIntervals + 1 : 0;
+    private void readInterval(int position, Summary summary, Sink sink) throws IOException {
+        if (position >= previousInterval.size()) count(summary, sink);
+        else for (Summary known : intervals.next(previousInterval.get(position), summary, position == 0)) count(known, sink);
+        if (intervals.isCumulative())
+            throw new MalformedException("the intervals are cumulative, so they don't tell each one's times; give -Q only the seconds");
+    }
+
+    private void count(Summary ofInterval, Sink sink) throws IOException {
+        Counted before = countedOf(ofInterval.target());
+        before.byIntervals = true;
+        before.pings += ofInterval.sent();
+        before.replies += ofInterval.received();
+        Measurements.fromSummary(millis, ofInterval.target(), ofInterval.sent(), ofInterval.received(), ofInterval.times(), sink);
     }
 
     private void readEveryTime(Net target, String[] times, Sink sink) throws IOException {
@@ -176,7 +176,7 @@ public final class Fping implements Format {
     private void startRun() {
         if (!runHasEnded) return;
         runHasEnded = false;
-        growingIntervals = 0;
+        intervals = new FpingIntervals();
         counted.clear();
     }
 

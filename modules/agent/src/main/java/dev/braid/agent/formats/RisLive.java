@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import dev.braid.agent.sessions.BgpRoute;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.frame.Net;
 import dev.braid.wire.MalformedException;
@@ -33,7 +34,7 @@ public final class RisLive implements Format {
             switch (data.path("type").asText()) {
                 case "UPDATE" -> readUpdate(data, sink);
                 case "STATE", "RIS_PEER_STATE" -> {
-                    if (data.path("state").asText().equals("down")) changes.sessionDown(millis(data), peer(data), sink);
+                    if (data.path("state").asText().matches("down|connected")) changes.resetSession(millis(data), peer(data), sink);
                 }
                 default -> {}
             }
@@ -45,11 +46,11 @@ public final class RisLive implements Format {
         String peer = peer(update);
         String path = update.path("path").valueStream().map(RisLive::hop).collect(Collectors.joining(" "));
         for (Net prefix : prefixes(update.path("withdrawals").valueStream()))
-            changes.withdraw(millis, peer, new RouteChanges.Route(prefix, ""), sink);
+            changes.withdraw(millis, peer, new BgpRoute(prefix, ""), sink);
         for (Net prefix : prefixes(update.path("announcements")
                 .valueStream()
                 .flatMap(nextHop -> nextHop.path("prefixes").valueStream())))
-            changes.announce(millis, peer, new RouteChanges.Route(prefix, ""), path, sink);
+            changes.announce(millis, peer, new BgpRoute(prefix, ""), path, sink);
     }
 
     private long millis(JsonNode message) {

@@ -1,5 +1,7 @@
 package dev.braid.agent.formats;
 
+import dev.braid.agent.sessions.BgpRoute;
+import dev.braid.agent.sessions.SessionRoutes;
 import dev.braid.frame.Net;
 import dev.braid.frame.NetText;
 import dev.braid.frame.Schema;
@@ -22,66 +24,37 @@ public final class RouteChanges {
             "ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR");
     public static final Schema SCHEMA = Schema.parse(WITHOUT_PEER.describe() + ", peer VARCHAR");
 
-    /** A session may announce several paths to a prefix, each under an identifier (RFC 7911). Otherwise that is empty. */
-    record Route(Net prefix, String pathId) {}
+    private final @Nullable SessionRoutes sessions;
 
-    private static final class Session {
-        final int number;
-        int routes;
-
-        Session(int number) {
-            this.number = number;
-        }
-    }
-
-    private final boolean byPeer;
-    private final Map<String, Session> sessions = new HashMap<>();
-
-    /** A bit for each session, so that memory follows the number of prefixes and hardly that of peers. */
-    private final Map<Route, BitSet> announcers = new LinkedHashMap<>();
-
-    public RouteChanges(boolean byPeer) {
-        this.byPeer = byPeer;
+    /** @param sessions null for a stream without a {@code peer} column */
+    public RouteChanges(@Nullable SessionRoutes sessions) {
+        this.sessions = sessions;
     }
 
     /** A path that ends in a set or a confederation has no single origin. */
-    void announce(long millis, String peer, Route route, String path, Format.Sink sink) throws IOException {
+    void announce(long millis, String peer, BgpRoute route, String path, Format.Sink sink) throws IOException {
         String last = path.substring(path.lastIndexOf(' ') + 1);
         Long origin = last.matches("\\d{1,10}") ? Long.valueOf(last) : null;
+        if (sessions != null) sessions.add(peer, route);
         sink.row(row(millis, peer, route, "announce", origin, path.isEmpty() ? null : path));
-        if (!byPeer) return;
-        Session session = sessions.computeIfAbsent(peer, _ -> new Session(sessions.size()));
-        BitSet bits = announcers.computeIfAbsent(route, _ -> new BitSet());
-        if (!bits.get(session.number)) session.routes++;
-        bits.set(session.number);
     }
 
-    void withdraw(long millis, String peer, Route route, Format.Sink sink) throws IOException {
+    void withdraw(long millis, String peer, BgpRoute route, Format.Sink sink) throws IOException {
         sink.row(row(millis, peer, route, "withdraw", null, null));
-        if (sessions.get(peer) instanceof Session session
-                && announcers.get(route) instanceof BitSet bits
-                && bits.get(session.number)) {
-            session.routes--;
-            bits.clear(session.number);
-            if (bits.isEmpty()) announcers.remove(route);
-        }
+        if (sessions != null) sessions.remove(peer, route);
     }
 
-    void sessionDown(long millis, String peer, Format.Sink sink) throws IOException {
-        if (!(sessions.get(peer) instanceof Session session) || session.routes == 0) return;
-        List<Route> lost = announcers.entrySet().stream()
-                .filter(entry -> entry.getValue().get(session.number))
-                .map(Map.Entry::getKey)
-                .toList();
-        for (Route route : lost) withdraw(millis, peer, route, sink);
+    /** For a session that goes down, or that comes up, since its end may have been missed. */
+    void resetSession(long millis, String peer, Format.Sink sink) throws IOException {
+        if (sessions != null) for (BgpRoute route : sessions.of(peer)) withdraw(millis, peer, route, sink);
     }
 
     private List<@Nullable Object> row(
-            long millis, String peer, Route route, String kind, @Nullable Long origin, @Nullable String path) {
+            long millis, String peer, BgpRoute route, String kind, @Nullable Long origin, @Nullable String path) {
         var row = new ArrayList<@Nullable Object>(List.of(millis, route.prefix(), kind));
         row.add(origin);
         row.add(path);
-        if (byPeer) row.add(peer.isEmpty() ? null : route.pathId().isEmpty() ? peer : peer + "#" + route.pathId());
+        if (sessions != null) row.add(peer.isEmpty() ? null : route.pathId().isEmpty() ? peer : peer + "#" + route.pathId());
         return row;
     }
 

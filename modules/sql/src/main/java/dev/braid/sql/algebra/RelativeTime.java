@@ -1,8 +1,5 @@
 package dev.braid.sql.algebra;
 
-import dev.braid.frame.Type;
-import dev.braid.operators.plan.Expr;
-import dev.braid.operators.plan.Op;
 import dev.braid.wire.Windows;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,43 +64,33 @@ record RelativeTime(Map<Moment, Double> factors, double least, double most) {
         return new RelativeTime(Map.of(moment, 1.0), 0, 0);
     }
 
-    static RelativeTime of(Expr expr, List<RelativeTime> columns) {
-        if (expr instanceof Expr.Ref ref) return columns.get(ref.column());
-        if (expr instanceof Expr.Literal(String text, Type type))
-            return text == null || !isNumber(type) ? UNKNOWN : constant(Double.parseDouble(text));
-        if (!(expr instanceof Expr.Call(Op op, List<Expr> args, Type type))
-                || !(isNumber(type) || type.equals(Type.TIMESTAMP))) return UNKNOWN;
-        if (op == Op.SUBTRACT && flooredTo(args.get(0), args.get(1)) instanceof Expr unit)
-            return of(args.getFirst(), columns).floored(of(unit, columns).most());
-        List<RelativeTime> parts = Lists.map(args, arg -> of(arg, columns));
-        return switch (op) {
-            case WINDOW_START -> of(Moment.NOW);
-            case CAST -> parts.getFirst();
-            case NEGATE -> parts.getFirst().times(-1);
-            case ADD -> parts.getFirst().minus(parts.getLast().times(-1));
-            case SUBTRACT -> parts.getFirst().minus(parts.getLast());
-            case MULTIPLY ->
-                parts.getFirst().factors.isEmpty()
-                        ? parts.getLast().times(parts.getFirst().value())
-                        : parts.getFirst().times(parts.getLast().value());
-            case DIVIDE -> parts.getFirst().times(1 / parts.getLast().value());
-            default -> UNKNOWN;
-        };
+    static RelativeTime constant(double value) {
+        return new RelativeTime(Map.of(), value, value);
     }
 
-    /** A column of a union. */
-    static RelativeTime anyOf(List<RelativeTime> times) {
+    /** Some function of these, of which only the times that it reads are known. */
+    static RelativeTime dependingOn(List<RelativeTime> parts) {
+        var factors = new LinkedHashMap<Moment, Double>();
+        for (RelativeTime part : parts) for (Moment moment : part.factors.keySet()) factors.put(moment, Double.NaN);
+        return new RelativeTime(factors, Double.NaN, Double.NaN);
+    }
+
+    boolean isShiftedMoment() {
+        return List.copyOf(factors.values()).equals(List.of(1.0)) && !Double.isNaN(least);
+    }
+
+    /** One moment that lies wherever any of these shifted ones can. */
+    static RelativeTime spanning(List<RelativeTime> times, Object rows) {
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
         boolean windowed = false;
         for (RelativeTime time : times) {
-            if (!List.copyOf(time.factors.values()).equals(List.of(1.0)) || Double.isNaN(time.least)) return UNKNOWN;
             Moment moment = time.factors.keySet().iterator().next();
             earliest = Math.min(earliest, moment.earliest + (long) time.least);
             latest = Math.max(latest, moment.latest + (long) time.most);
             windowed |= moment.windowed;
         }
-        return of(new Moment(new Object(), earliest, latest, windowed));
+        return of(new Moment(rows, earliest, latest, windowed));
     }
 
     RelativeTime map(UnaryOperator<Moment> change) {
@@ -117,6 +104,28 @@ record RelativeTime(Map<Moment, Double> factors, double least, double most) {
         scaled.replaceAll((_, factor) -> factor * number);
         return new RelativeTime(
                 scaled, Math.min(least * number, most * number), Math.max(least * number, most * number));
+    }
+
+    RelativeTime times(RelativeTime other) {
+        if (factors.isEmpty()) return other.times(value());
+        return other.factors.isEmpty() ? times(other.value()) : dependingOn(List.of(this, other));
+    }
+
+    RelativeTime over(RelativeTime other) {
+        return other.factors.isEmpty() ? times(1 / other.value()) : dependingOn(List.of(this, other));
+    }
+
+    /** As a whole number, which is a coarser time if this counts units longer than a second. */
+    RelativeTime rounded() {
+        double factor = factors.size() == 1 ? factors.values().iterator().next() : Double.NaN;
+        double beyondSecond = Math.abs(factor) * (Math.rint(1 / Math.abs(factor)) - Windows.LENGTH_MILLIS);
+        return beyondSecond > 0 ? new RelativeTime(factors, least - beyondSecond, most) : this;
+    }
+
+    /** Whether it reads the times of different rows, all of this second. */
+    boolean relatesRowsOfThisSecond() {
+        return factors.keySet().stream().noneMatch(moment -> moment.windowed)
+                && factors.keySet().stream().map(moment -> moment.rows).distinct().count() > 1;
     }
 
     RelativeTime minus(RelativeTime other) {
@@ -142,28 +151,12 @@ record RelativeTime(Map<Moment, Double> factors, double least, double most) {
         return Math.clamp(Math.round(exact), -1L << 48, 1L << 48);
     }
 
-    /** The unit, if a time less this remainder is how {@code FLOOR(time TO unit)} was bound. */
-    private static @Nullable Expr flooredTo(Expr time, Expr remainder) {
-        if (!Exprs.is(remainder, Op.MOD)) return null;
-        Expr unit = Exprs.args(remainder).getLast();
-        Expr signed = Expr.call(Op.MOD, Type.BIGINT, time, unit);
-        return Exprs.args(remainder).getFirst().equals(Expr.call(Op.ADD, Type.BIGINT, signed, unit)) ? unit : null;
-    }
-
-    private RelativeTime floored(double unitMillis) {
+    RelativeTime floored(double unitMillis) {
         RelativeTime seconds = map(Moment::floored);
         return new RelativeTime(seconds.factors, least - (unitMillis - Windows.LENGTH_MILLIS), most);
     }
 
     private double value() {
         return factors.isEmpty() && least == most ? least : Double.NaN;
-    }
-
-    private static RelativeTime constant(double value) {
-        return new RelativeTime(Map.of(), value, value);
-    }
-
-    private static boolean isNumber(Type type) {
-        return type.equals(Type.BIGINT) || type.equals(Type.DOUBLE) || type.kind() == Type.Kind.DECIMAL;
     }
 }

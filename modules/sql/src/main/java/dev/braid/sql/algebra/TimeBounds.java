@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
  */
 public final class TimeBounds {
     private static final List<Op> COMPARISONS =
-            List.of(Op.EQUAL, Op.NOT_DISTINCT, Op.LESS, Op.LESS_OR_EQUAL, Op.GREATER, Op.GREATER_OR_EQUAL);
+            List.of(Op.EQUAL, Op.NOT_EQUAL, Op.IN, Op.NOT_DISTINCT, Op.LESS, Op.LESS_OR_EQUAL, Op.GREATER, Op.GREATER_OR_EQUAL);
 
     private final Position query;
 
@@ -32,25 +32,25 @@ public final class TimeBounds {
     }
 
     /** What is known of each column as a time. */
-    private List<RelativeTime> columns(Rel rel) {
-        List<List<RelativeTime>> inputs = Lists.map(rel.inputs(), this::columns);
-        List<RelativeTime> input = inputs.stream().flatMap(List::stream).toList();
-        List<RelativeTime> known = switch (rel) {
-            case Rel.Scan _ -> List.of(RelativeTime.of(Moment.ofRows(new Object())));
-            case Rel.Values _ -> List.of();
+    private List<PossibleTimes> columns(Rel rel) {
+        List<List<PossibleTimes>> inputs = Lists.map(rel.inputs(), this::columns);
+        List<PossibleTimes> input = inputs.stream().flatMap(List::stream).toList();
+        List<PossibleTimes> known = switch (rel) {
+            case Rel.Scan _ -> List.of(PossibleTimes.of(RelativeTime.of(Moment.ofRows(new Object()))));
+            case Rel.Values values -> Lists.map(Lists.upTo(rel.width()), c -> PossibleTimes.anyOf(Lists.map(values.rows(), row -> PossibleTimes.of(row.get(c), List.of()))));
             case Rel.Calc calc -> {
                 check(Lists.concat(calc.filters(), calc.columns()), input);
                 // Once it is a column, THIS_SECOND() is the time of these rows and of no others.
                 Moment own = Moment.ofSecond(new Object());
                 yield Lists.map(
-                        calc.columns(), column -> RelativeTime.of(column, input).map(m -> m == Moment.NOW ? own : m));
+                        calc.columns(), column -> PossibleTimes.of(column, input).map(m -> m == Moment.NOW ? own : m));
             }
             case Rel.Span span -> each(input, moment -> moment.earlier(span.oldest(), span.newest()));
             case Rel.Latest _ -> each(input, moment -> moment.earlier(Integer.MAX_VALUE, 1));
             case Rel.Aggregate aggregate -> {
                 check(Lists.concat(aggregate.keys(), Exprs.within(aggregate.calls())), input);
                 yield Lists.concat(
-                        Lists.map(aggregate.keys(), key -> RelativeTime.of(key, input)),
+                        Lists.map(aggregate.keys(), key -> PossibleTimes.of(key, input)),
                         Lists.map(aggregate.calls(), call -> picked(call, input)));
             }
             case Rel.Join join -> {
@@ -62,53 +62,54 @@ public final class TimeBounds {
             case Rel.TopN _ -> input;
             case Rel.Union _ ->
                 Lists.map(
-                        Lists.upTo(rel.width()), c -> RelativeTime.anyOf(Lists.map(inputs, columns -> columns.get(c))));
+                        Lists.upTo(rel.width()), c -> PossibleTimes.united(Lists.map(inputs, columns -> columns.get(c)), rel));
         };
         var all = new ArrayList<>(known);
-        while (all.size() < rel.width()) all.add(RelativeTime.UNKNOWN);
+        while (all.size() < rel.width()) all.add(PossibleTimes.UNKNOWN);
         return all;
     }
 
     /** Changes each moment once, so that columns that shared one still do. */
-    private static List<RelativeTime> each(List<RelativeTime> columns, UnaryOperator<Moment> change) {
+    private static List<PossibleTimes> each(List<PossibleTimes> columns, UnaryOperator<Moment> change) {
         var changed = new HashMap<Moment, Moment>();
         return Lists.map(columns, column -> column.map(moment -> changed.computeIfAbsent(moment, change)));
     }
 
-    private static RelativeTime picked(AggregateCall call, List<RelativeTime> input) {
+    private static PossibleTimes picked(AggregateCall call, List<PossibleTimes> input) {
         return switch (call.kind()) {
             case MIN, MAX, ARG_MIN, ARG_MAX, AVG, PERCENTILE_DISC, PERCENTILE_CONT ->
-                RelativeTime.of(call.args().getFirst(), input).map(moment -> moment.earlier(0, 0));
-            default -> RelativeTime.UNKNOWN;
+                PossibleTimes.of(call.args().getFirst(), input).map(moment -> moment.earlier(0, 0));
+            default -> PossibleTimes.UNKNOWN;
         };
     }
 
-    private void check(List<Expr> exprs, List<RelativeTime> input) {
+    private void check(List<Expr> exprs, List<PossibleTimes> input) {
         for (Expr expr : exprs) {
-            check(Exprs.args(expr), input);
-            if (!(expr instanceof Expr.Call(Op op, List<Expr> args, Type _)) || !COMPARISONS.contains(op)) continue;
-            for (RelativeTime left : signs(args.get(0), input))
-                for (RelativeTime right : signs(args.get(1), input)) check(op, left.minus(right));
+            List<Expr> args = Exprs.args(expr);
+            check(args, input);
+            if (!(expr instanceof Expr.Call call) || !COMPARISONS.contains(call.op())) continue;
+            PossibleTimes left = PossibleTimes.of(args.getFirst(), input);
+            for (Expr right : args.subList(1, args.size()))
+                for (var difference : left.minus(PossibleTimes.of(right, input)).cases()) check(call.op(), difference);
         }
-    }
-
-    /** An absolute value bounds its argument on both sides. */
-    private static List<RelativeTime> signs(Expr expr, List<RelativeTime> input) {
-        if (!Exprs.is(expr, Op.ABS)) return List.of(RelativeTime.of(expr, input));
-        RelativeTime inner = RelativeTime.of(Exprs.args(expr).getFirst(), input);
-        return List.of(inner, inner.times(-1));
     }
 
     /** Checks the comparison of a difference with zero. */
     private void check(Op op, RelativeTime difference) {
         RelativeTime.Gap gap = difference.gap();
+        if (gap == null && difference.relatesRowsOfThisSecond())
+            throw query.refuse("it isn't known how far back a condition here reaches, and the rows that it compares "
+                    + "are those of this second alone. Read as many earlier rows as it needs "
+                    + "FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, size)");
         if (gap == null) return;
         Moment first = gap.first();
         Moment second = gap.second();
         // A rounded time only may reach back so far, which a window over the rows is taken to have allowed for.
         if (gap.least() != gap.most() && (first.windowed || second.windowed)) return;
-        if (gap.most() > 0) checkReach(first, second, gap.most());
+        // Of a reach both ways, the one into the past has the more useful advice.
+        if (gap.most() > 0 && second != Moment.NOW) checkReach(first, second, gap.most());
         if (gap.least() < 0) checkReach(second, first, -gap.least());
+        if (gap.most() > 0 && second == Moment.NOW) checkReach(first, second, gap.most());
         if (gap.least() == 0 && gap.most() == 0 && (op == Op.LESS || op == Op.GREATER)) {
             Moment lesser = op == Op.LESS ? first : second;
             Moment greater = op == Op.LESS ? second : first;

@@ -1,0 +1,197 @@
+package dev.braid.agent.sessions;
+
+import dev.braid.frame.Net;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.zip.CRC32C;
+
+/**
+ * A {@link RouteTable} that outlives its process. A route withdrawn twice does a table no harm, and one never withdrawn
+ * stays in it for good. So an announcement is logged before its row is sent, and a withdrawal only once its row is spooled.
+ */
+public final class RouteLog implements SessionRoutes, AutoCloseable {
+    /** Many times as long as a row takes to reach the spool and be synced there. */
+    static final long SPOOLING_NANOS = 2_000_000_000L;
+
+    /** The file is rewritten when it has doubled, and grown by at least this. */
+    static final long SLACK_BYTES = 1 << 20;
+
+    /** Stored by ordinal. Peers are numbered in the order of their entries. */
+    private enum Entry {
+        PEER,
+        ANNOUNCED,
+        WITHDRAWN
+    }
+
+    private record Withdrawal(String peer, BgpRoute route) {}
+
+    private final Path file;
+    private final LongSupplier nanoTime;
+
+    /** What the file says. */
+    private final RouteTable table = new RouteTable();
+
+    /** Those still in {@link #table}, each with its time, oldest first. */
+    private final Map<Withdrawal, Long> unlogged = new LinkedHashMap<>();
+
+    private FileOutputStream out;
+    private long bytes;
+    private long rewrittenBytes;
+    private long syncedBytes;
+
+    /** The caller must be the file's only user. */
+    public RouteLog(Path file, LongSupplier nanoTime) throws IOException {
+        this.file = file;
+        this.nanoTime = nanoTime;
+        if (Files.exists(file)) load();
+        out = rewrite();
+    }
+
+    @Override
+    public synchronized void add(String peer, BgpRoute route) throws IOException {
+        unlogged.remove(new Withdrawal(peer, route));
+        if (table.has(peer, route)) return;
+        int known = table.peers.size();
+        table.add(peer, route);
+        if (table.peers.size() > known) write(out, peerEntry(peer));
+        log(Entry.ANNOUNCED, peer, route);
+    }
+
+    @Override
+    public synchronized void remove(String peer, BgpRoute route) {
+        if (table.has(peer, route)) unlogged.putIfAbsent(new Withdrawal(peer, route), nanoTime.getAsLong());
+    }
+
+    @Override
+    public synchronized List<BgpRoute> of(String peer) {
+        return table.of(peer).stream()
+                .filter(route -> !unlogged.containsKey(new Withdrawal(peer, route)))
+                .toList();
+    }
+
+    /** Logs the withdrawals that are spooled by now, and syncs. Call it while the spool is known to work. */
+    public synchronized void flush() throws IOException {
+        flushOlderThan(SPOOLING_NANOS);
+    }
+
+    /** For when every row is saved or spooled. */
+    public synchronized void flushAll() throws IOException {
+        flushOlderThan(0);
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        out.close();
+    }
+
+    private void flushOlderThan(long ageNanos) throws IOException {
+        long now = nanoTime.getAsLong();
+        for (var oldest = unlogged.entrySet().iterator(); oldest.hasNext(); oldest.remove()) {
+            Map.Entry<Withdrawal, Long> next = oldest.next();
+            if (now - next.getValue() < ageNanos) break;
+            table.remove(next.getKey().peer(), next.getKey().route());
+            log(Entry.WITHDRAWN, next.getKey().peer(), next.getKey().route());
+        }
+        if (bytes > 2 * rewrittenBytes + SLACK_BYTES) {
+            out.close();
+            out = rewrite();
+        } else if (bytes > syncedBytes) out.getFD().sync();
+        syncedBytes = bytes;
+    }
+
+    private void log(Entry entry, String peer, BgpRoute route) throws IOException {
+        var session = new BitSet();
+        session.set(table.number(peer));
+        write(out, routeEntry(entry, route, session));
+    }
+
+    private FileOutputStream rewrite() throws IOException {
+        Path draft = Path.of(file + ".new");
+        bytes = 0;
+        try (var raw = new FileOutputStream(draft.toFile())) {
+            var buffered = new BufferedOutputStream(raw);
+            for (String peer : table.peers) write(buffered, peerEntry(peer));
+            for (var each : table.announcers.entrySet())
+                write(buffered, routeEntry(Entry.ANNOUNCED, each.getKey(), each.getValue()));
+            buffered.flush();
+            raw.getFD().sync();
+        }
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        rewrittenBytes = syncedBytes = bytes;
+        return new FileOutputStream(file.toFile(), true);
+    }
+
+    private static byte[] peerEntry(String peer) {
+        return new WireWriter().u8(Entry.PEER.ordinal()).text(peer).toBytes();
+    }
+
+    private static byte[] routeEntry(Entry entry, BgpRoute route, BitSet sessions) {
+        Net prefix = route.prefix();
+        return new WireWriter()
+                .u8(entry.ordinal())
+                .i64(prefix.high())
+                .varint(prefix.low())
+                .varint(prefix.shape())
+                .text(route.pathId())
+                .bytes(sessions.toByteArray())
+                .toBytes();
+    }
+
+    private void write(OutputStream to, byte[] entry) throws IOException {
+        byte[] framed = ByteBuffer.allocate(2 * Integer.BYTES + entry.length)
+                .putInt(entry.length)
+                .putInt(checksum(entry))
+                .put(entry)
+                .array();
+        to.write(framed);
+        bytes += framed.length;
+    }
+
+    /** Stops at the first entry that isn't whole, which a crash may leave at the end. */
+    private void load() throws IOException {
+        try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
+            for (int length = in.readInt(); length > 0; length = in.readInt()) {
+                int expected = in.readInt();
+                byte[] entry = in.readNBytes(length);
+                if (checksum(entry) != expected) return;
+                apply(new WireReader(entry));
+            }
+        } catch (EOFException end) {
+            // Every whole entry has been applied.
+        }
+    }
+
+    private void apply(WireReader in) {
+        Entry entry = in.oneOf(Entry.values());
+        if (entry == Entry.PEER) {
+            table.number(in.text());
+            return;
+        }
+        var route = new BgpRoute(new Net(in.i64(), in.varint(), (int) in.varint()), in.text());
+        for (int session : BitSet.valueOf(in.bytes()).stream().toArray())
+            if (entry == Entry.ANNOUNCED) table.add(table.peers.get(session), route);
+            else table.remove(table.peers.get(session), route);
+    }
+
+    private static int checksum(byte[] entry) {
+        var crc = new CRC32C();
+        crc.update(entry);
+        return (int) crc.getValue();
+    }
+}
