@@ -19,16 +19,9 @@ public final class SharedSpeed {
 
     /** A script to follow examples/lanternet.sql, the data, the sites, the batch size and the windows. */
     public static void main(String[] args) throws Exception {
-        String script = Files.readString(Path.of("examples/lanternet.sql")) + Files.readString(Path.of(args[0]));
-        var families = new LinkedHashMap<Object, List<QueryPlan>>();
-        for (Planner.Declaration it : new SqlPlanner().plan(List.of(), script))
-            if (it instanceof Planner.DeclaredQuery query) {
-                String family = new Candidate(query.plan(), 0).family();
-                families.computeIfAbsent(family == null ? query : family, _ -> new ArrayList<>()).add(query.plan());
-            }
         var jobs = new ArrayList<Job>();
-        for (List<QueryPlan> plans : families.values()) {
-            QueryPlan fused = plans.size() == 1 ? plans.getFirst() : SharedPlan.of(plans.stream().map(plan -> new Candidate(plan, 0)).toList());
+        for (List<QueryPlan> plans : families(args[0])) {
+            QueryPlan fused = fused(plans);
             jobs.add(new Job(new Stages(fused, false), plans.stream().map(plan -> new Stages(plan, false)).toList()));
             if (Boolean.getBoolean("explain")) System.out.print(PlanText.describe(fused));
         }
@@ -47,6 +40,21 @@ public final class SharedSpeed {
             System.out.printf("%2d queries: alone %s | shared %s%n", job.members().size(), costs(job.members(), timed), costs(List.of(job.stages()), timed));
         System.out.printf("all:        alone %s | shared %s%n",
                 costs(jobs.stream().flatMap(job -> job.members().stream()).toList(), timed), costs(jobs.stream().map(Job::stages).toList(), timed));
+    }
+
+    static List<List<QueryPlan>> families(String file) throws Exception {
+        String script = Files.readString(Path.of("examples/lanternet.sql")) + Files.readString(Path.of(file));
+        var families = new LinkedHashMap<Object, List<QueryPlan>>();
+        for (Planner.Declaration it : new SqlPlanner().plan(List.of(), script))
+            if (it instanceof Planner.DeclaredQuery query) {
+                String family = new Candidate(query.plan(), 0).family();
+                families.computeIfAbsent(family == null ? query : family, _ -> new ArrayList<>()).add(query.plan());
+            }
+        return List.copyOf(families.values());
+    }
+
+    static QueryPlan fused(List<QueryPlan> plans) {
+        return plans.size() == 1 ? plans.getFirst() : SharedPlan.of(plans.stream().map(plan -> new Candidate(plan, 0)).toList());
     }
 
     /** Final stages are the same either way, and are left out. */

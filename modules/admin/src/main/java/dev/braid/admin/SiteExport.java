@@ -1,16 +1,14 @@
 package dev.braid.admin;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.braid.client.ExactJson;
 import dev.braid.platform.Progress;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
-import dev.braid.client.ExactJson;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -122,8 +122,8 @@ public final class AgentCommand implements Tool {
         var layout = new RowLayout(schema, input.key);
         Path directory = spool.resolve(URLEncoder.encode(
                 input.stream() + " " + name + " " + nodes.getFirst().getAuthority(), StandardCharsets.UTF_8));
-        try (var writer =
-                new StreamWriter(sender(reached, schema), name, schema, directory, progress.listener(schema, this::flushRoutes))) {
+        try (var writer = new StreamWriter(
+                sender(reached, schema), name, schema, directory, progress.listener(schema, this::flushRoutes))) {
             // Opened only now, when the writer has locked the directory.
             boolean bySession = input.isRouting() && schema.equals(RouteChanges.SCHEMA);
             try (var opened = bySession ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,80 +91,31 @@ public record Query(
     }
 
     public Query holdingAt(long window) {
-        return new Query(
-                id,
-                name,
-                sql,
-                plan,
-                firstWindow,
-                endWindow,
-                stoppedBecause,
-                window,
-                inputFromWindow,
-                trios,
-                leftOutSites,
-                priority,
-                inheritedTables,
-                pausedBecause);
+        return changed(copy -> copy.holdWindow = window);
     }
 
     /** This version with its end fixed, and nothing held any more. */
     public Query endingAt(long window, @Nullable String stoppedBecause) {
-        return new Query(
-                id,
-                name,
-                sql,
-                plan,
-                firstWindow,
-                window,
-                stoppedBecause,
-                OPEN,
-                inputFromWindow,
-                trios,
-                leftOutSites,
-                priority,
-                inheritedTables,
-                pausedBecause);
+        return changed(copy -> {
+            copy.endWindow = window;
+            copy.stoppedBecause = stoppedBecause;
+            copy.holdWindow = OPEN;
+        });
     }
 
-    public Query with(Priority changed, SortedMap<String, Long> tables) {
-        return new Query(
-                id,
-                name,
-                sql,
-                plan,
-                firstWindow,
-                endWindow,
-                stoppedBecause,
-                holdWindow,
-                inputFromWindow,
-                trios,
-                leftOutSites,
-                changed,
-                tables,
-                pausedBecause);
+    public Query with(Priority given, SortedMap<String, Long> tables) {
+        return changed(copy -> {
+            copy.priority = given;
+            copy.inheritedTables = tables;
+        });
     }
 
     public Query pausedBecause(@Nullable String reason) {
-        return new Query(
-                id,
-                name,
-                sql,
-                plan,
-                firstWindow,
-                endWindow,
-                stoppedBecause,
-                holdWindow,
-                inputFromWindow,
-                trios,
-                leftOutSites,
-                priority,
-                inheritedTables,
-                reason);
+        return changed(copy -> copy.pausedBecause = reason);
     }
 
-    public Query with(Priority changed) {
-        return with(changed, inheritedTables);
+    public Query with(Priority given) {
+        return with(given, inheritedTables);
     }
 
     /**
@@ -192,21 +144,7 @@ public record Query(
     }
 
     public Query leavingOut(List<String> sites) {
-        return new Query(
-                id,
-                name,
-                sql,
-                plan,
-                firstWindow,
-                endWindow,
-                stoppedBecause,
-                holdWindow,
-                inputFromWindow,
-                trios,
-                sites,
-                priority,
-                inheritedTables,
-                pausedBecause);
+        return changed(copy -> copy.leftOutSites = sites);
     }
 
     /** The name of this query's feed for a region, such as {@code anomalies.europe}. */
@@ -234,5 +172,45 @@ public record Query(
 
     public boolean isOpen() {
         return endWindow == OPEN;
+    }
+
+    private Query changed(Consumer<Copy> change) {
+        var copy = new Copy();
+        change.accept(copy);
+        return copy.toQuery();
+    }
+
+    /** The parts that change in a version's life. */
+    private final class Copy {
+        long endWindow = endWindow();
+
+        @Nullable
+        String stoppedBecause = stoppedBecause();
+
+        long holdWindow = holdWindow();
+        List<String> leftOutSites = leftOutSites();
+        Priority priority = priority();
+        SortedMap<String, Long> inheritedTables = inheritedTables();
+
+        @Nullable
+        String pausedBecause = pausedBecause();
+
+        Query toQuery() {
+            return new Query(
+                    id,
+                    name,
+                    sql,
+                    plan,
+                    firstWindow,
+                    endWindow,
+                    stoppedBecause,
+                    holdWindow,
+                    inputFromWindow,
+                    trios,
+                    leftOutSites,
+                    priority,
+                    inheritedTables,
+                    pausedBecause);
+        }
     }
 }

@@ -1,11 +1,11 @@
 package dev.braid.lab;
 
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
+import dev.braid.lab.plan.PlanBuilder;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.run.ClusterFiles;
 import dev.braid.lab.run.Directories;
 import dev.braid.lab.run.Launcher;

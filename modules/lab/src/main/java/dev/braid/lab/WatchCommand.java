@@ -1,8 +1,8 @@
 package dev.braid.lab;
 
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.RunTokens;
 import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.watch.Watch;

@@ -3,7 +3,7 @@ package dev.braid.operators;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
-import dev.braid.operators.expr.Exprs;
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Match;
@@ -59,11 +59,11 @@ final class PlanBuilder {
     }
 
     Rel project(Rel in, List<Expr> columns) {
-        return add(new Operator.Project(in.index(), columns), Exprs.types(columns), null);
+        return add(new Operator.Project(in.index(), columns), ExprAnalysis.types(columns), null);
     }
 
     Rel aggregate(Rel in, List<Expr> keys, List<AggregateCall> calls) {
-        return add(new Operator.Aggregate(in.index(), keys, calls), Exprs.types(keys), calls);
+        return add(new Operator.Aggregate(in.index(), keys, calls), ExprAnalysis.types(keys), calls);
     }
 
     Rel merge(Rel in, List<Integer> keys) {

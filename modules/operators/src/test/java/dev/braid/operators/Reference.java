@@ -5,7 +5,7 @@ import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Type;
 import dev.braid.operators.expr.Evaluator;
-import dev.braid.operators.expr.Exprs;
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.AggregateCall.Kind;
 import dev.braid.operators.plan.Expr;
@@ -355,7 +355,7 @@ final class Reference {
     private Object value(Expr expr, List<Object> row) {
         return switch (expr) {
             case Expr.Ref ref -> row.get(ref.column());
-            case Expr.Literal literal -> Exprs.valueOf(literal);
+            case Expr.Literal literal -> ExprAnalysis.valueOf(literal);
             case Expr.UserCall _ -> throw new UnsupportedOperationException();
             case Expr.Call call -> {
                 var refs = new ArrayList<Expr>();

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.frame.Type;
 import dev.braid.operators.expr.Evaluator;
-import dev.braid.operators.expr.Exprs;
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.UserFunction;
@@ -131,7 +131,7 @@ public class ScalarTest {
         List<Expr> constants =
                 Stream.of(args.split(" ")).<Expr>map(ScalarTest::literal).toList();
         Expr.Literal expected = literal(result);
-        Object wanted = Exprs.valueOf(expected);
+        Object wanted = ExprAnalysis.valueOf(expected);
         assertThat(wanted == null).isEqualTo(expected.text() == null);
 
         Chunk columns = new Evaluator(constants, () -> 0).evaluate(ONE_ROW);

@@ -14,7 +14,7 @@ import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.TimeBounds;
 import dev.braid.sql.algebra.TooLargeException;
 import dev.braid.sql.bind.JavaFunction;
-import dev.braid.sql.bind.Names;
+import dev.braid.sql.bind.Namespace;
 import dev.braid.sql.bind.QueryBinder;
 import dev.braid.sql.bind.Relation;
 import dev.braid.sql.script.Statement;
@@ -29,7 +29,7 @@ import java.util.TreeSet;
 
 /** What the statements so far have declared. */
 final class Declarations {
-    private final Names names = new Names();
+    private final Namespace names = new Namespace();
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, StreamDefinition> streams = new TreeMap<>();
     private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
@@ -93,9 +93,9 @@ final class Declarations {
             case Statement.AddedColumn(var field) -> {
                 return declareStream(statement, widened(statement, field));
             }
-            case Statement.Query(var options, var select) -> {
+            case Statement.Query(var options, boolean mayRankFirst, var select) -> {
                 return new Planner.DeclaredQuery(
-                        name, statement.sql(), plan(select).with(options), statement.replace());
+                        name, statement.sql(), plan(select, mayRankFirst).with(options), statement.replace());
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();
@@ -146,7 +146,7 @@ final class Declarations {
         return new Relation(relation.rel(), columns, relation.order());
     }
 
-    private QueryPlan plan(Statement.Select select) {
+    private QueryPlan plan(Statement.Select select, boolean mayRankFirst) {
         Relation query = bind(select);
         Rel rel = Optimizer.optimize(query.rel());
         if (Lineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
@@ -155,6 +155,6 @@ final class Declarations {
         List<Field> fields = Lists.map(
                 Lists.upTo(query.names().size()),
                 i -> new Field(query.names().get(i), rel.types().get(i), true));
-        return Stager.plan(rel, new Schema(fields), query.order());
+        return Stager.plan(rel, new Schema(fields), query.order(), mayRankFirst);
     }
 }

@@ -26,10 +26,13 @@ class RankFirstTest {
         String query = "CREATE QUERY q AS SELECT " + columns + " FROM m " + rest;
         assertThat(PlanText.describe(Agreement.plan(query)).contains("semi join"))
                 .isEqualTo(rewritten);
+        String onePass = query.replace(" q AS ", " q WITH (rank_first = 'off') AS ");
+        assertThat(PlanText.describe(Agreement.plan(onePass))).doesNotContain("semi join");
         for (int seed = 0; seed < 3; seed++)
             try (var data = new TestData(seed)) {
                 String duck = "SELECT %s FROM (SELECT * FROM m WHERE ts // 1000 = %%d) %s".formatted(columns, rest);
                 assertThat(Agreement.check(data, query, duck::formatted)).isPositive();
+                if (rewritten) Agreement.check(data, onePass, duck::formatted);
             }
     }
 }

@@ -144,9 +144,12 @@ public final class Fping implements Format {
 
     private void readInterval(int position, Summary summary, Sink sink) throws IOException {
         if (position >= previousInterval.size()) count(summary, sink);
-        else for (Summary known : intervals.next(previousInterval.get(position), summary, position == 0)) count(known, sink);
+        else
+            for (Summary known : intervals.next(previousInterval.get(position), summary, position == 0))
+                count(known, sink);
         if (intervals.isCumulative())
-            throw new MalformedException("the intervals are cumulative, so they don't tell each one's times; give -Q only the seconds");
+            throw new MalformedException(
+                    "the intervals are cumulative, so they don't tell each one's times; give -Q only the seconds");
     }
 
     private void count(Summary ofInterval, Sink sink) throws IOException {
@@ -154,7 +157,8 @@ public final class Fping implements Format {
         before.byIntervals = true;
         before.pings += ofInterval.sent();
         before.replies += ofInterval.received();
-        Measurements.fromSummary(millis, ofInterval.target(), ofInterval.sent(), ofInterval.received(), ofInterval.times(), sink);
+        Measurements.fromSummary(
+                millis, ofInterval.target(), ofInterval.sent(), ofInterval.received(), ofInterval.times(), sink);
     }
 
     private void readEveryTime(Net target, String[] times, Sink sink) throws IOException {

@@ -1,7 +1,7 @@
 package dev.braid.agent.formats;
 
-import dev.braid.agent.sessions.BgpRoute;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.agent.sessions.BgpRoute;
 import dev.braid.frame.Net;
 import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
@@ -34,7 +34,8 @@ public final class RisLive implements Format {
             switch (data.path("type").asText()) {
                 case "UPDATE" -> readUpdate(data, sink);
                 case "STATE", "RIS_PEER_STATE" -> {
-                    if (data.path("state").asText().matches("down|connected")) changes.resetSession(millis(data), peer(data), sink);
+                    if (data.path("state").asText().matches("down|connected"))
+                        changes.resetSession(millis(data), peer(data), sink);
                 }
                 default -> {}
             }

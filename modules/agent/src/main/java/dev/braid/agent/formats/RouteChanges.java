@@ -7,11 +7,7 @@ import dev.braid.frame.NetText;
 import dev.braid.frame.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +50,8 @@ public final class RouteChanges {
         var row = new ArrayList<@Nullable Object>(List.of(millis, route.prefix(), kind));
         row.add(origin);
         row.add(path);
-        if (sessions != null) row.add(peer.isEmpty() ? null : route.pathId().isEmpty() ? peer : peer + "#" + route.pathId());
+        if (sessions != null)
+            row.add(peer.isEmpty() ? null : route.pathId().isEmpty() ? peer : peer + "#" + route.pathId());
         return row;
     }
 

@@ -76,8 +76,8 @@ final class AnswerCheck {
 
     /** A replaced query may go on to its next version at any window, but never back. */
     private void compare(WatchRecord.Answer answer, Oracle oracle) throws SQLException {
-        List<CheckedQuery> versions =
-                possibleVersions.computeIfAbsent(answer.query(), name -> CheckedQuery.versionsOf(name, evidence.scenario));
+        List<CheckedQuery> versions = possibleVersions.computeIfAbsent(
+                answer.query(), name -> CheckedQuery.versionsOf(name, evidence.scenario));
         windowsWithRows.merge(answer.query(), Math.min(1, answer.rows()), Integer::sum);
         List<SortedMap<String, String>> right = List.of();
         for (int i = 0; i < versions.size(); i++) {

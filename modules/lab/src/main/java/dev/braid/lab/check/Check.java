@@ -1,16 +1,16 @@
 package dev.braid.lab.check;
 
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Following;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
-import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
 import dev.braid.lab.record.RunRecords;
+import dev.braid.lab.record.ScheduleLag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -116,7 +116,8 @@ public final class Check {
         return delays;
     }
 
-    private RunReport report(long comparedAnswers, long exported, Map<String, RunReport.Delays> delays, RunReport.Usage usage) {
+    private RunReport report(
+            long comparedAnswers, long exported, Map<String, RunReport.Delays> delays, RunReport.Usage usage) {
         List<Phase> phases = evidence.phases.keySet().stream()
                 .map(name -> Phase.of(name, evidence, timings, usage))
                 .toList();

@@ -1,10 +1,10 @@
 package dev.braid.lab.check;
 
 import dev.braid.lab.data.MadeRows;
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.CheckedQuery;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.ResultSet;

@@ -41,7 +41,11 @@ public final class Ramp {
             levels.add(new Level(
                     new Span(from, until),
                     ResourceUse.total(usage.rowsBySecond().subMap(from, until).values()) / length,
-                    ResourceUse.total(usage.cpuMillisBySecond().subMap(from, until).values()) / 1000.0 / length,
+                    ResourceUse.total(usage.cpuMillisBySecond()
+                                    .subMap(from, until)
+                                    .values())
+                            / 1000.0
+                            / length,
                     worst.size() < length ? Integer.MAX_VALUE : Collections.max(worst),
                     ScheduleLag.worst(
                             evidence.lag,

@@ -1,7 +1,7 @@
 package dev.braid.lab.check;
 
-import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.CheckedQuery;
+import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;

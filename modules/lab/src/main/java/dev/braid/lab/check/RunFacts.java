@@ -1,16 +1,16 @@
 package dev.braid.lab.check;
 
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.Findings;
-import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.ReceiptTimes;
 import dev.braid.lab.record.RunRecords;
+import dev.braid.lab.record.ScheduleLag;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -7,8 +7,8 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.PlannedSource;
+import dev.braid.lab.plan.Scenario;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

@@ -1,9 +1,9 @@
 package dev.braid.lab.data;
 
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.StatelessRandom;
-import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.PlannedSource;
+import dev.braid.lab.plan.Scenario;
+import dev.braid.lab.plan.StatelessRandom;
 import java.util.Arrays;
 
 /** Makes any batch of any source, as a pure function of the seed and the start. Threads may share one. */

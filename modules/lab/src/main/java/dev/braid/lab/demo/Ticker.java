@@ -1,8 +1,8 @@
 package dev.braid.lab.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.CheckedQuery;
+import dev.braid.lab.plan.Clock;
 import java.io.PrintStream;
 import java.time.Instant;
 import java.time.LocalTime;

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.lab.data.MadeRows;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.PlannedSource;
+import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
@@ -38,7 +38,8 @@ final class ExportComparison {
     private final Findings findings;
     private final MadeRows made = new MadeRows();
 
-    ExportComparison(List<PlannedSource> sources, List<LoadRecord.Sent> log, Clock clock, RowMaker maker, Findings findings) {
+    ExportComparison(
+            List<PlannedSource> sources, List<LoadRecord.Sent> log, Clock clock, RowMaker maker, Findings findings) {
         for (LoadRecord.Sent sent : log) {
             PlannedSource source = sources.get(sent.source());
             byName.put(source.name(), new Expected(source, sent));
@@ -112,7 +113,8 @@ final class ExportComparison {
     }
 
     private static long hash(long time, long address, long detail, long value) {
-        return StatelessRandom.roll(StatelessRandom.roll(StatelessRandom.roll(StatelessRandom.roll(0, time), address), detail), value);
+        return StatelessRandom.roll(
+                StatelessRandom.roll(StatelessRandom.roll(StatelessRandom.roll(0, time), address), detail), value);
     }
 
     private static String nameOf(PlannedSource source, int batch) {

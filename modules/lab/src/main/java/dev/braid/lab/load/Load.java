@@ -2,13 +2,13 @@ package dev.braid.lab.load;
 
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.plan.RunTokens;
+import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.Findings;
-import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.ReceiptTimes;
+import dev.braid.lab.record.ScheduleLag;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -42,8 +42,8 @@ public final class Load implements AutoCloseable {
         List<PlannedSource> all = PlannedSource.allOf(plan);
         List<Integer> share = plan.loadShares().getOrDefault(host, List.of());
         group = new MultiThreadIoEventLoopGroup(threadsFor(share.size()), NioIoHandler.newFactory());
-        group.forEach(
-                loop -> lanes.add(new LoadLane((EventLoop) loop, plan.scenario(), clock, tokens.ingest(), findings, lag)));
+        group.forEach(loop ->
+                lanes.add(new LoadLane((EventLoop) loop, plan.scenario(), clock, tokens.ingest(), findings, lag)));
         for (int i = 0; i < share.size(); i++) {
             LoadLane lane = lanes.get(i % lanes.size());
             PlannedSource source = all.get(share.get(i));

@@ -3,11 +3,11 @@ package dev.braid.lab.load;
 import dev.braid.lab.data.BatchEncoder;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.PlannedSource;
+import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.Findings;
-import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.ReceiptTimes;
+import dev.braid.lab.record.ScheduleLag;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.URI;
@@ -68,8 +68,9 @@ final class LoadLane {
     }
 
     byte[] requestHead(PlannedSource source) {
-        String failover =
-                source.manner() == PlannedSource.Manner.ADAPTIVE ? "\r\nBraid-Failover-Ms: " + settings.failoverMs() : "";
+        String failover = source.manner() == PlannedSource.Manner.ADAPTIVE
+                ? "\r\nBraid-Failover-Ms: " + settings.failoverMs()
+                : "";
         return ("POST /v1/streams/" + source.stream() + "/batches HTTP/1.1\r\nHost: "
                         + source.site().name() + "\r\nAuthorization: Bearer " + token + failover + "\r\nContent-Type: "
                         + encoder.contentType(source) + "\r\nContent-Length: ")

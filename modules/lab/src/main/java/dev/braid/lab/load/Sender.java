@@ -1,9 +1,9 @@
 package dev.braid.lab.load;
 
 import dev.braid.client.SendSchedule;
-import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.plan.Plan;
 import dev.braid.lab.plan.PlannedSource;
+import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.Promise;
 import java.io.IOException;

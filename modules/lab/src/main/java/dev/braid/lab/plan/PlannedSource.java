@@ -72,7 +72,8 @@ public record PlannedSource(
         if (probes.groups().isEmpty() && number % 3 == 2) {
             Scenario.Churn churn = probes.churn();
             long fate = StatelessRandom.roll(dice, 1);
-            long at = 1000L * scenario.warmUp() + StatelessRandom.below(StatelessRandom.roll(dice, 2), 1000 * scenario.duration());
+            long at = 1000L * scenario.warmUp()
+                    + StatelessRandom.below(StatelessRandom.roll(dice, 2), 1000 * scenario.duration());
             long back = at + 1000 + StatelessRandom.below(StatelessRandom.roll(dice, 3), MOST_DROP_OUT_MILLIS - 1000);
             if (StatelessRandom.hits(fate, 3 * churn.diePct())) life = new Life(at, true, NEVER, NEVER);
             else if (StatelessRandom.hits(fate, 3 * (churn.diePct() + churn.dropOutPct())))
@@ -83,7 +84,9 @@ public record PlannedSource(
         joinsAt += StatelessRandom.below(dice, Math.min(probes.spreadMs(), probes.batchMs()));
         Manner manner = StatelessRandom.hits(StatelessRandom.roll(dice, 0), probes.naivePct())
                 ? Manner.NAIVE
-                : StatelessRandom.hits(StatelessRandom.roll(dice, 4), probes.blindPct()) ? Manner.BLIND : Manner.ADAPTIVE;
+                : StatelessRandom.hits(StatelessRandom.roll(dice, 4), probes.blindPct())
+                        ? Manner.BLIND
+                        : Manner.ADAPTIVE;
         return new PlannedSource(
                 index,
                 site.name() + "-probe-" + number,

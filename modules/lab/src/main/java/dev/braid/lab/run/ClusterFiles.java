@@ -1,11 +1,11 @@
 package dev.braid.lab.run;
 
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.LabFiles;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.CheckedQuery;
-import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.plan.RunTokens;
+import dev.braid.lab.plan.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,7 +96,9 @@ public final class ClusterFiles {
         entry.put("location", List.of(site.latitude(), site.longitude()));
         entry.put(
                 "streams",
-                site.feed() ? List.of(PlannedSource.MEASUREMENTS, PlannedSource.ROUTE_CHANGES) : List.of(PlannedSource.MEASUREMENTS));
+                site.feed()
+                        ? List.of(PlannedSource.MEASUREMENTS, PlannedSource.ROUTE_CHANGES)
+                        : List.of(PlannedSource.MEASUREMENTS));
         entry.put("consoles", site.consoles());
         if (site.trios() > 1)
             entry.put(

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.lab.load.Load;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.Scenario;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.RunTokens;
+import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.RunRecords;
@@ -51,9 +51,11 @@ public final class Run implements AutoCloseable {
             throws IOException, InterruptedException {
         this.place = place;
         boolean emulated = scenario.network().emulated();
-        int nodeCount =
-                PlanBuilder.of(scenario, Hosts.thisMachine(), 0, emulated).nodes().size();
-        plan = PlanBuilder.of(scenario, Hosts.thisMachine(), FreePorts.firstOf(PlanBuilder.PORTS_PER_NODE * nodeCount), emulated);
+        int nodeCount = PlanBuilder.of(scenario, Hosts.thisMachine(), 0, emulated)
+                .nodes()
+                .size();
+        plan = PlanBuilder.of(
+                scenario, Hosts.thisMachine(), FreePorts.firstOf(PlanBuilder.PORTS_PER_NODE * nodeCount), emulated);
         var launcher = new Launcher(place.nodeHome(), place.directory());
         tokens = ClusterFiles.write(plan, launcher);
         Path directory = launcher.directory();

@@ -1,12 +1,12 @@
 package dev.braid.lab.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Clock;
-import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.plan.Following;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.RunTokens;
+import dev.braid.lab.plan.StatelessRandom;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.ScheduleLag;
 import dev.braid.lab.record.WatchRecord;
@@ -60,7 +60,8 @@ public final class Watch implements AutoCloseable {
         }
         copies.getFirst().pairWith(copies.getLast());
         for (int copy = 0; copy < 2; copy++) {
-            long at = following.atMillis() - StatelessRandom.below(StatelessRandom.roll(dice, copy), CONNECT_SPREAD_MILLIS);
+            long at = following.atMillis()
+                    - StatelessRandom.below(StatelessRandom.roll(dice, copy), CONNECT_SPREAD_MILLIS);
             loop.schedule(copies.get(copy)::connect, at - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
         }
     }

@@ -3,21 +3,21 @@ package dev.braid.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.lab.plan.CheckedQuery;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
-import dev.braid.lab.plan.CheckedQuery;
-import dev.braid.lab.plan.ScenarioFile;
+import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.PlannedSource;
+import dev.braid.lab.plan.ScenarioFile;
 import dev.braid.lab.record.ClusterRecord;
 import dev.braid.lab.record.Finding;
 import dev.braid.lab.record.LoadRecord;
 import dev.braid.lab.record.OverlaySample;
 import dev.braid.lab.record.Promise;
 import dev.braid.lab.record.ReceiptTimes;
-import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.record.RowsDigest;
+import dev.braid.lab.record.RunRecords;
 import dev.braid.lab.record.WatchRecord;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -233,8 +233,8 @@ class CheckTest {
 
     @Test
     void nothingHoldsWithARecordMissing() throws IOException {
-        assertThatThrownBy(
-                        () -> new Check(plan, new RunRecords(List.of(), records().watches(), List.of())))
+        assertThatThrownBy(() ->
+                        new Check(plan, new RunRecords(List.of(), records().watches(), List.of())))
                 .hasMessageContaining("load record of 127.0.0.1 is missing");
         RunReport report =
                 new Check(plan, new RunRecords(List.of(load()), List.of(), List.of())).run(new Span(0, 1), scratch);

@@ -7,11 +7,11 @@ import dev.braid.lab.data.BatchEncoder;
 import dev.braid.lab.data.RowMaker;
 import dev.braid.lab.plan.Clock;
 import dev.braid.lab.plan.Hosts;
-import dev.braid.lab.plan.PlanBuilder;
 import dev.braid.lab.plan.Plan;
+import dev.braid.lab.plan.PlanBuilder;
+import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.plan.Scenario;
 import dev.braid.lab.plan.ScenarioFile;
-import dev.braid.lab.plan.PlannedSource;
 import dev.braid.lab.record.Findings;
 import dev.braid.lab.record.LoadRecord;
 import java.io.ByteArrayInputStream;
@@ -95,7 +95,8 @@ class ExportComparisonTest {
         var encoder = new BatchEncoder(plan.scenario(), clock, maker);
         var lines = new ArrayList<String>();
         for (int batch = 1; batch <= 4; batch++)
-            lines.add(new String(encoder.encode(PlannedSource.allOf(plan).get(source), batch, false), StandardCharsets.UTF_8));
+            lines.add(new String(
+                    encoder.encode(PlannedSource.allOf(plan).get(source), batch, false), StandardCharsets.UTF_8));
         return lines;
     }
 

@@ -22,7 +22,9 @@ class LayoutTest {
         try (Stream<Path> files = Files.walk(SCENARIOS)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 Plan plan = PlanBuilder.of(ScenarioFile.read(file, List.of()), Hosts.thisMachine(), 7000, true);
-                assertThat(CheckedQuery.standing(plan.scenario())).as(file.toString()).isNotEmpty();
+                assertThat(CheckedQuery.standing(plan.scenario()))
+                        .as(file.toString())
+                        .isNotEmpty();
             }
         }
     }

@@ -1,7 +1,7 @@
 package dev.braid.operators.aggregate;
 
 import dev.braid.frame.Type;
-import dev.braid.operators.expr.Exprs;
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
@@ -47,9 +47,9 @@ public final class Aggregation {
 
         /** What is computed for it from each row. */
         List<Expr> computed() {
-            if (!isMasked()) return kind == Kind.COUNT ? List.of(Exprs.isTrue(inputs.getFirst())) : inputs;
+            if (!isMasked()) return kind == Kind.COUNT ? List.of(ExprAnalysis.isTrue(inputs.getFirst())) : inputs;
             List<Expr> choice = ((Expr.Call) inputs.getFirst()).args();
-            return List.of(choice.get(1), Exprs.isTrue(choice.get(0)));
+            return List.of(choice.get(1), ExprAnalysis.isTrue(choice.get(0)));
         }
 
         Accumulator newAccumulator() {
@@ -59,7 +59,7 @@ public final class Aggregation {
                 case LEAST, GREATEST ->
                     inputs.size() == 1 && Vector.laneCount(type) == 1
                             ? new Extreme(type, kind == Kind.GREATEST, isMasked())
-                            : new Best(Exprs.types(inputs), kind == Kind.GREATEST);
+                            : new Best(ExprAnalysis.types(inputs), kind == Kind.GREATEST);
                 case VALUES -> new Tally(type);
                 case DOUBLE_SUM, SQUARES -> new ExactSum(type, kind == Kind.SQUARES);
             };
@@ -158,7 +158,7 @@ public final class Aggregation {
 
     private List<Object> signature() {
         var signature = new ArrayList<Object>();
-        for (Part part : parts) signature.add(List.of(part.kind(), Exprs.types(part.inputs())));
+        for (Part part : parts) signature.add(List.of(part.kind(), ExprAnalysis.types(part.inputs())));
         for (Recipe it : recipes)
             signature.add(List.of(it.call().kind(), it.rows(), it.nulls(), it.value(), it.squares()));
         return signature;

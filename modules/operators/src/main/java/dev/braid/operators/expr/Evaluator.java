@@ -33,7 +33,7 @@ public final class Evaluator {
 
     /** For {@link #test}. */
     public static Evaluator ofCondition(Expr condition, LongSupplier window) {
-        return new Evaluator(List.of(Exprs.isTrue(condition)), window);
+        return new Evaluator(List.of(ExprAnalysis.isTrue(condition)), window);
     }
 
     /** Lets a step write over a result that nothing reads any more, so that a long expression stays in the cache. */

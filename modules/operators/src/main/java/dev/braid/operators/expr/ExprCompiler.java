@@ -99,7 +99,7 @@ final class ExprCompiler {
                 bindings.add(new Evaluator.Binding(ref.column(), slots.size()));
                 yield add(Vector.of(ref.type()));
             }
-            case Expr.Literal literal -> add(Vector.constant(literal.type(), Exprs.valueOf(literal)));
+            case Expr.Literal literal -> add(Vector.constant(literal.type(), ExprAnalysis.valueOf(literal)));
             case Expr.Call call -> cast(call(call.op(), args, call.type()), call.type());
             case Expr.UserCall call -> {
                 var method = UserMethod.find(call);

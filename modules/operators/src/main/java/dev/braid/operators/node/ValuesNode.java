@@ -1,6 +1,6 @@
 package dev.braid.operators.node;
 
-import dev.braid.operators.expr.Exprs;
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.vector.Boxes;
@@ -19,7 +19,7 @@ public final class ValuesNode extends Node {
             Vector column = rows.column(c).reserve(rows.size());
             for (int row = 0; row < rows.size(); row++) {
                 String text = values.rows().get(row).get(c).text();
-                Boxes.set(column, row, Exprs.valueOf(new Expr.Literal(text, column.type())));
+                Boxes.set(column, row, ExprAnalysis.valueOf(new Expr.Literal(text, column.type())));
             }
         }
     }

@@ -1,6 +1,6 @@
 package dev.braid.operators.run;
 
-import dev.braid.operators.expr.Exprs;
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.join.Matcher;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.plan.AggregateCall;
@@ -32,7 +32,7 @@ final class NeededColumns {
     /** What a join reads of its pairs: the left's columns, then the right's. */
     static BitSet ofPairs(Match match, BitSet output, List<AggregateCall> calls) {
         var columns = (BitSet) output.clone();
-        Exprs.markColumns(match.condition(), columns);
+        ExprAnalysis.markColumns(match.condition(), columns);
         markCalls(calls, columns);
         return columns;
     }
@@ -44,14 +44,15 @@ final class NeededColumns {
             case Operator.Bundle bundle -> bundle.sections().forEach(section -> all(section.input()));
             case Operator.Filter filter -> {
                 needed[filter.input()].or(wanted);
-                Exprs.markColumns(filter.condition(), needed[filter.input()]);
+                ExprAnalysis.markColumns(filter.condition(), needed[filter.input()]);
             }
             case Operator.Project project -> {
                 for (int c = 0; c < project.columns().size(); c++)
-                    if (wanted.get(c)) Exprs.markColumns(project.columns().get(c), needed[project.input()]);
+                    if (wanted.get(c))
+                        ExprAnalysis.markColumns(project.columns().get(c), needed[project.input()]);
             }
             case Operator.Aggregate aggregate -> {
-                Exprs.markColumns(aggregate.keys(), needed[aggregate.input()]);
+                ExprAnalysis.markColumns(aggregate.keys(), needed[aggregate.input()]);
                 markCalls(aggregate.calls(), needed[aggregate.input()]);
             }
             case Operator.Union union -> {
@@ -81,8 +82,8 @@ final class NeededColumns {
 
     private static void markCalls(List<AggregateCall> calls, BitSet columns) {
         for (AggregateCall call : calls) {
-            Exprs.markColumns(call.args(), columns);
-            Exprs.markColumns(call.filter(), columns);
+            ExprAnalysis.markColumns(call.args(), columns);
+            ExprAnalysis.markColumns(call.filter(), columns);
         }
     }
 

@@ -3,7 +3,7 @@ package dev.braid.operators.run;
 import dev.braid.frame.Field;
 import dev.braid.frame.Type;
 import dev.braid.operators.aggregate.Aggregation;
-import dev.braid.operators.expr.Exprs;
+import dev.braid.operators.expr.ExprAnalysis;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Operator;
@@ -43,19 +43,20 @@ final class TypeChecker {
                                 .toList());
             case Operator.Values values -> Shape.plain(values.types());
             case Operator.Filter filter -> {
-                Exprs.check(filter.condition(), earlier.get(filter.input()).types());
+                ExprAnalysis.check(
+                        filter.condition(), earlier.get(filter.input()).types());
                 yield earlier.get(filter.input());
             }
             case Operator.Project project -> {
-                Exprs.check(project.columns(), plain(earlier.get(project.input())));
-                yield Shape.plain(Exprs.types(project.columns()));
+                ExprAnalysis.check(project.columns(), plain(earlier.get(project.input())));
+                yield Shape.plain(ExprAnalysis.types(project.columns()));
             }
             case Operator.Aggregate aggregate -> {
                 List<Type> input = plain(earlier.get(aggregate.input()));
                 var aggregation = new Aggregation(aggregate.calls());
-                Exprs.check(aggregate.keys(), input);
-                Exprs.check(aggregation.inputs(), input);
-                yield new Shape(Exprs.types(aggregate.keys()), aggregation);
+                ExprAnalysis.check(aggregate.keys(), input);
+                ExprAnalysis.check(aggregation.inputs(), input);
+                yield new Shape(ExprAnalysis.types(aggregate.keys()), aggregation);
             }
             case Operator.Merge merge -> {
                 Shape input = earlier.get(merge.input());
@@ -77,7 +78,7 @@ final class TypeChecker {
             case Operator.JoinAggregate join -> {
                 var aggregation = new Aggregation(join.calls());
                 Shape left = earlier.get(join.left());
-                Exprs.check(
+                ExprAnalysis.check(
                         aggregation.inputs(),
                         pairs(left, earlier.get(join.right()), join.match()).types());
                 yield joined(left.types(), aggregation.resultTypes());
@@ -99,7 +100,7 @@ final class TypeChecker {
 
     private static Shape pairs(Shape left, Shape right, Match match) {
         Shape pairs = joined(plain(left), plain(right));
-        Exprs.check(match.condition(), pairs.types());
+        ExprAnalysis.check(match.condition(), pairs.types());
         for (Match.Key key : match.keys()) {
             Type a = left.types().get(key.left());
             Type b = right.types().get(key.right());

@@ -125,7 +125,11 @@ record RelativeTime(Map<Moment, Double> factors, double least, double most) {
     /** Whether it reads the times of different rows, all of this second. */
     boolean relatesRowsOfThisSecond() {
         return factors.keySet().stream().noneMatch(moment -> moment.windowed)
-                && factors.keySet().stream().map(moment -> moment.rows).distinct().count() > 1;
+                && factors.keySet().stream()
+                                .map(moment -> moment.rows)
+                                .distinct()
+                                .count()
+                        > 1;
     }
 
     RelativeTime minus(RelativeTime other) {

@@ -1,6 +1,5 @@
 package dev.braid.sql.algebra;
 
-import dev.braid.frame.Type;
 import dev.braid.operators.plan.AggregateCall;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
@@ -17,8 +16,8 @@ import java.util.function.UnaryOperator;
  * so {@code ts > THIS_SECOND() - INTERVAL '5' MINUTE} would quietly count one second and not five minutes.
  */
 public final class TimeBounds {
-    private static final List<Op> COMPARISONS =
-            List.of(Op.EQUAL, Op.NOT_EQUAL, Op.IN, Op.NOT_DISTINCT, Op.LESS, Op.LESS_OR_EQUAL, Op.GREATER, Op.GREATER_OR_EQUAL);
+    private static final List<Op> COMPARISONS = List.of(
+            Op.EQUAL, Op.NOT_EQUAL, Op.IN, Op.NOT_DISTINCT, Op.LESS, Op.LESS_OR_EQUAL, Op.GREATER, Op.GREATER_OR_EQUAL);
 
     private final Position query;
 
@@ -37,13 +36,18 @@ public final class TimeBounds {
         List<PossibleTimes> input = inputs.stream().flatMap(List::stream).toList();
         List<PossibleTimes> known = switch (rel) {
             case Rel.Scan _ -> List.of(PossibleTimes.of(RelativeTime.of(Moment.ofRows(new Object()))));
-            case Rel.Values values -> Lists.map(Lists.upTo(rel.width()), c -> PossibleTimes.anyOf(Lists.map(values.rows(), row -> PossibleTimes.of(row.get(c), List.of()))));
+            case Rel.Values values ->
+                Lists.map(
+                        Lists.upTo(rel.width()),
+                        c -> PossibleTimes.anyOf(
+                                Lists.map(values.rows(), row -> PossibleTimes.of(row.get(c), List.of()))));
             case Rel.Calc calc -> {
                 check(Lists.concat(calc.filters(), calc.columns()), input);
                 // Once it is a column, THIS_SECOND() is the time of these rows and of no others.
                 Moment own = Moment.ofSecond(new Object());
                 yield Lists.map(
-                        calc.columns(), column -> PossibleTimes.of(column, input).map(m -> m == Moment.NOW ? own : m));
+                        calc.columns(),
+                        column -> PossibleTimes.of(column, input).map(m -> m == Moment.NOW ? own : m));
             }
             case Rel.Span span -> each(input, moment -> moment.earlier(span.oldest(), span.newest()));
             case Rel.Latest _ -> each(input, moment -> moment.earlier(Integer.MAX_VALUE, 1));
@@ -62,7 +66,8 @@ public final class TimeBounds {
             case Rel.TopN _ -> input;
             case Rel.Union _ ->
                 Lists.map(
-                        Lists.upTo(rel.width()), c -> PossibleTimes.united(Lists.map(inputs, columns -> columns.get(c)), rel));
+                        Lists.upTo(rel.width()),
+                        c -> PossibleTimes.united(Lists.map(inputs, columns -> columns.get(c)), rel));
         };
         var all = new ArrayList<>(known);
         while (all.size() < rel.width()) all.add(PossibleTimes.UNKNOWN);

@@ -32,7 +32,7 @@ final class AggregateBinder {
     private final Scope grouped;
 
     /** The {@code uses} are all the expressions that may hold aggregates. */
-    AggregateBinder(Names names, Scope rows, List<SqlNode> groupBy, List<SqlNode> uses) {
+    AggregateBinder(Namespace names, Scope rows, List<SqlNode> groupBy, List<SqlNode> uses) {
         ungrouped = ExprBinder.plain(names, rows);
         for (SqlNode key : groupBy)
             if (!(key instanceof SqlNodeList none && none.isEmpty())) Lists.intern(keys, ungrouped.bind(key));
@@ -90,32 +90,32 @@ final class AggregateBinder {
 
     private static boolean isPlain(SqlNode node) {
         return !isAggregate(node)
-                && !Nodes.isQuery(node)
-                && !Nodes.is(node, SqlKind.OVER)
-                && Nodes.parts(node).stream().allMatch(AggregateBinder::isPlain);
+                && !SqlNodes.isQuery(node)
+                && !SqlNodes.is(node, SqlKind.OVER)
+                && SqlNodes.parts(node).stream().allMatch(AggregateBinder::isPlain);
     }
 
     private static boolean isAggregate(SqlNode node) {
-        return Nodes.is(node, SqlKind.FILTER)
+        return SqlNodes.is(node, SqlKind.FILTER)
                 || (node instanceof SqlCall call && call.getOperator().isAggregator());
     }
 
     static List<SqlCall> aggregatesIn(SqlNode node) {
         if (isAggregate(node)) return List.of((SqlCall) node);
-        if (Nodes.isQuery(node)) return List.of();
-        List<SqlNode> parts = Nodes.parts(node);
-        return parts.subList(Nodes.is(node, SqlKind.OVER) ? 1 : 0, parts.size()).stream()
+        if (SqlNodes.isQuery(node)) return List.of();
+        List<SqlNode> parts = SqlNodes.parts(node);
+        return parts.subList(SqlNodes.is(node, SqlKind.OVER) ? 1 : 0, parts.size()).stream()
                 .flatMap(part -> aggregatesIn(part).stream())
                 .toList();
     }
 
     private AggregateCall bind(SqlCall call) {
-        if (Nodes.is(call, SqlKind.FILTER)) return bind(call.operand(0)).where(ungrouped.condition(call.operand(1)));
-        String name = Nodes.name(call);
+        if (SqlNodes.is(call, SqlKind.FILTER)) return bind(call.operand(0)).where(ungrouped.condition(call.operand(1)));
+        String name = SqlNodes.name(call);
         Kind kind = KINDS.get(name);
-        if (kind == null) throw Nodes.unsupported(call);
+        if (kind == null) throw SqlNodes.unsupported(call);
         List<SqlNode> operands =
-                Lists.filter(Nodes.parts(call), operand -> !(operand instanceof SqlIdentifier id && id.isStar()));
+                Lists.filter(SqlNodes.parts(call), operand -> !(operand instanceof SqlIdentifier id && id.isStar()));
         String fraction = name.equals("MEDIAN") ? "0.5" : null;
         if (name.startsWith("QUANTILE_")) {
             fraction = fraction(operands.getLast());
@@ -123,7 +123,7 @@ final class AggregateBinder {
         }
         List<Expr> args = Lists.map(operands, ungrouped::bind);
         if (args.size() > (kind == Kind.ARG_MIN || kind == Kind.ARG_MAX ? 2 : 1))
-            throw Nodes.refuse(call, name + " takes one argument; to count pairs, GROUP BY them in a subquery");
+            throw SqlNodes.refuse(call, name + " takes one argument; to count pairs, GROUP BY them in a subquery");
         if (name.startsWith("BOOL_")) args = List.of(Typing.to(Type.BOOLEAN, args.getFirst(), call));
         boolean distinct = call.getFunctionQuantifier() != null
                 && call.getFunctionQuantifier().getValue() == SqlSelectKeyword.DISTINCT
@@ -134,7 +134,7 @@ final class AggregateBinder {
     private static String fraction(SqlNode node) {
         BigDecimal value = node instanceof SqlNumericLiteral literal ? literal.getValueAs(BigDecimal.class) : null;
         if (value == null || value.signum() < 0 || value.compareTo(BigDecimal.ONE) > 0 || value.scale() > 9)
-            throw Nodes.refuse(node, "a percentile needs a constant from 0 to 1, with at most 9 digits");
+            throw SqlNodes.refuse(node, "a percentile needs a constant from 0 to 1, with at most 9 digits");
         return value.toPlainString();
     }
 

@@ -43,20 +43,21 @@ final class Arithmetic {
         if (type.kind() == Type.Kind.DECIMAL && op == Op.MULTIPLY)
             type = Type.decimal(a.type().scale() + b.type().scale());
         if (type.scale() > Typing.MAX_SCALE)
-            throw Nodes.refuse(call, "this product has over 18 digits after its point; ROUND or CAST a factor first");
+            throw SqlNodes.refuse(
+                    call, "this product has over 18 digits after its point; ROUND or CAST a factor first");
         return Expr.call(op, type, a, b);
     }
 
     /** {@code FLOOR(time TO unit)}, in UTC. */
     static Expr floor(Expr time, SqlIntervalQualifier unit) {
-        if (!UNITS.contains(unit.getUnit())) throw Nodes.refuse(unit, "the units are SECOND, MINUTE, HOUR and DAY");
+        if (!UNITS.contains(unit.getUnit())) throw SqlNodes.refuse(unit, "the units are SECOND, MINUTE, HOUR and DAY");
         return Expr.call(Op.SUBTRACT, Type.TIMESTAMP, time, millisInto(unit.getUnit(), time));
     }
 
     /** {@code EXTRACT(unit FROM time)}, in UTC. */
     static Expr extract(Expr time, SqlIntervalQualifier unit) {
         int index = UNITS.subList(0, UNITS.size() - 1).indexOf(unit.getUnit());
-        if (index < 0) throw Nodes.refuse(unit, "the units are SECOND, MINUTE and HOUR");
+        if (index < 0) throw SqlNodes.refuse(unit, "the units are SECOND, MINUTE and HOUR");
         return Expr.call(Op.DIVIDE, Type.BIGINT, millisInto(UNITS.get(index + 1), time), millis(unit.getUnit()));
     }
 

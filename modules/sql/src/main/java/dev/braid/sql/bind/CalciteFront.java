@@ -104,8 +104,9 @@ final class CalciteFront {
     }
 
     private static void checkDepth(SqlNode node, int left) {
-        if (left == 0) throw Nodes.refuse(node, "this is nested too deeply; use views, or IN for a long list of ORs");
-        for (SqlNode part : Nodes.parts(node)) checkDepth(part, left - 1);
+        if (left == 0)
+            throw SqlNodes.refuse(node, "this is nested too deeply; use views, or IN for a long list of ORs");
+        for (SqlNode part : SqlNodes.parts(node)) checkDepth(part, left - 1);
     }
 
     private static String reason(SqlParseException e) {
@@ -116,7 +117,7 @@ final class CalciteFront {
                         "^Encountered (\".*\")$", "unexpected $1; a reserved word needs double quotes to be a name");
     }
 
-    static SqlNode validate(SqlNode query, Names names) {
+    static SqlNode validate(SqlNode query, Namespace names) {
         var types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
         var connection = new CalciteConnectionConfigImpl(new Properties())
                 .set(CalciteConnectionProperty.CASE_SENSITIVE, "false");
@@ -131,11 +132,11 @@ final class CalciteFront {
             throw new Position(e.getPosLine(), e.getPosColumn())
                     .refuse(reason.replace("<ANY>", "<INET>").replace('\n', ' '));
         } catch (CalciteException e) {
-            throw Nodes.refuse(query, String.valueOf(e.getMessage()));
+            throw SqlNodes.refuse(query, String.valueOf(e.getMessage()));
         }
     }
 
-    private static CalciteSchema schema(Names names) {
+    private static CalciteSchema schema(Namespace names) {
         CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
         Typing.NAMED.forEach((name, type) -> schema.add(name, (RelDataTypeFactory factory) -> type(factory, type)));
         names.relations()

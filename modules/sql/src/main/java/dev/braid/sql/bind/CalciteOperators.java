@@ -42,7 +42,7 @@ final class CalciteOperators implements SqlOperatorTable {
 
     private final Map<String, SqlOperator> own = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
-    CalciteOperators(Names names) {
+    CalciteOperators(Namespace names) {
         Functions.BY_NAME.forEach((name, function) -> addScalar(name, function.result()));
         names.functions().forEach((name, function) -> addScalar(name, function.result()));
         addScalar(JoinBinder.LONGEST_MATCH, Type.BOOLEAN);
@@ -86,35 +86,35 @@ final class CalciteOperators implements SqlOperatorTable {
     /** Refuses unknown functions in our own words, and makes {@code CONTAINS} compare prefixes instead of periods. */
     void prepare(SqlNode node) {
         if (node instanceof SqlBasicCall call) {
-            String name = Nodes.name(call);
+            String name = SqlNodes.name(call);
             if (name.equals("CONTAINS")) call.setOperator(Objects.requireNonNull(own.get(name)));
             if (name.equals("%")) call.setOperator(Objects.requireNonNull(own.get("MOD")));
-            if (Nodes.is(call, SqlKind.WITHIN_GROUP)) toQuantile(call);
+            if (SqlNodes.is(call, SqlKind.WITHIN_GROUP)) toQuantile(call);
             if (name.startsWith("PERCENTILE_"))
-                throw Nodes.refuse(call, "write " + name + "(fraction) WITHIN GROUP (ORDER BY value)");
+                throw SqlNodes.refuse(call, "write " + name + "(fraction) WITHIN GROUP (ORDER BY value)");
             Functions.checkDeterministic(name, call);
             if (call.getOperator() instanceof SqlUnresolvedFunction
                     && !own.containsKey(name)
-                    && !Functions.isBuiltIn(name)) throw Nodes.refuse(call, "there is no function " + name);
+                    && !Functions.isBuiltIn(name)) throw SqlNodes.refuse(call, "there is no function " + name);
         }
-        Nodes.parts(node).forEach(this::prepare);
+        SqlNodes.parts(node).forEach(this::prepare);
     }
 
     /** Calcite's validator fails on a percentile with a FILTER, so it is given the form with two plain arguments. */
     private void toQuantile(SqlBasicCall withinGroup) {
         SqlCall function = withinGroup.operand(0);
-        List<SqlNode> order = Nodes.parts(withinGroup.operand(1));
-        Functions.checkDeterministic(Nodes.name(function), function);
-        SqlOperator quantile = own.get(Nodes.name(function).replace("PERCENTILE_", "QUANTILE_"));
+        List<SqlNode> order = SqlNodes.parts(withinGroup.operand(1));
+        Functions.checkDeterministic(SqlNodes.name(function), function);
+        SqlOperator quantile = own.get(SqlNodes.name(function).replace("PERCENTILE_", "QUANTILE_"));
         if (quantile == null
-                || !Nodes.name(function).startsWith("PERCENTILE_")
+                || !SqlNodes.name(function).startsWith("PERCENTILE_")
                 || function.operandCount() != 1
                 || order.size() != 1)
-            throw Nodes.refuse(
+            throw SqlNodes.refuse(
                     function, "write PERCENTILE_DISC or PERCENTILE_CONT(fraction) WITHIN GROUP (ORDER BY value)");
         Ordering by = Ordering.of(order.getFirst());
         if (by.descending())
-            throw Nodes.refuse(order.getFirst(), "a percentile's order is ascending; subtract the fraction from 1");
+            throw SqlNodes.refuse(order.getFirst(), "a percentile's order is ascending; subtract the fraction from 1");
         withinGroup.setOperator(quantile);
         withinGroup.setOperand(0, by.value());
         withinGroup.setOperand(1, function.operand(0));

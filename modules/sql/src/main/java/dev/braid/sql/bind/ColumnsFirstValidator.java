@@ -52,7 +52,7 @@ final class ColumnsFirstValidator extends SqlValidatorImpl {
 
         @Override
         public @Nullable SqlNode visit(SqlCall call) {
-            return Nodes.isQuery(call) ? call : super.visit(call);
+            return SqlNodes.isQuery(call) ? call : super.visit(call);
         }
 
         @Override

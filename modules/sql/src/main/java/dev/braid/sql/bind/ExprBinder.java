@@ -38,19 +38,19 @@ final class ExprBinder {
             SqlKind.GREATER_THAN_OR_EQUAL, Op.GREATER_OR_EQUAL,
             SqlKind.IS_NOT_DISTINCT_FROM, Op.NOT_DISTINCT);
 
-    private final Names names;
+    private final Namespace names;
     private final Scope scope;
     private final Function<SqlNode, @Nullable Expr> special;
 
     /** Wherever {@code special} gives an expression, that stands for the node. */
-    ExprBinder(Names names, Scope scope, Function<SqlNode, @Nullable Expr> special) {
+    ExprBinder(Namespace names, Scope scope, Function<SqlNode, @Nullable Expr> special) {
         this.names = names;
         this.scope = scope;
         this.special = special;
     }
 
     /** For places where there may be no subquery, aggregate or rank. */
-    static ExprBinder plain(Names names, Scope scope) {
+    static ExprBinder plain(Namespace names, Scope scope) {
         return new ExprBinder(names, scope, _ -> null);
     }
 
@@ -62,10 +62,10 @@ final class ExprBinder {
         if (special.apply(node) instanceof Expr known) return known;
         if (node instanceof SqlIdentifier id) return scope.resolve(id);
         if (node instanceof SqlLiteral literal) return Literals.bind(literal);
-        if (Nodes.isQuery(node) || Nodes.is(node, SqlKind.EXISTS))
-            throw Nodes.refuse(node, "a subquery can't stand here; move it to WHERE or to the SELECT list");
+        if (SqlNodes.isQuery(node) || SqlNodes.is(node, SqlKind.EXISTS))
+            throw SqlNodes.refuse(node, "a subquery can't stand here; move it to WHERE or to the SELECT list");
         if (node instanceof SqlCall call) return scope.simplest(Exprs.limited(call(call)));
-        throw Nodes.unsupported(node);
+        throw SqlNodes.unsupported(node);
     }
 
     private Expr time(SqlNode node) {
@@ -73,15 +73,15 @@ final class ExprBinder {
     }
 
     private List<Expr> operands(SqlNode call) {
-        return Lists.map(Nodes.parts(call), this::bind);
+        return Lists.map(SqlNodes.parts(call), this::bind);
     }
 
     private Expr call(SqlCall call) {
         if (COMPARISONS.get(call.getKind()) instanceof Op op) return compare(op, operands(call), call);
         return switch (call.getKind()) {
             case AS -> bind(call.operand(0));
-            case AND -> new Expr.Call(Op.AND, Lists.map(Nodes.conjuncts(call), this::condition), Type.BOOLEAN);
-            case OR -> new Expr.Call(Op.OR, Lists.map(Nodes.parts(call), this::condition), Type.BOOLEAN);
+            case AND -> new Expr.Call(Op.AND, Lists.map(SqlNodes.conjuncts(call), this::condition), Type.BOOLEAN);
+            case OR -> new Expr.Call(Op.OR, Lists.map(SqlNodes.parts(call), this::condition), Type.BOOLEAN);
             case NOT -> Exprs.not(condition(call.operand(0)));
             case IS_NULL, IS_NOT_NULL ->
                 negatedIf(call.getKind() == SqlKind.IS_NOT_NULL, Exprs.test(Op.IS_NULL, bind(call.operand(0))));
@@ -100,23 +100,24 @@ final class ExprBinder {
             case TRIM -> trim(call);
             case POSITION ->
                 Functions.call(new Functions.Signature(Op.POSITION, "ss", Type.BIGINT), operands(call), call);
-            case OVER -> throw Nodes.refuse(call, "OVER may stand only in the SELECT list, QUALIFY and ORDER BY");
+            case OVER -> throw SqlNodes.refuse(call, "OVER may stand only in the SELECT list, QUALIFY and ORDER BY");
             default -> function(call);
         };
     }
 
     private Expr function(SqlCall call) {
-        String name = Nodes.name(call).equals("||") ? "CONCAT" : Nodes.name(call);
+        String name = SqlNodes.name(call).equals("||") ? "CONCAT" : SqlNodes.name(call);
         if (name.equals("FLOOR") && call.getOperandList().getLast() instanceof SqlIntervalQualifier unit)
             return Arithmetic.floor(time(call.operand(0)), unit);
-        if (call.getFunctionQuantifier() != null) throw Nodes.refuse(call, "only an aggregate takes DISTINCT or ALL");
+        if (call.getFunctionQuantifier() != null)
+            throw SqlNodes.refuse(call, "only an aggregate takes DISTINCT or ALL");
         if (Functions.BY_NAME.get(name) instanceof Functions.Signature builtIn)
             return Functions.call(builtIn, operands(call), call);
         if (names.functions().get(name) instanceof JavaFunction java) return Functions.call(java, operands(call), call);
         if (name.equals(JoinBinder.LONGEST_MATCH))
-            throw Nodes.refuse(call, name + " must stand in a join's ON, alone or joined to the rest by AND");
+            throw SqlNodes.refuse(call, name + " must stand in a join's ON, alone or joined to the rest by AND");
         Functions.checkDeterministic(name, call);
-        throw Nodes.unsupported(call);
+        throw SqlNodes.unsupported(call);
     }
 
     static Expr compare(Op op, List<Expr> operands, SqlNode where) {
@@ -135,14 +136,14 @@ final class ExprBinder {
 
     private Expr in(SqlCall call) {
         if (!(call.operand(1) instanceof SqlNodeList candidates))
-            throw Nodes.refuse(call, "IN with a subquery must stand in WHERE, alone or joined to the rest by AND");
+            throw SqlNodes.refuse(call, "IN with a subquery must stand in WHERE, alone or joined to the rest by AND");
         List<Expr> operands = Lists.concat(List.of(bind(call.operand(0))), operands(candidates));
         return negatedIf(call.getKind() == SqlKind.NOT_IN, compare(Op.IN, operands, call));
     }
 
     private Expr between(SqlCall call) {
         var between = (SqlBetweenOperator) call.getOperator();
-        if (between.flag == SqlBetweenOperator.Flag.SYMMETRIC) throw Nodes.unsupported(call);
+        if (between.flag == SqlBetweenOperator.Flag.SYMMETRIC) throw SqlNodes.unsupported(call);
         List<Expr> operands = Typing.comparable(operands(call), call);
         Expr value = operands.getFirst();
         return negatedIf(
@@ -155,14 +156,14 @@ final class ExprBinder {
 
     private Expr like(SqlCall call) {
         var like = (SqlLikeOperator) call.getOperator();
-        if (!like.isCaseSensitive()) throw Nodes.unsupported(call);
+        if (!like.isCaseSensitive()) throw SqlNodes.unsupported(call);
         return negatedIf(
                 like.isNegated(),
                 Functions.call(new Functions.Signature(Op.LIKE, "ss|s", Type.BOOLEAN), operands(call), call));
     }
 
     private Expr choice(SqlCase call) {
-        List<SqlNode> conditions = Nodes.parts(call.getWhenOperands());
+        List<SqlNode> conditions = SqlNodes.parts(call.getWhenOperands());
         List<Expr> values = Lists.concat(
                 operands(call.getThenOperands()), List.of(bind(Objects.requireNonNull(call.getElseOperand()))));
         Type type = Typing.common(values, call);
@@ -191,7 +192,7 @@ final class ExprBinder {
     }
 
     private Expr cast(SqlCall call) {
-        if (Nodes.parts(call).size() > 2) throw Nodes.refuse(call, "CAST takes no FORMAT");
+        if (SqlNodes.parts(call).size() > 2) throw SqlNodes.refuse(call, "CAST takes no FORMAT");
         return Typing.cast(type(call.operand(1)), bind(call.operand(0)), call);
     }
 
@@ -201,13 +202,13 @@ final class ExprBinder {
         if (spec.getTypeNameSpec() instanceof SqlBasicTypeNameSpec basic) {
             boolean plain = basic.getPrecision() < 0;
             if (name.equals("DECIMAL") && !plain)
-                return StreamSyntax.decimal(basic.getPrecision(), Math.max(0, basic.getScale()), Nodes.at(spec));
+                return StreamSyntax.decimal(basic.getPrecision(), Math.max(0, basic.getScale()), SqlNodes.at(spec));
             if (name.equals("TIMESTAMP") && (plain || basic.getPrecision() == 3)) return Type.TIMESTAMP;
             if (name.equals("INTEGER")) return Type.BIGINT;
             for (Type type : List.of(Type.BOOLEAN, Type.BIGINT, Type.DOUBLE, Type.VARCHAR))
                 if (plain && name.equals(type.toString())) return type;
         }
-        throw Nodes.refuse(
+        throw SqlNodes.refuse(
                 spec, "the types are BOOLEAN, BIGINT, DOUBLE, DECIMAL(p, s), TIMESTAMP, VARCHAR, INET and CIDR");
     }
 }

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code FROM} clause. */
 final class FromBinder {
-    private final Names names;
+    private final Namespace names;
 
-    FromBinder(Names names) {
+    FromBinder(Namespace names) {
         this.names = names;
     }
 
@@ -30,9 +30,9 @@ final class FromBinder {
         if (from == null) return nothing();
         if (from instanceof SqlJoin join)
             return new JoinBinder(names, join, bind(join.getLeft()), bind(join.getRight())).bind();
-        if (!Nodes.is(from, SqlKind.AS))
+        if (!SqlNodes.is(from, SqlKind.AS))
             return Scope.of(relation(from), from instanceof SqlIdentifier id ? id.names.getLast() : "");
-        List<SqlNode> parts = Nodes.parts(from);
+        List<SqlNode> parts = SqlNodes.parts(from);
         return Scope.of(
                 QueryBinder.renamed(relation(parts.getFirst()), parts.subList(2, parts.size())),
                 ((SqlIdentifier) parts.get(1)).getSimple());
@@ -41,10 +41,11 @@ final class FromBinder {
     private Relation relation(SqlNode node) {
         if (node instanceof SqlIdentifier id && names.relations().get(id.names.getLast()) instanceof Relation named)
             return named;
-        if (Nodes.is(node, SqlKind.COLLECTION_TABLE))
-            return new WindowBinder(names, (SqlCall) Nodes.first(node)).bind();
-        if (Nodes.is(node, SqlKind.SNAPSHOT))
-            throw Nodes.refuse(node, "FOR SYSTEM_TIME is not needed: LATEST gives a table as it stood at each window");
+        if (SqlNodes.is(node, SqlKind.COLLECTION_TABLE))
+            return new WindowBinder(names, (SqlCall) SqlNodes.first(node)).bind();
+        if (SqlNodes.is(node, SqlKind.SNAPSHOT))
+            throw SqlNodes.refuse(
+                    node, "FOR SYSTEM_TIME is not needed: LATEST gives a table as it stood at each window");
         return QueryBinder.query(node, names).unordered();
     }
 }

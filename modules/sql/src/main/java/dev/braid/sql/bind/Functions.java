@@ -93,7 +93,7 @@ final class Functions {
 
     static void checkDeterministic(String name, SqlNode where) {
         if (NOT_DETERMINISTIC.contains(name))
-            throw Nodes.refuse(
+            throw SqlNodes.refuse(
                     where,
                     name + " depends on the clock, on chance or on the order of arrival, so replicas would disagree; "
                             + "for the time use THIS_SECOND(), and to pick a value use MIN, MAX or ARG_MAX");
@@ -140,14 +140,15 @@ final class Functions {
         if (given.size() < least || (!any && given.size() > letters.length())) {
             String count =
                     any ? "1 or more" : least == letters.length() ? "" + least : least + " or " + letters.length();
-            throw Nodes.refuse(where, Nodes.name(where) + " takes " + count + " argument(s), not " + given.size());
+            throw SqlNodes.refuse(
+                    where, SqlNodes.name(where) + " takes " + count + " argument(s), not " + given.size());
         }
         if (parameters.equals("+")) return Lists.map(given, arg -> Typing.cast(Type.VARCHAR, arg, where));
         if (any) {
             Type type = Typing.common(given, where);
             return Lists.map(given, arg -> Typing.to(type, arg, where));
         }
-        List<SqlNode> nodes = Nodes.parts(where);
+        List<SqlNode> nodes = SqlNodes.parts(where);
         return Lists.map(Lists.upTo(given.size()), i -> switch (letters.charAt(i)) {
             case 'n' -> Typing.number(given.get(i), nodes.get(i));
             case 'a' -> Typing.net(given.get(i), nodes.get(i));
@@ -160,8 +161,8 @@ final class Functions {
     static Expr call(JavaFunction function, List<Expr> given, SqlCall where) {
         List<Type> parameters = function.parameters();
         if (given.size() != parameters.size())
-            throw Nodes.refuse(
-                    where, Nodes.name(where) + " takes " + parameters.size() + " argument(s), not " + given.size());
+            throw SqlNodes.refuse(
+                    where, SqlNodes.name(where) + " takes " + parameters.size() + " argument(s), not " + given.size());
         List<Expr> args =
                 Lists.map(Lists.upTo(given.size()), i -> Typing.to(parameters.get(i), given.get(i), where.operand(i)));
         return new Expr.UserCall(function.className(), function.method(), args, function.result());

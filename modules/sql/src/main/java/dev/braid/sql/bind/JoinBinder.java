@@ -25,16 +25,16 @@ import org.apache.calcite.sql.SqlNode;
 final class JoinBinder {
     static final String LONGEST_MATCH = "LONGEST_MATCH";
 
-    private final Names names;
+    private final Namespace names;
     private final SqlJoin join;
     private final Scope left;
     private final Scope right;
     private final Position at;
 
-    JoinBinder(Names names, SqlJoin join, Scope left, Scope right) {
+    JoinBinder(Namespace names, SqlJoin join, Scope left, Scope right) {
         this.names = names;
         this.join = join;
-        at = Nodes.at(join.getRight());
+        at = SqlNodes.at(join.getRight());
         boolean mirrored = join.getJoinType() == JoinType.RIGHT;
         this.left = mirrored ? right : left;
         this.right = mirrored ? left : right;
@@ -53,13 +53,13 @@ final class JoinBinder {
         var conditions = new ArrayList<Expr>();
         Match.Containment longest = null;
         if (join.getConditionType() == JoinConditionType.USING)
-            for (SqlNode column : Nodes.parts(join.getCondition()))
+            for (SqlNode column : SqlNodes.parts(join.getCondition()))
                 conditions.add(using((SqlIdentifier) column, kind, both));
         else
-            for (SqlNode part : Nodes.conjuncts(join.getCondition()))
+            for (SqlNode part : SqlNodes.conjuncts(join.getCondition()))
                 if (longest == null
                         && part instanceof SqlCall call
-                        && Nodes.name(call).equals(LONGEST_MATCH)) longest = longestMatch(call, kind, exprs);
+                        && SqlNodes.name(call).equals(LONGEST_MATCH)) longest = longestMatch(call, kind, exprs);
                 else conditions.add(exprs.condition(part));
         var match = new Match(List.of(), longest, Exprs.and(conditions));
         both.become(new Rel.Join(kind, left.rel(), alignedRight(conditions, kind, both.rel()), match, List.of(), at));
@@ -70,10 +70,10 @@ final class JoinBinder {
     private Expr using(SqlIdentifier column, JoinKind kind, Scope both) {
         Expr a = firstNamed(left, column);
         Expr b = Exprs.shift(firstNamed(right, column), left.rel().width());
-        if (kind == JoinKind.FULL) throw Nodes.refuse(column, "a FULL JOIN needs ON, not USING");
+        if (kind == JoinKind.FULL) throw SqlNodes.refuse(column, "a FULL JOIN needs ON, not USING");
         // Calcite takes the shared column from the first two tables that have it, and here both may be padding.
         if (join.getJoinType() == JoinType.RIGHT && named(right, column).size() > 1)
-            throw Nodes.refuse(column, "after another USING (" + column + "), a RIGHT JOIN needs ON");
+            throw SqlNodes.refuse(column, "after another USING (" + column + "), a RIGHT JOIN needs ON");
         both.equate(Expr.call(Op.COALESCE, a.type(), a, b), a);
         both.equate(Expr.call(Op.COALESCE, a.type(), b, a), a);
         return ExprBinder.compare(Op.EQUAL, List.of(a, b), column);
@@ -90,7 +90,7 @@ final class JoinBinder {
     }
 
     private Match.Containment longestMatch(SqlCall call, JoinKind kind, ExprBinder exprs) {
-        List<Expr> args = Lists.map(Nodes.parts(call), arg -> Typing.net(exprs.bind(arg), arg));
+        List<Expr> args = Lists.map(SqlNodes.parts(call), arg -> Typing.net(exprs.bind(arg), arg));
         int width = left.rel().width();
         if (kind != JoinKind.FULL
                 && args.size() == 2
@@ -99,7 +99,7 @@ final class JoinBinder {
                 && prefix.column() >= width
                 && address.column() < width)
             return new Match.Containment(address.column(), prefix.column() - width, true);
-        throw Nodes.refuse(
+        throw SqlNodes.refuse(
                 call,
                 "write LONGEST_MATCH(a prefix column of the joined table, an address column), in a JOIN or LEFT JOIN");
     }

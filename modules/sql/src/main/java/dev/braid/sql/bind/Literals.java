@@ -29,7 +29,7 @@ final class Literals {
         if (literal.getTypeName() == SqlTypeName.NULL) return new Expr.Literal(null, Type.VARCHAR);
         if (literal.getTypeName() == SqlTypeName.BOOLEAN)
             return new Expr.Literal(Objects.toString(literal.getValue(), null), Type.BOOLEAN);
-        throw Nodes.refuse(literal, "this kind of constant is not supported");
+        throw SqlNodes.refuse(literal, "this kind of constant is not supported");
     }
 
     static Expr text(String value) {
@@ -39,18 +39,19 @@ final class Literals {
     private static Expr number(SqlNumericLiteral literal) {
         BigDecimal value = literal.getValueAs(BigDecimal.class);
         if (!literal.isExact()) {
-            if (!Double.isFinite(value.doubleValue())) throw Nodes.refuse(literal, "this number is too large");
+            if (!Double.isFinite(value.doubleValue())) throw SqlNodes.refuse(literal, "this number is too large");
             return new Expr.Literal(Double.toString(value.doubleValue()), Type.DOUBLE);
         }
         if (value.scale() > Typing.MAX_SCALE || value.unscaledValue().bitLength() > 63)
-            throw Nodes.refuse(literal, "this number has too many digits; write it with an exponent to get a DOUBLE");
+            throw SqlNodes.refuse(
+                    literal, "this number has too many digits; write it with an exponent to get a DOUBLE");
         return new Expr.Literal(value.toPlainString(), value.scale() == 0 ? Type.BIGINT : Type.decimal(value.scale()));
     }
 
     static long intervalMillis(SqlNode node) {
         if (!(node instanceof SqlIntervalLiteral literal)
                 || literal.getTypeName().isYearMonth())
-            throw Nodes.refuse(node, "expected a constant interval of days or less, such as INTERVAL '30' SECOND");
+            throw SqlNodes.refuse(node, "expected a constant interval of days or less, such as INTERVAL '30' SECOND");
         return literal.getValueAs(Long.class);
     }
 
@@ -59,6 +60,6 @@ final class Literals {
             BigDecimal value = literal.getValueAs(BigDecimal.class);
             if (value.signum() >= 0 && value.compareTo(BigDecimal.valueOf(most)) <= 0) return value.longValueExact();
         }
-        throw Nodes.refuse(node, what + " must be a whole number from 0 to " + most);
+        throw SqlNodes.refuse(node, what + " must be a whole number from 0 to " + most);
     }
 }

@@ -7,11 +7,11 @@ import org.apache.calcite.sql.SqlNode;
 /** One item of an {@code ORDER BY}. Nulls come last unless it says otherwise. */
 record Ordering(SqlNode value, boolean descending, boolean nullsFirst) {
     static Ordering of(SqlNode item) {
-        boolean placesNulls = Nodes.is(item, SqlKind.NULLS_FIRST) || Nodes.is(item, SqlKind.NULLS_LAST);
-        SqlNode directed = placesNulls ? Nodes.first(item) : item;
-        boolean descending = Nodes.is(directed, SqlKind.DESCENDING);
+        boolean placesNulls = SqlNodes.is(item, SqlKind.NULLS_FIRST) || SqlNodes.is(item, SqlKind.NULLS_LAST);
+        SqlNode directed = placesNulls ? SqlNodes.first(item) : item;
+        boolean descending = SqlNodes.is(directed, SqlKind.DESCENDING);
         return new Ordering(
-                descending ? Nodes.first(directed) : directed, descending, Nodes.is(item, SqlKind.NULLS_FIRST));
+                descending ? SqlNodes.first(directed) : directed, descending, SqlNodes.is(item, SqlKind.NULLS_FIRST));
     }
 
     SortKey by(int column) {

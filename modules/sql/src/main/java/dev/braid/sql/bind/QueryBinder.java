@@ -25,51 +25,52 @@ import org.apache.calcite.sql.SqlWithItem;
 public final class QueryBinder {
     private QueryBinder() {}
 
-    public static Relation bind(Statement.Select select, Names names) {
+    public static Relation bind(Statement.Select select, Namespace names) {
         return query(CalciteFront.validate(CalciteFront.parse(select), names), names);
     }
 
     /** The rows of a {@code VALUES}, as a table's columns. */
     public static Relation table(Schema schema, Statement.Select values) {
         SqlNode parsed = CalciteFront.parse(values);
-        if (!Nodes.is(parsed, SqlKind.VALUES))
+        if (!SqlNodes.is(parsed, SqlKind.VALUES))
             throw values.at().refuse("a table's rows are written as VALUES; to name a SELECT, use CREATE VIEW");
         List<List<Expr>> rows = rows(parsed);
         for (int row = 0; row < rows.size(); row++) {
-            SqlNode where = Nodes.parts(parsed).get(row);
+            SqlNode where = SqlNodes.parts(parsed).get(row);
             if (rows.get(row).size() != schema.size())
-                throw Nodes.refuse(where, "the table has " + schema.size() + " columns");
+                throw SqlNodes.refuse(where, "the table has " + schema.size() + " columns");
             for (int column = 0; column < schema.size(); column++)
                 if (!schema.field(column).nullable()
                         && Typing.isNull(rows.get(row).get(column)))
-                    throw Nodes.refuse(where, schema.field(column).name() + " is NOT NULL");
+                    throw SqlNodes.refuse(where, schema.field(column).name() + " is NOT NULL");
         }
         return new Relation(
                 values(parsed, rows, Lists.map(schema.fields(), Field::type)), Lists.map(schema.fields(), Field::name));
     }
 
-    static Relation query(SqlNode node, Names names) {
+    static Relation query(SqlNode node, Namespace names) {
         Relation relation = switch (node.getKind()) {
             case SELECT -> new SelectBinder(names, (SqlSelect) node).bind();
             case WITH -> with((SqlWith) node, names);
             case UNION -> union((SqlCall) node, names);
             case VALUES -> values(node);
-            case SCALAR_QUERY -> query(Nodes.first(node), names);
+            case SCALAR_QUERY -> query(SqlNodes.first(node), names);
             case EXCEPT, INTERSECT ->
-                throw Nodes.refuse(node, node.getKind() + " is not supported; use NOT EXISTS or EXISTS");
-            default -> throw Nodes.unsupported(node);
+                throw SqlNodes.refuse(node, node.getKind() + " is not supported; use NOT EXISTS or EXISTS");
+            default -> throw SqlNodes.unsupported(node);
         };
         Costs.checkSize(relation.rel());
         return relation;
     }
 
-    private static Relation with(SqlWith with, Names outer) {
-        Names names = outer;
+    private static Relation with(SqlWith with, Namespace outer) {
+        Namespace names = outer;
         for (SqlNode node : with.withList) {
             var item = (SqlWithItem) node;
-            if (item.recursive.booleanValue()) throw Nodes.refuse(item.name, "WITH RECURSIVE is not supported");
+            if (item.recursive.booleanValue()) throw SqlNodes.refuse(item.name, "WITH RECURSIVE is not supported");
             names = names.with(
-                    item.name.getSimple(), renamed(query(item.query, names).unordered(), Nodes.parts(item.columnList)));
+                    item.name.getSimple(),
+                    renamed(query(item.query, names).unordered(), SqlNodes.parts(item.columnList)));
         }
         return query(with.body, names);
     }
@@ -80,9 +81,9 @@ public final class QueryBinder {
                 : new Relation(relation.rel(), Lists.map(columns, column -> ((SqlIdentifier) column).getSimple()));
     }
 
-    private static Relation union(SqlCall union, Names names) {
+    private static Relation union(SqlCall union, Namespace names) {
         List<Relation> parts =
-                Lists.map(Nodes.parts(union), part -> query(part, names).unordered());
+                Lists.map(SqlNodes.parts(union), part -> query(part, names).unordered());
         List<Calc> calcs = Lists.map(parts, part -> Calc.of(part.rel()));
         List<Type> types = commonTypes(Lists.map(calcs, Calc::columns), union);
         var inputs = new ArrayList<Rel>();
@@ -108,8 +109,8 @@ public final class QueryBinder {
     }
 
     private static List<List<Expr>> rows(SqlNode values) {
-        var exprs = ExprBinder.plain(new Names(), FromBinder.nothing());
-        return Lists.map(Nodes.parts(values), row -> Lists.map(Nodes.parts(row), exprs::bind));
+        var exprs = ExprBinder.plain(new Namespace(), FromBinder.nothing());
+        return Lists.map(SqlNodes.parts(values), row -> Lists.map(SqlNodes.parts(row), exprs::bind));
     }
 
     private static List<Type> commonTypes(List<List<Expr>> rows, SqlNode where) {
@@ -118,7 +119,7 @@ public final class QueryBinder {
     }
 
     private static Rel values(SqlNode values, List<List<Expr>> rows, List<Type> types) {
-        List<SqlNode> nodes = Nodes.parts(values);
+        List<SqlNode> nodes = SqlNodes.parts(values);
         return new Rel.Values(
                 types,
                 Lists.map(
@@ -128,13 +129,13 @@ public final class QueryBinder {
                                 i -> constant(
                                         types.get(i),
                                         rows.get(row).get(i),
-                                        Nodes.parts(nodes.get(row)).get(i)))));
+                                        SqlNodes.parts(nodes.get(row)).get(i)))));
     }
 
     private static Expr.Literal constant(Type type, Expr value, SqlNode where) {
         Expr typed = Typing.to(type, value, where);
         if (typed instanceof Expr.Literal literal) return literal;
         if (value instanceof Expr.Literal number && Typing.isNumber(type)) return new Expr.Literal(number.text(), type);
-        throw Nodes.refuse(where, "VALUES takes only constants");
+        throw SqlNodes.refuse(where, "VALUES takes only constants");
     }
 }

@@ -27,16 +27,16 @@ final class RankBinder {
 
     /** Stands for the rank until {@link #apply} gives it a column. */
     Expr placeholder(SqlCall over, ExprBinder exprs) {
-        Ranking ranking = over.operand(0) instanceof SqlCall call ? RANKINGS.get(Nodes.name(call)) : null;
+        Ranking ranking = over.operand(0) instanceof SqlCall call ? RANKINGS.get(SqlNodes.name(call)) : null;
         if (ranking == null)
-            throw Nodes.refuse(
+            throw SqlNodes.refuse(
                     over, "only ROW_NUMBER, RANK and DENSE_RANK take OVER; for a moving aggregate, use HOP or LAGGED");
         if (!(over.operand(1) instanceof SqlWindow window) || window.getRefName() != null)
-            throw Nodes.refuse(over, "named windows are not supported; write PARTITION BY and ORDER BY here");
-        List<Ordering> items = Lists.map(Nodes.parts(window.getOrderList()), Ordering::of);
+            throw SqlNodes.refuse(over, "named windows are not supported; write PARTITION BY and ORDER BY here");
+        List<Ordering> items = Lists.map(SqlNodes.parts(window.getOrderList()), Ordering::of);
         var rank = new Rank(
                 ranking,
-                Lists.map(Nodes.parts(window.getPartitionList()), exprs::bind),
+                Lists.map(SqlNodes.parts(window.getPartitionList()), exprs::bind),
                 Lists.map(items, item -> exprs.bind(item.value())),
                 Lists.map(Lists.upTo(items.size()), i -> items.get(i).by(i)));
         return new Expr.Ref(-1 - Lists.intern(ranks, rank), Type.BIGINT);

@@ -81,7 +81,7 @@ final class Scope {
             if (name.column().equalsIgnoreCase(id.names.getLast())
                     && (id.isSimple() || name.table().equalsIgnoreCase(id.names.getFirst()))) return name.value();
         Functions.checkDeterministic(id.names.getLast().toUpperCase(Locale.ROOT), id);
-        throw Nodes.refuse(
+        throw SqlNodes.refuse(
                 id,
                 id + " can't be used here; a subquery may use the columns of the query directly around it, "
                         + "in its WHERE, if it has no GROUP BY, LIMIT or UNION");

@@ -28,7 +28,7 @@ final class SelectBinder {
 
     private static final int MAX_COLUMNS = 128;
 
-    private final Names names;
+    private final Namespace names;
     private final SqlSelect select;
     private final List<SqlNode> items;
     private final List<String> columnNames;
@@ -37,18 +37,19 @@ final class SelectBinder {
     private @Nullable AggregateBinder groups;
     private Scope scope;
 
-    SelectBinder(Names names, SqlSelect select) {
+    SelectBinder(Namespace names, SqlSelect select) {
         this.names = names;
         this.select = select;
-        items = Nodes.parts(select.getSelectList());
-        if (items.size() > MAX_COLUMNS) throw Nodes.refuse(select, "at most " + MAX_COLUMNS + " columns are allowed");
+        items = SqlNodes.parts(select.getSelectList());
+        if (items.size() > MAX_COLUMNS)
+            throw SqlNodes.refuse(select, "at most " + MAX_COLUMNS + " columns are allowed");
         columnNames = Lists.map(Lists.upTo(items.size()), i -> SqlValidatorUtil.alias(items.get(i), i));
-        order = Lists.map(Nodes.parts(select.getOrderList()), Ordering::of);
+        order = Lists.map(SqlNodes.parts(select.getOrderList()), Ordering::of);
         scope = new FromBinder(names).bind(select.getFrom());
     }
 
     Relation bind() {
-        new Subqueries(names, scope).where(Nodes.conjuncts(select.getWhere()), exprs());
+        new Subqueries(names, scope).where(SqlNodes.conjuncts(select.getWhere()), exprs());
         List<SqlNode> uses = Stream.concat(
                         Stream.of(select.getSelectList(), select.getHaving(), select.getQualify()),
                         order.stream().map(Ordering::value))
@@ -58,14 +59,14 @@ final class SelectBinder {
                 || select.getHaving() != null
                 || uses.stream()
                         .anyMatch(use -> !AggregateBinder.aggregatesIn(use).isEmpty())) {
-            groups = new AggregateBinder(names, scope, Nodes.parts(select.getGroup()), uses);
+            groups = new AggregateBinder(names, scope, SqlNodes.parts(select.getGroup()), uses);
             scope = groups.grouped();
-            new Subqueries(names, scope).where(Nodes.conjuncts(select.getHaving()), exprs());
+            new Subqueries(names, scope).where(SqlNodes.conjuncts(select.getHaving()), exprs());
         }
         ExprBinder exprs = exprs();
         var columns = new ArrayList<>(Lists.map(items, exprs::bind));
         List<SortKey> sortKeys = Lists.map(order, item -> item.by(sortColumn(item.value(), columns)));
-        List<Expr> qualify = Lists.map(Nodes.conjuncts(select.getQualify()), exprs::condition);
+        List<Expr> qualify = Lists.map(SqlNodes.conjuncts(select.getQualify()), exprs::condition);
         Rel rel = ranks.apply(new Calc(scope.rel(), qualify, List.copyOf(columns)));
         if (select.isDistinct()) rel = new Rel.Aggregate(rel, rel.columnRefs(), List.of());
         return new Relation(limit(rel, sortKeys), columnNames, sortKeys);
@@ -76,9 +77,9 @@ final class SelectBinder {
     }
 
     private @Nullable Expr special(SqlNode node) {
-        if (Nodes.is(node, SqlKind.OVER)) return ranks.placeholder((SqlCall) node, exprs());
-        if (Nodes.isQuery(node)) return new Subqueries(names, scope).value(node);
-        if (Nodes.is(node, SqlKind.EXISTS)) return new Subqueries(names, scope).exists(Nodes.first(node));
+        if (SqlNodes.is(node, SqlKind.OVER)) return ranks.placeholder((SqlCall) node, exprs());
+        if (SqlNodes.isQuery(node)) return new Subqueries(names, scope).value(node);
+        if (SqlNodes.is(node, SqlKind.EXISTS)) return new Subqueries(names, scope).exists(SqlNodes.first(node));
         return groups == null ? null : groups.column(node);
     }
 
@@ -88,7 +89,7 @@ final class SelectBinder {
             // Calcite checks neither a negative position nor one that has NULLS FIRST or LAST.
             BigDecimal number = position.getValueAs(BigDecimal.class);
             if (number.signum() <= 0 || number.compareTo(BigDecimal.valueOf(items.size())) > 0)
-                throw Nodes.refuse(value, "a position in ORDER BY must be from 1 to " + items.size());
+                throw SqlNodes.refuse(value, "a position in ORDER BY must be from 1 to " + items.size());
             return number.intValue() - 1;
         }
         IntFunction<@Nullable Expr> selected = column -> column < 0 ? null : columns.get(column);
@@ -101,9 +102,9 @@ final class SelectBinder {
 
     private boolean mentionsAlias(SqlNode node) {
         return AggregateBinder.aggregatesIn(node).isEmpty()
-                && !Nodes.isQuery(node)
-                && !Nodes.is(node, SqlKind.OVER)
-                && (columnNamed(node) >= 0 || Nodes.parts(node).stream().anyMatch(this::mentionsAlias));
+                && !SqlNodes.isQuery(node)
+                && !SqlNodes.is(node, SqlKind.OVER)
+                && (columnNamed(node) >= 0 || SqlNodes.parts(node).stream().anyMatch(this::mentionsAlias));
     }
 
     private int columnNamed(SqlNode node) {

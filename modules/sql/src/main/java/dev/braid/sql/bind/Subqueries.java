@@ -38,10 +38,10 @@ final class Subqueries {
             @Nullable SqlSelect select,
             Position at) {}
 
-    private final Names names;
+    private final Namespace names;
     private final Scope outer;
 
-    Subqueries(Names names, Scope outer) {
+    Subqueries(Namespace names, Scope outer) {
         this.names = names;
         this.outer = outer;
     }
@@ -49,17 +49,17 @@ final class Subqueries {
     /** Keeps the rows that pass every condition. */
     void where(List<SqlNode> conditions, ExprBinder exprs) {
         for (SqlNode condition : conditions) {
-            boolean negated = Nodes.is(condition, SqlKind.NOT);
-            SqlNode test = negated ? Nodes.first(condition) : condition;
-            boolean in = Nodes.is(test, SqlKind.IN) || Nodes.is(test, SqlKind.NOT_IN);
-            if (Nodes.is(test, SqlKind.EXISTS)) {
-                Inner inner = open(Nodes.first(test), false);
+            boolean negated = SqlNodes.is(condition, SqlKind.NOT);
+            SqlNode test = negated ? SqlNodes.first(condition) : condition;
+            boolean in = SqlNodes.is(test, SqlKind.IN) || SqlNodes.is(test, SqlKind.NOT_IN);
+            if (SqlNodes.is(test, SqlKind.EXISTS)) {
+                Inner inner = open(SqlNodes.first(test), false);
                 keep(negated ? JoinKind.ANTI : JoinKind.SEMI, inner, List.of());
-            } else if (in && Nodes.isQuery(Nodes.parts(test).getLast()))
+            } else if (in && SqlNodes.isQuery(SqlNodes.parts(test).getLast()))
                 in(
-                        exprs.bind(Nodes.first(test)),
-                        Nodes.parts(test).getLast(),
-                        negated != Nodes.is(test, SqlKind.NOT_IN));
+                        exprs.bind(SqlNodes.first(test)),
+                        SqlNodes.parts(test).getLast(),
+                        negated != SqlNodes.is(test, SqlKind.NOT_IN));
             else outer.filter(List.of(exprs.condition(condition)));
         }
     }
@@ -70,13 +70,13 @@ final class Subqueries {
         Expr candidate = inner.select() == null
                 ? inner.both().names().getLast().value()
                 : ExprBinder.plain(names, inner.both())
-                        .bind(Nodes.first(inner.select().getSelectList()));
+                        .bind(SqlNodes.first(inner.select().getSelectList()));
         Expr equal = ExprBinder.compare(Op.EQUAL, List.of(value, candidate), query);
         keep(negated ? JoinKind.ANTI : JoinKind.SEMI, inner, List.of(equal));
         if (!negated) return;
         int width = outer.rel().width();
         if (!inner.conditions().stream().allMatch(condition -> Exprs.readsOnly(condition, column -> column >= width)))
-            throw Nodes.refuse(query, "a NOT IN subquery can't use the outer row; use NOT EXISTS");
+            throw SqlNodes.refuse(query, "a NOT IN subquery can't use the outer row; use NOT EXISTS");
         List<Expr> counts =
                 aggregate(inner, List.of(COUNT, AggregateCall.of(AggregateCall.Kind.COUNT, Type.BIGINT, candidate)));
         Expr noNulls = Exprs.test(
@@ -98,18 +98,18 @@ final class Subqueries {
         Inner inner = open(query, true);
         if (inner.select() == null) {
             if (!hasAtMostOneRow(inner.rows()))
-                throw Nodes.refuse(query, "a subquery that stands for a value needs an aggregate, or LIMIT 1");
+                throw SqlNodes.refuse(query, "a subquery that stands for a value needs an aggregate, or LIMIT 1");
             outer.become(Rel.Join.on(JoinKind.LEFT, outer.rel(), inner.rows(), List.of(), inner.at()));
             return outer.rel().columnRefs().getLast();
         }
-        SqlNode item = Nodes.first(inner.select().getSelectList());
+        SqlNode item = SqlNodes.first(inner.select().getSelectList());
         var groups = new AggregateBinder(names, inner.both(), List.of(), List.of(item));
         int width = outer.rel().width();
         for (AggregateCall call : groups.calls()) {
             List<Integer> read = Exprs.used(Exprs.within(List.of(call)));
             // In standard SQL such a call aggregates the outer query's rows.
             if (!read.isEmpty() && read.getLast() < width)
-                throw Nodes.refuse(item, "an aggregate here reads only the outer row; move it out of the subquery");
+                throw SqlNodes.refuse(item, "an aggregate here reads only the outer row; move it out of the subquery");
         }
         Expr ofCalls = new ExprBinder(names, groups.grouped(), groups::column).bind(item);
         return Exprs.inline(ofCalls, aggregate(inner, groups.calls()));
@@ -140,8 +140,8 @@ final class Subqueries {
 
     /** Takes apart a plain subquery that has aggregates just if {@code aggregated}, and binds any other by itself. */
     private Inner open(SqlNode wrapped, boolean aggregated) {
-        SqlNode query = Nodes.is(wrapped, SqlKind.SCALAR_QUERY) ? Nodes.first(wrapped) : wrapped;
-        Position at = Nodes.at(query);
+        SqlNode query = SqlNodes.is(wrapped, SqlKind.SCALAR_QUERY) ? SqlNodes.first(wrapped) : wrapped;
+        Position at = SqlNodes.at(query);
         if (!(query instanceof SqlSelect select)
                 || Stream.of(
                                 select.getGroup(),
@@ -150,19 +150,19 @@ final class Subqueries {
                                 select.getFetch(),
                                 select.getOffset())
                         .anyMatch(Objects::nonNull)
-                || Nodes.hasSubquery(select.getSelectList())
+                || SqlNodes.hasSubquery(select.getSelectList())
                 || AggregateBinder.aggregatesIn(select.getSelectList()).isEmpty() == aggregated) {
             Scope whole = Scope.of(QueryBinder.query(query, names).unordered(), "");
             return new Inner(whole.rel(), Scope.pair(outer, whole, at), List.of(), null, at);
         }
         Scope rows = new FromBinder(names).bind(select.getFrom());
-        List<SqlNode> conditions = Nodes.conjuncts(select.getWhere());
+        List<SqlNode> conditions = SqlNodes.conjuncts(select.getWhere());
         var nested = new Subqueries(names, rows);
         nested.where(
-                Lists.filter(conditions, Nodes::hasSubquery),
-                new ExprBinder(names, rows, node -> Nodes.isQuery(node) ? nested.value(node) : null));
+                Lists.filter(conditions, SqlNodes::hasSubquery),
+                new ExprBinder(names, rows, node -> SqlNodes.isQuery(node) ? nested.value(node) : null));
         Scope both = Scope.pair(outer, rows, at);
-        List<SqlNode> plain = Lists.filter(conditions, condition -> !Nodes.hasSubquery(condition));
+        List<SqlNode> plain = Lists.filter(conditions, condition -> !SqlNodes.hasSubquery(condition));
         return new Inner(rows.rel(), both, Lists.map(plain, ExprBinder.plain(names, both)::condition), select, at);
     }
 }

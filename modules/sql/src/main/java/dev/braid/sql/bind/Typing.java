@@ -53,7 +53,7 @@ final class Typing {
         if (a.equals(b)) return a;
         if (isNet(a) && isNet(b)) return Type.CIDR;
         if (!isNumber(a) || !isNumber(b))
-            throw Nodes.refuse(where, a + " and " + b + " don't go together; use CAST on one of them");
+            throw SqlNodes.refuse(where, a + " and " + b + " don't go together; use CAST on one of them");
         return a.equals(Type.DOUBLE) || b.equals(Type.DOUBLE)
                 ? Type.DOUBLE
                 : Type.decimal(Math.max(a.scale(), b.scale()));
@@ -76,20 +76,20 @@ final class Typing {
         if (adapts(expr) && (isNet(type) || type.equals(Type.TIMESTAMP)))
             return parse(Objects.requireNonNull(((Expr.Literal) expr).text()), type, where);
         if (adapts(expr) || !wider(type, expr.type(), where).equals(type))
-            throw Nodes.refuse(where, "expected " + type + ", but found " + expr.type());
+            throw SqlNodes.refuse(where, "expected " + type + ", but found " + expr.type());
         return Expr.call(Op.CAST, type, expr);
     }
 
     /** An address or a prefix, whichever it is. */
     static Expr net(Expr expr, SqlNode where) {
         if (isNet(expr.type())) return expr;
-        if (!adapts(expr)) throw Nodes.refuse(where, "expected INET or CIDR, but found " + expr.type());
+        if (!adapts(expr)) throw SqlNodes.refuse(where, "expected INET or CIDR, but found " + expr.type());
         return to(netType(expr), expr, where);
     }
 
     static Expr number(Expr expr, SqlNode where) {
         if (isNumber(expr.type())) return expr;
-        if (!isNull(expr)) throw Nodes.refuse(where, "expected a number, but found " + expr.type());
+        if (!isNull(expr)) throw SqlNodes.refuse(where, "expected a number, but found " + expr.type());
         return new Expr.Literal(null, Type.BIGINT);
     }
 
@@ -101,7 +101,7 @@ final class Typing {
                 || type.equals(Type.VARCHAR)
                 || (isNumber(from) && isNumber(type))
                 || (isNet(from) && isNet(type));
-        if (!possible) throw Nodes.refuse(where, from + " can't be cast to " + type);
+        if (!possible) throw SqlNodes.refuse(where, from + " can't be cast to " + type);
         return Expr.call(Op.CAST, type, expr);
     }
 
@@ -115,7 +115,7 @@ final class Typing {
                             : NetText.formatPrefix(text.contains("/") ? NetText.prefix(text) : NetText.address(text)),
                     type);
         } catch (MalformedException | DateTimeParseException | ArithmeticException e) {
-            throw Nodes.refuse(where, "'" + text + "' is no " + type + ": " + e.getMessage());
+            throw SqlNodes.refuse(where, "'" + text + "' is no " + type + ": " + e.getMessage());
         }
     }
 }

@@ -46,15 +46,15 @@ final class WindowBinder {
     private final Map<String, SqlNode> arguments = new HashMap<>();
     private final Relation input;
 
-    WindowBinder(Names names, SqlCall call) {
+    WindowBinder(Namespace names, SqlCall call) {
         this.call = call;
-        Parameters parameters = PARAMETERS.get(Nodes.name(call));
-        if (parameters == null) throw Nodes.unsupported(call);
-        usage = "write " + Nodes.name(call) + parameters.usage();
-        List<SqlNode> given = Nodes.parts(call);
+        Parameters parameters = PARAMETERS.get(SqlNodes.name(call));
+        if (parameters == null) throw SqlNodes.unsupported(call);
+        usage = "write " + SqlNodes.name(call) + parameters.usage();
+        List<SqlNode> given = SqlNodes.parts(call);
         for (int i = 0; i < given.size(); i++)
-            if (Nodes.is(given.get(i), SqlKind.ARGUMENT_ASSIGNMENT)) {
-                List<SqlNode> valueAndName = Nodes.parts(given.get(i));
+            if (SqlNodes.is(given.get(i), SqlKind.ARGUMENT_ASSIGNMENT)) {
+                List<SqlNode> valueAndName = SqlNodes.parts(given.get(i));
                 arguments.put(valueAndName.get(1).toString().toUpperCase(Locale.ROOT), valueAndName.get(0));
             } else arguments.put(parameters.names().get(i), given.get(i));
         input = QueryBinder.query(argument("DATA"), names).unordered();
@@ -64,26 +64,27 @@ final class WindowBinder {
         List<Integer> time = columns("TIMECOL");
         if (time.size() != 1
                 || !Lineage.isRowTime(input.rel(), input.rel().columnRefs().get(time.getFirst())))
-            throw Nodes.refuse(
+            throw SqlNodes.refuse(
                     argument("TIMECOL"), "a window goes by a stream's own ts, or by a column that holds THIS_SECOND()");
-        if (Nodes.name(call).equals(LATEST))
+        if (SqlNodes.name(call).equals(LATEST))
             return new Relation(new Rel.Latest(input.rel(), columns("KEY"), time.getFirst(), null), input.names());
         for (String name : input.names())
             if (BOUNDS.contains(name.toLowerCase(Locale.ROOT)))
-                throw Nodes.refuse(call, "these rows already have a column " + name + "; give it another name");
+                throw SqlNodes.refuse(call, "these rows already have a column " + name + "; give it another name");
         int size = length("SIZE");
-        if (Nodes.name(call).equals("LAGGED"))
+        if (SqlNodes.name(call).equals("LAGGED"))
             return window(size, arguments.containsKey("DELAY") ? length("DELAY") : 1, 1);
-        return window(size, 0, Nodes.name(call).equals("HOP") ? length("SLIDE") : size);
+        return window(size, 0, SqlNodes.name(call).equals("HOP") ? length("SLIDE") : size);
     }
 
     /** The {@code size} seconds that end {@code delay} before this one does, if such a window ends then. */
     private Relation window(int size, int delay, int slide) {
-        Rel rows = size + delay == 1 ? input.rel() : new Rel.Span(input.rel(), size + delay - 1, delay, Nodes.at(call));
+        Rel rows =
+                size + delay == 1 ? input.rel() : new Rel.Span(input.rel(), size + delay - 1, delay, SqlNodes.at(call));
         Expr start = secondsFromNow(1 - delay - size);
         List<Expr> gates = List.of();
         long offset = arguments.containsKey("OFFSET") ? Literals.intervalMillis(argument("OFFSET")) : 0;
-        if (offset % Windows.LENGTH_MILLIS != 0) throw Nodes.refuse(call, "the offset must be whole seconds");
+        if (offset % Windows.LENGTH_MILLIS != 0) throw SqlNodes.refuse(call, "the offset must be whole seconds");
         if (slide > 1) {
             Expr sinceOffset = Expr.call(Op.SUBTRACT, Type.BIGINT, start, Expr.of(offset));
             Expr phase = Expr.call(Op.MOD, Type.BIGINT, sinceOffset, Expr.of(Windows.startMillis(slide)));
@@ -101,7 +102,7 @@ final class WindowBinder {
 
     private int length(String parameter) {
         SqlNode interval = argument(parameter);
-        return seconds(Literals.intervalMillis(interval), input.rel(), Nodes.at(interval));
+        return seconds(Literals.intervalMillis(interval), input.rel(), SqlNodes.at(interval));
     }
 
     /** Checks that a relation can be kept for so long. */
@@ -114,13 +115,13 @@ final class WindowBinder {
 
     private List<Integer> columns(String parameter) {
         SqlNode descriptor = argument(parameter);
-        if (!Nodes.is(descriptor, SqlKind.DESCRIPTOR)) throw Nodes.refuse(descriptor, usage);
+        if (!SqlNodes.is(descriptor, SqlKind.DESCRIPTOR)) throw SqlNodes.refuse(descriptor, usage);
         List<String> folded = Lists.map(input.names(), name -> name.toLowerCase(Locale.ROOT));
-        return Nodes.parts(descriptor).stream()
+        return SqlNodes.parts(descriptor).stream()
                 .map(column -> {
                     String name = column instanceof SqlIdentifier id ? id.names.getLast() : column.toString();
                     int index = folded.indexOf(name.toLowerCase(Locale.ROOT));
-                    if (index < 0) throw Nodes.refuse(column, "these rows have no column " + name);
+                    if (index < 0) throw SqlNodes.refuse(column, "these rows have no column " + name);
                     return index;
                 })
                 .distinct()
@@ -129,7 +130,7 @@ final class WindowBinder {
 
     private SqlNode argument(String parameter) {
         SqlNode node = arguments.get(parameter);
-        if (node == null) throw Nodes.refuse(call, usage);
+        if (node == null) throw SqlNodes.refuse(call, usage);
         return node;
     }
 }

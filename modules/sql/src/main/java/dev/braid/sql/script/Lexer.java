@@ -12,22 +12,23 @@ final class Lexer {
         if (script.startsWith("\uFEFF")) offset = 1;
     }
 
-    Token next() {
+    SqlToken next() {
         skipBlanksAndComments();
         int start = offset;
         var at = new Position(line, column);
-        if (offset == script.length()) return new Token(Token.Kind.END, "", start, start, at);
+        if (offset == script.length()) return new SqlToken(SqlToken.Kind.END, "", start, start, at);
         char first = script.charAt(offset);
         if (first == '\'' || first == '"') {
             String text = quoted(first, at);
-            return new Token(first == '"' ? Token.Kind.QUOTED_NAME : Token.Kind.STRING, text, start, offset, at);
+            return new SqlToken(
+                    first == '"' ? SqlToken.Kind.QUOTED_NAME : SqlToken.Kind.STRING, text, start, offset, at);
         }
         if (Character.isSpaceChar(first) || Character.isISOControl(first) || first == '\uFFFD')
             throw at.refuse("U+%04X can't stand here; retype it, or save the script as UTF-8".formatted((int) first));
         step();
         while (isWordPart(first) && offset < script.length() && isWordPart(script.charAt(offset))) step();
-        Token.Kind kind = isWordPart(first) ? Token.Kind.WORD : Token.Kind.SIGN;
-        return new Token(kind, script.substring(start, offset), start, offset, at);
+        SqlToken.Kind kind = isWordPart(first) ? SqlToken.Kind.WORD : SqlToken.Kind.SIGN;
+        return new SqlToken(kind, script.substring(start, offset), start, offset, at);
     }
 
     private static boolean isWordPart(char c) {

@@ -5,48 +5,60 @@ import dev.braid.operators.plan.QueryOptions.RegionalFeeds;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Reads the options between a query's name and its {@code AS}. */
 final class QuerySyntax {
     /** It takes this long to tell a lost site from a late report. */
     private static final long LEAST_SILENCE_MILLIS = 5000;
 
-    private final Tokens in;
+    private final SqlTokens in;
     private final Set<String> given = new HashSet<>();
     private RegionalFeeds regionalFeeds = QueryOptions.DEFAULT.regionalFeeds();
     private long leaveOutAfterMillis = QueryOptions.DEFAULT.leaveOutAfterMillis();
+    private boolean mayRankFirst = true;
 
-    private QuerySyntax(Tokens in) {
+    private QuerySyntax(SqlTokens in) {
         this.in = in;
     }
 
-    static QueryOptions options(Tokens in) {
+    static Statement.Query query(SqlTokens in, Supplier<Statement.Select> select) {
         var syntax = new QuerySyntax(in);
         if (in.skip("WITH")) in.list(syntax::option);
-        return new QueryOptions(syntax.regionalFeeds, syntax.leaveOutAfterMillis);
+        var options = new QueryOptions(syntax.regionalFeeds, syntax.leaveOutAfterMillis);
+        return new Statement.Query(options, syntax.mayRankFirst, select.get());
     }
 
     private String option() {
-        Token key = in.take();
+        SqlToken key = in.take();
         String name = key.text().toLowerCase(Locale.ROOT);
         if (!given.add(name)) throw key.at().refuse(name + " is given twice");
         in.expect("=");
         switch (name) {
             case "regional_feeds" -> regionalFeeds = regionalFeeds();
+            case "rank_first" -> mayRankFirst = rankFirst();
             case "leave_out_after" -> {
                 leaveOutAfterMillis = StreamSyntax.millis(in);
                 if (leaveOutAfterMillis < LEAST_SILENCE_MILLIS) throw key.at().refuse(name + " must be at least '5 s'");
             }
             default ->
                 throw key.at()
-                        .refuse("unknown option " + key.describe() + "; there are regional_feeds and leave_out_after");
+                        .refuse("unknown option " + key.describe()
+                                + "; there are regional_feeds, leave_out_after and rank_first");
         }
         return name;
     }
 
+    private boolean rankFirst() {
+        String choices = "'auto' or 'off'";
+        SqlToken value = in.take(SqlToken.Kind.STRING, choices);
+        if (!value.text().matches("(?i)auto|off")) throw value.at().refuse("expected " + choices);
+        return value.text().equalsIgnoreCase("auto");
+    }
+
     private RegionalFeeds regionalFeeds() {
         String choices = "'standby', 'always' or 'off'";
-        Token value = in.take(Token.Kind.STRING, choices);
+        SqlToken value = in.take(SqlToken.Kind.STRING, choices);
         for (RegionalFeeds mode : RegionalFeeds.values()) if (mode.name().equalsIgnoreCase(value.text())) return mode;
         throw value.at().refuse("expected " + choices);
     }

@@ -17,13 +17,13 @@ public final class Script {
     private static final int MAX_TABLE_TOKENS = 100_000;
 
     private final String script;
-    private final List<Token> all;
-    private final Tokens in;
+    private final List<SqlToken> all;
+    private final SqlTokens in;
 
-    private Script(String script, List<Token> tokens) {
+    private Script(String script, List<SqlToken> tokens) {
         this.script = script;
         all = tokens;
-        in = new Tokens(tokens);
+        in = new SqlTokens(tokens);
     }
 
     public static List<Statement> parse(String script) {
@@ -31,10 +31,10 @@ public final class Script {
             throw new Position(1, 1).refuse("a script may have at most " + MAX_CHARS + " characters");
         var lexer = new Lexer(script);
         var statements = new ArrayList<Statement>();
-        var tokens = new ArrayList<Token>();
+        var tokens = new ArrayList<SqlToken>();
         while (true) {
-            Token token = lexer.next();
-            if (!token.is(";") && token.kind() != Token.Kind.END) {
+            SqlToken token = lexer.next();
+            if (!token.is(";") && token.kind() != SqlToken.Kind.END) {
                 if (tokens.size() == MAX_TABLE_TOKENS) throw token.at().refuse("this statement is too long");
                 tokens.add(token);
                 continue;
@@ -42,11 +42,11 @@ public final class Script {
             if (!tokens.isEmpty()) {
                 if (statements.size() == MAX_STATEMENTS)
                     throw tokens.getFirst().at().refuse("a script may have at most " + MAX_STATEMENTS + " statements");
-                tokens.add(new Token(Token.Kind.END, "", token.start(), token.start(), token.at()));
+                tokens.add(new SqlToken(SqlToken.Kind.END, "", token.start(), token.start(), token.at()));
                 statements.add(new Script(script, tokens).statement());
                 tokens = new ArrayList<>();
             }
-            if (token.kind() == Token.Kind.END) return statements;
+            if (token.kind() == SqlToken.Kind.END) return statements;
         }
     }
 
@@ -59,14 +59,14 @@ public final class Script {
         if (replace) in.expect("REPLACE");
         if (Stream.of("STREAM", "QUERY", "VIEW", "TABLE", "FUNCTION").noneMatch(in.peek()::is))
             throw in.expected("STREAM, QUERY, VIEW, TABLE or FUNCTION");
-        Token kind = in.take();
-        Token name = in.name("a name");
+        SqlToken kind = in.take();
+        SqlToken name = in.name("a name");
         // Names of streams and queries appear in URLs, file names and metrics.
         if (!name.text().matches("[A-Za-z_][A-Za-z0-9_]{0,62}"))
             throw name.at().refuse("a name is up to 63 letters, digits and underscores, and starts with no digit");
         Statement.Body body = switch (kind.text().toUpperCase(Locale.ROOT)) {
             case "STREAM" -> new Statement.Stream(StreamSyntax.stream(name.text(), in));
-            case "QUERY" -> new Statement.Query(QuerySyntax.options(in), select(MAX_SELECT_TOKENS));
+            case "QUERY" -> QuerySyntax.query(in, () -> select(MAX_SELECT_TOKENS));
             case "VIEW" -> new Statement.View(select(MAX_SELECT_TOKENS));
             case "TABLE" -> new Statement.Table(StreamSyntax.tableColumns(in), select(MAX_TABLE_TOKENS));
             default -> function();
@@ -76,7 +76,7 @@ public final class Script {
 
     private Statement alteration() {
         in.expect("STREAM");
-        Token name = in.name("a stream's name");
+        SqlToken name = in.name("a stream's name");
         in.expect("ADD");
         in.skip("COLUMN");
         var body = new Statement.AddedColumn(StreamSyntax.addedColumn(in));
@@ -85,12 +85,12 @@ public final class Script {
 
     private Statement.Select select(int maxTokens) {
         in.expect("AS");
-        Token first = in.peek();
-        if (first.kind() == Token.Kind.END) throw in.expected("a SELECT");
+        SqlToken first = in.peek();
+        if (first.kind() == SqlToken.Kind.END) throw in.expected("a SELECT");
         if (all.size() > maxTokens)
             throw first.at().refuse("this has over " + maxTokens + " words and signs; divide it into views");
         int depth = 0;
-        for (Token token = in.take(); token.kind() != Token.Kind.END; token = in.take()) {
+        for (SqlToken token = in.take(); token.kind() != SqlToken.Kind.END; token = in.take()) {
             if (token.is("CREATE")) throw token.at().refuse("a semicolon is missing before CREATE");
             if (token.is(")")) depth--;
             if (token.is("(") && ++depth > MAX_NESTING)
@@ -101,7 +101,7 @@ public final class Script {
 
     private Statement.Function function() {
         in.expect("AS");
-        Token target = in.take(Token.Kind.STRING, "'package.Class.method'");
+        SqlToken target = in.take(SqlToken.Kind.STRING, "'package.Class.method'");
         int dot = target.text().lastIndexOf('.');
         if (dot <= 0) throw target.at().refuse("name a static Java method, as in 'com.example.Grades.grade'");
         if (in.skip("LANGUAGE")) in.expect("JAVA");
@@ -110,7 +110,7 @@ public final class Script {
                 target.text().substring(0, dot), target.text().substring(dot + 1));
     }
 
-    private String textFrom(Token first) {
+    private String textFrom(SqlToken first) {
         return script.substring(first.start(), all.get(all.size() - 2).end());
     }
 }

@@ -26,7 +26,7 @@ public final class StreamSyntax {
 
     private StreamSyntax() {}
 
-    static StreamDefinition stream(String name, Tokens in) {
+    static StreamDefinition stream(String name, SqlTokens in) {
         Position at = in.peek().at();
         var fields = new ArrayList<>(columns(in, true));
         int ts = new Schema(fields).indexOf("ts");
@@ -46,7 +46,7 @@ public final class StreamSyntax {
                 graces.getOrDefault("outage_grace", defaults.outageGraceMillis()));
     }
 
-    static Field addedColumn(Tokens in) {
+    static Field addedColumn(SqlTokens in) {
         Position at = in.peek().at();
         Field field = column(in, true, new HashSet<>());
         if (!field.nullable()) throw at.refuse("an added column can't be NOT NULL, since the saved rows lack it");
@@ -54,17 +54,17 @@ public final class StreamSyntax {
         return new Field(field.name(), field.type(), true, true);
     }
 
-    static Schema tableColumns(Tokens in) {
+    static Schema tableColumns(SqlTokens in) {
         return new Schema(List.copyOf(columns(in, false)));
     }
 
-    private static List<Field> columns(Tokens in, boolean ofStream) {
+    private static List<Field> columns(SqlTokens in, boolean ofStream) {
         var seen = new HashSet<String>();
         return in.list(() -> column(in, ofStream, seen));
     }
 
-    private static Field column(Tokens in, boolean ofStream, Set<String> seen) {
-        Token name = in.name("a column's name");
+    private static Field column(SqlTokens in, boolean ofStream, Set<String> seen) {
+        SqlToken name = in.name("a column's name");
         String folded = name.text().toLowerCase(Locale.ROOT);
         if (ofStream && StreamDefinition.IMPLICIT_COLUMNS.contains(folded))
             throw name.at().refuse("every stream already has the columns source, site and region");
@@ -81,8 +81,8 @@ public final class StreamSyntax {
         return new Field(name.text(), type, !required);
     }
 
-    private static Type type(Tokens in) {
-        Token word = in.take(Token.Kind.WORD, "a type");
+    private static Type type(SqlTokens in) {
+        SqlToken word = in.take(SqlToken.Kind.WORD, "a type");
         return switch (word.text().toUpperCase(Locale.ROOT)) {
             case "BOOLEAN" -> Type.BOOLEAN;
             case "BIGINT", "INT", "INTEGER" -> Type.BIGINT;
@@ -118,8 +118,8 @@ public final class StreamSyntax {
         return Type.decimal(scale);
     }
 
-    private static String option(Tokens in, Map<String, Long> graces) {
-        Token key = in.take();
+    private static String option(SqlTokens in, Map<String, Long> graces) {
+        SqlToken key = in.take();
         String name = key.text().toLowerCase(Locale.ROOT);
         if (!OPTIONS.contains(name))
             throw key.at().refuse("unknown option " + key.describe() + "; there are " + String.join(", ", OPTIONS));
@@ -128,8 +128,8 @@ public final class StreamSyntax {
         return name;
     }
 
-    static long millis(Tokens in) {
-        Token value = in.take(Token.Kind.STRING, "a time such as '500 ms'");
+    static long millis(SqlTokens in) {
+        SqlToken value = in.take(SqlToken.Kind.STRING, "a time such as '500 ms'");
         Matcher parts = DURATION.matcher(value.text().strip().toLowerCase(Locale.ROOT));
         if (!parts.matches()) throw value.at().refuse("expected a time such as '500 ms', '10 s' or '5 min'");
         int unit = 0;

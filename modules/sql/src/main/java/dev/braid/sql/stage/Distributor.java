@@ -12,8 +12,10 @@ import dev.braid.sql.algebra.Lineage;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,21 +24,28 @@ final class Distributor {
     /** Whether the result is wanted in every region, so that sites send to them all and no region stands between. */
     private final boolean broadcast;
 
-    private Distributor(boolean broadcast) {
+    private final boolean mayRankFirst;
+
+    /** The steps that have only a ranking's winners, and so few rows that the final stage can take them. */
+    private final Set<PlanStep> ofWinners = new HashSet<>();
+
+    private Distributor(boolean broadcast, boolean mayRankFirst) {
+        this.mayRankFirst = mayRankFirst;
         this.broadcast = broadcast;
     }
 
     /** The last step of the final stage. */
-    static Step distribute(Rel rel) {
-        Step result = new Distributor(false).place(rel).movedTo(Scope.GLOBAL);
-        return isCostly(result) ? inOwnStage(result) : result;
+    static PlanStep distribute(Rel rel, boolean mayRankFirst) {
+        var distributor = new Distributor(false, mayRankFirst);
+        PlanStep result = distributor.place(rel).movedTo(Scope.GLOBAL);
+        return distributor.isCostly(result) ? inOwnStage(result) : result;
     }
 
-    private Step place(Rel rel) {
+    private PlanStep place(Rel rel) {
         return switch (rel) {
             case Rel.Scan scan -> scan(scan, List.of());
             case Rel.Values values ->
-                new Step(
+                new PlanStep(
                         new Operator.Values(values.types(), values.rows()),
                         List.of(),
                         Scope.GLOBAL,
@@ -53,28 +62,28 @@ final class Distributor {
         };
     }
 
-    private static Step scan(Rel.Scan scan, List<Expr> filters) {
-        return new Step(
+    private static PlanStep scan(Rel.Scan scan, List<Expr> filters) {
+        return new PlanStep(
                 new Operator.Scan(scan.schema()),
                 List.of(),
                 Scope.SITE,
                 scan.width(),
-                Map.of(scan.siteColumn(), Step.Origin.SITE, scan.regionColumn(), Step.Origin.REGION),
-                new Step.Source(scan.stream(), Reaches.of(scan, filters)));
+                Map.of(scan.siteColumn(), PlanStep.Origin.SITE, scan.regionColumn(), PlanStep.Origin.REGION),
+                new PlanStep.Source(scan.stream(), Reaches.of(scan, filters)));
     }
 
-    private Step calc(Rel.Calc calc) {
+    private PlanStep calc(Rel.Calc calc) {
         return compute(calc.input() instanceof Rel.Scan scan ? scan(scan, calc.filters()) : place(calc.input()), calc);
     }
 
-    private static Step compute(Step input, Rel.Calc calc) {
-        Step step = input;
+    private static PlanStep compute(PlanStep input, Rel.Calc calc) {
+        PlanStep step = input;
         Expr condition = Exprs.and(calc.filters());
         if (condition != null) step = step.then(new Operator.Filter(0, condition));
         return calc.columns().equals(calc.input().columnRefs()) ? step : project(step, calc.columns());
     }
 
-    private static Step project(Step step, List<Expr> columns) {
+    private static PlanStep project(PlanStep step, List<Expr> columns) {
         return step.then(new Operator.Project(0, columns), columns);
     }
 
@@ -83,15 +92,15 @@ final class Distributor {
         return broadcast ? Scope.GLOBAL : Scope.REGION;
     }
 
-    private Step span(Step input, int oldest, int newest) {
+    private PlanStep span(PlanStep input, int oldest, int newest) {
         return input.movedTo(aboveSites()).then(new Operator.Slide(0, oldest, newest));
     }
 
-    private Step aggregate(Rel.Aggregate aggregate) {
+    private PlanStep aggregate(Rel.Aggregate aggregate) {
         var partial = new Operator.Aggregate(0, aggregate.keys(), aggregate.calls());
         List<Integer> keys = Lists.upTo(aggregate.keys().size());
         var merge = new Operator.Merge(0, keys);
-        Step step = aggregate.input() instanceof Rel.Union union
+        PlanStep step = aggregate.input() instanceof Rel.Union union
                 ? union(Lists.map(union.inputs(), input -> place(input).then(partial, aggregate.keys())))
                         .then(merge)
                 : place(aggregate.input()).then(partial, aggregate.keys());
@@ -102,17 +111,17 @@ final class Distributor {
         return step.then(new Operator.Finish(0), aggregate.width());
     }
 
-    private Step latest(Rel.Latest latest) {
-        Step input = place(latest.input());
-        Step gathered = input.movedTo(broadcast ? Scope.GLOBAL : input.meetingPlace(latest.keys()));
+    private PlanStep latest(Rel.Latest latest) {
+        PlanStep input = place(latest.input());
+        PlanStep gathered = input.movedTo(broadcast ? Scope.GLOBAL : input.meetingPlace(latest.keys()));
         List<SortKey> newestFirst = List.of(new SortKey(latest.timeColumn(), true, false));
         return span(gathered, 1, 1).then(new Operator.Latest(0, latest.keys(), newestFirst, latest.deleted()));
     }
 
-    private Step topN(Rel.TopN top) {
-        RankFirst rankFirst = broadcast ? null : RankFirst.of(top);
-        Step winningRows = rankFirst == null ? null : winningRows(rankFirst, Rel.Calc.of(top.input()));
-        Step step = winningRows != null ? winningRows : place(top.input());
+    private PlanStep topN(Rel.TopN top) {
+        RankFirst rankFirst = mayRankFirst ? RankFirst.of(top) : null;
+        PlanStep winningRows = rankFirst == null ? null : winningRows(rankFirst, Rel.Calc.of(top.input()));
+        PlanStep step = winningRows != null ? winningRows : place(top.input());
         Scope target = step.meetingPlace(top.groups());
         boolean limited = top.limit() < Rel.TopN.NO_LIMIT;
         if (limited && step.scope() == Scope.SITE) step = candidates(step, top).movedTo(aboveSites());
@@ -124,24 +133,26 @@ final class Distributor {
     }
 
     /** Each region sends its share of the winning groups alone. Null if the groups don't span regions. */
-    private @Nullable Step winningRows(RankFirst rankFirst, Rel.Calc calc) {
+    private @Nullable PlanStep winningRows(RankFirst rankFirst, Rel.Calc calc) {
         Rel.Aggregate aggregate = rankFirst.aggregate();
         List<Integer> keys = Lists.upTo(aggregate.keys().size());
         var merge = new Operator.Merge(0, keys);
-        Step partial = place(aggregate.input())
+        PlanStep partial = place(aggregate.input())
                 .then(new Operator.Aggregate(0, aggregate.keys(), aggregate.calls()), aggregate.keys());
         if (partial.scope() != Scope.SITE || partial.meetingPlace(keys) != Scope.GLOBAL) return null;
         Rel.TopN best = rankFirst.winners();
-        Step winners = inOwnStage(candidates(place(best.input()), best));
+        PlanStep winners = inOwnStage(candidates(place(best.input()), best));
         var sameKeys = new Match(Lists.map(keys, key -> new Match.Key(key, key, true)), null, null);
-        Step regional = partial.movedTo(Scope.REGION).then(merge);
+        PlanStep regional = partial.movedTo(Scope.REGION).then(merge);
         var semiJoin = new Operator.Join(JoinKind.SEMI, 0, 0, sameKeys);
-        Step shares = new Step(semiJoin, List.of(regional, winners), Scope.REGION, keys.size(), Map.of(), null);
-        return compute(shares.movedTo(Scope.GLOBAL).then(merge).then(new Operator.Finish(0), aggregate.width()), calc);
+        PlanStep shares = new PlanStep(semiJoin, List.of(regional, winners), Scope.REGION, keys.size(), Map.of(), null);
+        PlanStep merged = shares.movedTo(Scope.GLOBAL).then(merge);
+        ofWinners.add(merged);
+        return compute(merged.then(new Operator.Finish(0), aggregate.width()), calc);
     }
 
     /** The rows that could be among the best: none ranks better in the whole than in its part. */
-    private static Step candidates(Step step, Rel.TopN top) {
+    private static PlanStep candidates(PlanStep step, Rel.TopN top) {
         Ranking ranking = top.ranking() == Ranking.ROW_NUMBER ? Ranking.NONE : top.ranking();
         var best = new Operator.TopN(0, top.groups(), top.order(), 0, top.offset() + top.limit(), ranking);
         return ranking == Ranking.NONE
@@ -149,22 +160,23 @@ final class Distributor {
                 : project(step.then(best, top.width()), top.input().columnRefs());
     }
 
-    private Step union(List<Step> inputs) {
+    private PlanStep union(List<PlanStep> inputs) {
         Scope scope = inputs.stream().anyMatch(input -> input.scope() == Scope.GLOBAL) ? Scope.GLOBAL : aboveSites();
-        List<Step> moved = Lists.map(inputs, input -> input.movedTo(scope));
+        List<PlanStep> moved = Lists.map(inputs, input -> input.movedTo(scope));
         var origins = new TreeMap<>(moved.getFirst().origins());
-        for (Step input : moved) origins.entrySet().retainAll(input.origins().entrySet());
-        return new Step(
+        for (PlanStep input : moved)
+            origins.entrySet().retainAll(input.origins().entrySet());
+        return new PlanStep(
                 new Operator.Union(List.of()), moved, scope, moved.getFirst().width(), origins, null);
     }
 
-    private Step join(Rel.Join join) {
-        Step left = place(join.left());
-        Step right = place(join.right());
+    private PlanStep join(Rel.Join join) {
+        PlanStep left = place(join.left());
+        PlanStep right = place(join.right());
         boolean full = join.kind() == JoinKind.FULL;
         if (!full && right.isConstant()) return joined(join, left, right);
         for (Match.Key key : join.match().keys())
-            if (left.origins().get(key.left()) instanceof Step.Origin origin
+            if (left.origins().get(key.left()) instanceof PlanStep.Origin origin
                     && origin == right.origins().get(key.right()))
                 return joined(join, left.movedTo(Scope.REGION), right.movedTo(Scope.REGION));
         // With no statistics: a side that is looked up by address, or is the past of another stream, is the small one.
@@ -172,24 +184,25 @@ final class Distributor {
         boolean small = join.match().keys().isEmpty() || (otherStreams && Lineage.isLagged(join.right()));
         if (full || !small || left.scope() == Scope.GLOBAL)
             return joined(join, left.movedTo(Scope.GLOBAL), right.movedTo(Scope.GLOBAL));
-        Step everywhere = otherStreams && !broadcast ? new Distributor(true).place(join.right()) : right;
+        PlanStep everywhere = otherStreams && !broadcast ? new Distributor(true, false).place(join.right()) : right;
         return joined(join, left.movedTo(aboveSites()), everywhere.movedTo(Scope.GLOBAL));
     }
 
-    private static Step joined(Rel.Join join, Step left, Step right) {
-        var origins = new TreeMap<Integer, Step.Origin>();
+    private static PlanStep joined(Rel.Join join, PlanStep left, PlanStep right) {
+        var origins = new TreeMap<Integer, PlanStep.Origin>();
         if (join.kind() != JoinKind.FULL) origins.putAll(left.origins());
         if (join.kind() == JoinKind.INNER)
             right.origins().forEach((column, origin) -> origins.put(left.width() + column, origin));
         Operator operator = join.calls().isEmpty()
                 ? new Operator.Join(join.kind(), 0, 0, join.match())
                 : new Operator.JoinAggregate(0, 0, join.match(), join.calls());
-        return new Step(operator, List.of(left, right), left.scope(), join.width(), origins, null);
+        return new PlanStep(operator, List.of(left, right), left.scope(), join.width(), origins, null);
     }
 
     /** Whether a global step is too much for the final stage, which has many replicas and can't be sliced. */
-    private static boolean isCostly(Step step) {
-        if (step.scope() != Scope.GLOBAL || step.isEdge() || step.isConstant() || mergesWinners(step)) return false;
+    private boolean isCostly(PlanStep step) {
+        if (step.scope() != Scope.GLOBAL || step.isEdge() || step.isConstant() || ofWinners.contains(step))
+            return false;
         return step.operator() instanceof Operator.Slide
                 || step.operator() instanceof Operator.Join
                 || step.operator() instanceof Operator.JoinAggregate
@@ -197,17 +210,10 @@ final class Distributor {
                 || (step.operator() instanceof Operator.Merge && step.width() > 0)
                 || (step.operator() instanceof Operator.TopN top
                         && !top.groups().isEmpty())
-                || step.inputs().stream().anyMatch(Distributor::isCostly);
+                || step.inputs().stream().anyMatch(this::isCostly);
     }
 
-    /** Only {@link #winningRows} sends a semi-join straight to a merge. */
-    private static boolean mergesWinners(Step step) {
-        return step.operator() instanceof Operator.Merge
-                && step.input().isEdge()
-                && step.input().input().operator() instanceof Operator.Join;
-    }
-
-    private static Step inOwnStage(Step step) {
-        return new Step(new Operator.Input(0), List.of(step), Scope.GLOBAL, step.width(), Map.of(), null);
+    private static PlanStep inOwnStage(PlanStep step) {
+        return new PlanStep(new Operator.Input(0), List.of(step), Scope.GLOBAL, step.width(), Map.of(), null);
     }
 }

@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** Lists the operators of one stage, each once, and lags the edges whose current window the stage doesn't need. */
 final class ProgramWriter {
     private final List<Operator> operators = new ArrayList<>();
-    private final List<Step> edges = new ArrayList<>();
-    private final Set<Step> neededAtOnce = new HashSet<>();
+    private final List<PlanStep> edges = new ArrayList<>();
+    private final Set<PlanStep> neededAtOnce = new HashSet<>();
     private final int historyWindows;
-    private Step.@Nullable Source source;
+    private PlanStep.@Nullable Source source;
 
-    ProgramWriter(Step last) {
+    ProgramWriter(PlanStep last) {
         findNeededAtOnce(last);
         write(last);
         historyWindows = history(last);
@@ -28,12 +28,12 @@ final class ProgramWriter {
         return operators;
     }
 
-    List<Step> edges() {
+    List<PlanStep> edges() {
         return edges;
     }
 
     /** An edge that is needed at once as well as later is read once, and kept. */
-    int lagWindows(Step edge) {
+    int lagWindows(PlanStep edge) {
         return neededAtOnce.contains(edge) ? 0 : 1;
     }
 
@@ -41,29 +41,29 @@ final class ProgramWriter {
         return historyWindows;
     }
 
-    Step.@Nullable Source source() {
+    PlanStep.@Nullable Source source() {
         return source;
     }
 
-    private void findNeededAtOnce(Step step) {
+    private void findNeededAtOnce(PlanStep step) {
         if (step.isEdge()) neededAtOnce.add(step);
         else if (edgeReadLater(step) == null) step.inputs().forEach(this::findNeededAtOnce);
     }
 
     /** The edge under a slide that leaves out the current window, if nothing between them depends on the window. */
-    private static @Nullable Step edgeReadLater(Step step) {
+    private static @Nullable PlanStep edgeReadLater(PlanStep step) {
         if (!(step.operator() instanceof Operator.Slide slide) || slide.newest() == 0) return null;
-        Step below = step.input();
+        PlanStep below = step.input();
         while (below.operator() instanceof Operator.Merge) below = below.input();
         return below.isEdge() ? below : null;
     }
 
-    private int lagBelow(Step step) {
-        Step edge = edgeReadLater(step);
+    private int lagBelow(PlanStep step) {
+        PlanStep edge = edgeReadLater(step);
         return edge == null ? 0 : lagWindows(edge);
     }
 
-    private int history(Step step) {
+    private int history(PlanStep step) {
         if (step.isEdge()) return 0;
         if (step.operator() instanceof Operator.Latest) return isKeptAtSites(step) ? 0 : Stage.UNBOUNDED;
         long below = step.inputs().stream().mapToInt(this::history).max().orElse(0);
@@ -72,12 +72,12 @@ final class ProgramWriter {
     }
 
     /** Whether a runner can be seeded with this table: see {@link dev.braid.operators.plan.LatestTable}. */
-    private static boolean isKeptAtSites(Step latest) {
-        Step changes = latest.input().input();
+    private static boolean isKeptAtSites(PlanStep latest) {
+        PlanStep changes = latest.input().input();
         return changes.isEdge() && changes.input().scope() == Stage.Scope.SITE;
     }
 
-    private int write(Step step) {
+    private int write(PlanStep step) {
         if (step.isEdge()) return Lists.intern(operators, new Operator.Input(Lists.intern(edges, step)));
         if (step.source() != null) source = step.source();
         List<Integer> inputs = Lists.map(step.inputs(), this::write);

@@ -20,7 +20,7 @@ final class Slicing {
     private static final List<Integer> WHOLE = List.of();
 
     /** For each edge, the columns to hash. */
-    private final Map<Step, List<Integer>> keysByEdge = new HashMap<>();
+    private final Map<PlanStep, List<Integer>> keysByEdge = new HashMap<>();
 
     private final Scope scope;
 
@@ -29,7 +29,7 @@ final class Slicing {
     }
 
     /** The sliced edges with their columns, or none if the stage can't be split. */
-    static Map<Step, List<Integer>> of(Step last) {
+    static Map<PlanStep, List<Integer>> of(PlanStep last) {
         var slicing = new Slicing(last.scope());
         if (last.scope() == Scope.SITE || !slicing.divideOutput(last)) return Map.of();
         slicing.keysByEdge.values().removeIf(List::isEmpty);
@@ -37,7 +37,7 @@ final class Slicing {
     }
 
     /** Only a partial aggregate or a list of candidates ends a stage, and those can be made from any share of the rows. */
-    private boolean divideOutput(Step step) {
+    private boolean divideOutput(PlanStep step) {
         Operator operator = step.operator();
         boolean partial = operator instanceof Operator.Aggregate
                 || operator instanceof Operator.Merge
@@ -50,7 +50,7 @@ final class Slicing {
     }
 
     /** Whether each row can be made by exactly one slice. */
-    private boolean divideAnyhow(Step step) {
+    private boolean divideAnyhow(PlanStep step) {
         Operator operator = step.operator();
         boolean rowByRow = operator instanceof Operator.Filter
                 || operator instanceof Operator.Project
@@ -66,13 +66,13 @@ final class Slicing {
     }
 
     /** The columns by whose hash the step's rows can be made. Those that hardly vary in a partition are no use. */
-    private List<Integer> usable(Step step) {
+    private List<Integer> usable(PlanStep step) {
         return Lists.filter(
                 Lists.upTo(step.width()),
-                column -> step.origins().get(column) != Step.Origin.REGION && canDivide(step, column));
+                column -> step.origins().get(column) != PlanStep.Origin.REGION && canDivide(step, column));
     }
 
-    private boolean canDivide(Step step, int column) {
+    private boolean canDivide(PlanStep step, int column) {
         if (step.scope() != scope) return false;
         if (step.isEdge()) return true;
         if (step.inputs().isEmpty()) return false;
@@ -84,7 +84,7 @@ final class Slicing {
         return below >= 0 && step.inputs().stream().allMatch(input -> canDivide(input, below));
     }
 
-    private boolean divide(Step step, List<Integer> keys) {
+    private boolean divide(PlanStep step, List<Integer> keys) {
         if (step.isEdge()) return keysByEdge.computeIfAbsent(step, _ -> keys).equals(keys);
         if (match(step) != null)
             return divide(step.input(), keys)
@@ -96,19 +96,19 @@ final class Slicing {
     }
 
     /** Whether a join's right side is divided along with its left. */
-    private boolean pairsSides(Step join) {
+    private boolean pairsSides(PlanStep join) {
         return usable(join.input()).stream().anyMatch(column -> twin(join, column) >= 0);
     }
 
     /** The right side's column that must equal this one of the left, and can divide it; or -1. */
-    private int twin(Step join, int column) {
+    private int twin(PlanStep join, int column) {
         for (Match.Key key : Objects.requireNonNull(match(join)).keys())
             if (key.left() == column && canDivide(join.inputs().getLast(), key.right())) return key.right();
         return -1;
     }
 
     /** The input's column that this one copies, if the operator never combines rows that differ in it; or -1. */
-    private static int below(Step step, int column) {
+    private static int below(PlanStep step, int column) {
         return switch (step.operator()) {
             case Operator.Project project -> copied(project.columns().get(column));
             case Operator.Aggregate aggregate -> copied(aggregate.keys().get(column));
@@ -125,12 +125,12 @@ final class Slicing {
         return expr instanceof Expr.Ref ref ? ref.column() : -1;
     }
 
-    private static @Nullable Match match(Step step) {
+    private static @Nullable Match match(PlanStep step) {
         if (step.operator() instanceof Operator.Join join) return join.match();
         return step.operator() instanceof Operator.JoinAggregate join ? join.match() : null;
     }
 
-    private static boolean isFull(Step step) {
+    private static boolean isFull(PlanStep step) {
         return step.operator() instanceof Operator.Join join && join.kind() == JoinKind.FULL;
     }
 }

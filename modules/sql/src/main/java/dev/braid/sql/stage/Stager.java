@@ -18,7 +18,7 @@ public final class Stager {
     /** Each costs replicas, and a hop's share of the deadline. */
     private static final int MAX_STAGES = 16;
 
-    private record Output(Step last, List<Integer> sliceKeys) {}
+    private record Output(PlanStep last, List<Integer> sliceKeys) {}
 
     private final List<Stage> stages = new ArrayList<>();
     private final Map<Output, Integer> indexes = new HashMap<>();
@@ -26,13 +26,13 @@ public final class Stager {
     private Stager() {}
 
     /** The relation's columns are those of {@code output}, and then any that only {@code order} uses. */
-    public static QueryPlan plan(Rel optimized, Schema output, List<SortKey> order) {
+    public static QueryPlan plan(Rel optimized, Schema output, List<SortKey> order, boolean mayRankFirst) {
         var stager = new Stager();
-        stager.add(Distributor.distribute(optimized), Scope.FINAL, List.of(), order);
+        stager.add(Distributor.distribute(optimized, mayRankFirst), Scope.FINAL, List.of(), order);
         return new QueryPlan(Program.ENCODING_VERSION, output, List.copyOf(stager.stages));
     }
 
-    private int producer(Step last, List<Integer> sliceKeys) {
+    private int producer(PlanStep last, List<Integer> sliceKeys) {
         var output = new Output(last, sliceKeys);
         Integer index = indexes.get(output);
         if (index == null) {
@@ -42,17 +42,17 @@ public final class Stager {
         return index;
     }
 
-    private int add(Step last, Scope scope, List<Integer> sliceKeys, List<SortKey> order) {
+    private int add(PlanStep last, Scope scope, List<Integer> sliceKeys, List<SortKey> order) {
         var program = new ProgramWriter(last);
-        Map<Step, List<Integer>> sliced = scope == Scope.FINAL ? Map.of() : Slicing.of(last);
+        Map<PlanStep, List<Integer>> sliced = scope == Scope.FINAL ? Map.of() : Slicing.of(last);
         var edges = new ArrayList<Stage.Edge>();
-        for (Step edge : program.edges())
+        for (PlanStep edge : program.edges())
             edges.add(new Stage.Edge(
                     producer(edge.input(), sliced.getOrDefault(edge, List.of())),
                     edge.scope() == Scope.REGION,
                     sliced.containsKey(edge),
                     program.lagWindows(edge)));
-        Step.Source source = program.source();
+        PlanStep.Source source = program.source();
         if (stages.size() == MAX_STAGES)
             throw new TooLargeException("this needs over " + MAX_STAGES + " stages; divide it into several queries");
         stages.add(new Stage(

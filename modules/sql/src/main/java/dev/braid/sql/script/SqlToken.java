@@ -1,7 +1,7 @@
 package dev.braid.sql.script;
 
 /** A word, quoted name, string or sign, which lies from {@code start} up to {@code end} in its script. */
-record Token(Kind kind, String text, int start, int end, Position at) {
+record SqlToken(Kind kind, String text, int start, int end, Position at) {
     enum Kind {
         WORD,
         QUOTED_NAME,

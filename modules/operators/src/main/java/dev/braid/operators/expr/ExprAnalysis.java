@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Questions about expressions. */
-public final class Exprs {
-    private Exprs() {}
+public final class ExprAnalysis {
+    private ExprAnalysis() {}
 
     /** Adds the columns that it reads. */
     public static void markColumns(@Nullable Expr expr, BitSet columns) {

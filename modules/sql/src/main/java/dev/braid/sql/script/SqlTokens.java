@@ -6,22 +6,22 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** A cursor over the tokens of one statement. */
-final class Tokens {
-    private final List<Token> tokens;
+final class SqlTokens {
+    private final List<SqlToken> tokens;
     private int next;
 
     /** The last token is the statement's end. */
-    Tokens(List<Token> tokens) {
+    SqlTokens(List<SqlToken> tokens) {
         this.tokens = tokens;
     }
 
-    Token peek() {
+    SqlToken peek() {
         return tokens.get(next);
     }
 
-    Token take() {
-        Token token = peek();
-        if (token.kind() != Token.Kind.END) next++;
+    SqlToken take() {
+        SqlToken token = peek();
+        if (token.kind() != SqlToken.Kind.END) next++;
         return token;
     }
 
@@ -35,13 +35,13 @@ final class Tokens {
         if (!skip(wordOrSign)) throw expected(wordOrSign);
     }
 
-    Token take(Token.Kind kind, String what) {
+    SqlToken take(SqlToken.Kind kind, String what) {
         if (peek().kind() != kind) throw expected(what);
         return take();
     }
 
-    Token name(String what) {
-        return peek().kind() == Token.Kind.QUOTED_NAME ? take() : take(Token.Kind.WORD, what);
+    SqlToken name(String what) {
+        return peek().kind() == SqlToken.Kind.QUOTED_NAME ? take() : take(SqlToken.Kind.WORD, what);
     }
 
     int number(String what) {
@@ -60,7 +60,7 @@ final class Tokens {
     }
 
     void expectEnd() {
-        take(Token.Kind.END, "a semicolon");
+        take(SqlToken.Kind.END, "a semicolon");
     }
 
     SqlException expected(String what) {

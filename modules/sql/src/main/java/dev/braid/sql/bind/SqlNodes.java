@@ -14,15 +14,15 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /** Reads Calcite's syntax trees. */
-final class Nodes {
-    private Nodes() {}
+final class SqlNodes {
+    private SqlNodes() {}
 
     /** Where a node starts. Calcite adds nodes of its own, which are where their first part is. */
     static Position at(SqlNode node) {
         SqlParserPos pos = node.getParserPosition();
         if (pos.getLineNum() > 0) return new Position(pos.getLineNum(), pos.getColumnNum());
         return parts(node).stream()
-                .map(Nodes::at)
+                .map(SqlNodes::at)
                 .filter(part -> part.line() > 0)
                 .findFirst()
                 .orElse(new Position(0, 0));
@@ -69,6 +69,6 @@ final class Nodes {
     }
 
     static boolean hasSubquery(SqlNode node) {
-        return isQuery(node) || parts(node).stream().anyMatch(Nodes::hasSubquery);
+        return isQuery(node) || parts(node).stream().anyMatch(SqlNodes::hasSubquery);
     }
 }

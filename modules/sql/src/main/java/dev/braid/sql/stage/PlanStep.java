@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param origins the columns that say which partition a row is in
  * @param source what a scan reads
  */
-record Step(
+record PlanStep(
         Operator operator,
-        List<Step> inputs,
+        List<PlanStep> inputs,
         Scope scope,
         int width,
         Map<Integer, Origin> origins,
@@ -33,7 +33,7 @@ record Step(
 
     record Source(String stream, Stage.Reach reach) {}
 
-    Step input() {
+    PlanStep input() {
         return inputs.getFirst();
     }
 
@@ -43,33 +43,33 @@ record Step(
 
     /** Whether it reads no stream. */
     boolean isConstant() {
-        return source == null && inputs.stream().allMatch(Step::isConstant);
+        return source == null && inputs.stream().allMatch(PlanStep::isConstant);
     }
 
     /** Adds an operator that keeps the columns as they are. */
-    Step then(Operator next) {
+    PlanStep then(Operator next) {
         return then(next, width);
     }
 
     /** Adds an operator that adds or drops columns at the end. */
-    Step then(Operator next, int newWidth) {
-        return new Step(next, List.of(this), scope, newWidth, origins, null);
+    PlanStep then(Operator next, int newWidth) {
+        return new PlanStep(next, List.of(this), scope, newWidth, origins, null);
     }
 
     /** Adds an operator that computes new columns. */
-    Step then(Operator next, List<Expr> columns) {
+    PlanStep then(Operator next, List<Expr> columns) {
         var kept = new TreeMap<Integer, Origin>();
         for (int i = 0; i < columns.size(); i++)
             if (columns.get(i) instanceof Expr.Ref ref && origins.get(ref.column()) instanceof Origin origin)
                 kept.put(i, origin);
-        return new Step(next, List.of(this), scope, columns.size(), kept, null);
+        return new PlanStep(next, List.of(this), scope, columns.size(), kept, null);
     }
 
     /** The same rows, gathered in a wider scope unless they are there already. */
-    Step movedTo(Scope target) {
+    PlanStep movedTo(Scope target) {
         if (scope.compareTo(target) >= 0) return this;
         Map<Integer, Origin> kept = target == Scope.GLOBAL ? Map.of() : origins;
-        return new Step(new Operator.Input(0), List.of(this), target, width, kept, null);
+        return new PlanStep(new Operator.Input(0), List.of(this), target, width, kept, null);
     }
 
     /** The narrowest scope in which all rows that agree on these columns meet. A site may have several trios. */
