@@ -18,7 +18,11 @@ public final class Traffic {
 
     private Traffic() {}
 
-    long batchMillis() {
+    public static Traffic draw(RandomGenerator random) {
+        return USUAL;
+    }
+
+    public long batchMillis() {
         return 250;
     }
 

@@ -58,10 +58,10 @@ class LayoutTest {
         loads.put(new NodeId("europe2-3"), 0.3);
         var asia = new Partition(1, 1, "asia", 0, 1);
         var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0, asia, 0.6), loads);
-        Move unhindered = new MovePlanner(survey, 0).reslice(query, asia, 2, "hot", false);
+        Move unhindered = new MovePlanner(survey, 0).reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM);
         var rebalancer = new MovePlanner(survey, 0);
-        assertThat(rebalancer.reslice(query, europe, 2, "hot", false)).isNull();
-        assertThat(rebalancer.reslice(query, asia, 2, "hot", false)).isNotNull().isEqualTo(unhindered);
+        assertThat(rebalancer.reslice(query, europe, 2, "hot", MovePlanner.Hosts.WITH_ROOM)).isNull();
+        assertThat(rebalancer.reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM)).isNotNull().isEqualTo(unhindered);
     }
 
     private static ClusterState first(Topology topology, String sql) {

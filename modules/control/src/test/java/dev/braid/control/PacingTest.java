@@ -9,9 +9,11 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
+import dev.braid.control.catalog.StageZone;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The placer must not make a busy or troubled cluster worse. */
@@ -29,8 +31,9 @@ class PacingTest {
         return rig.catalog().replicas().stream()
                 .filter(replica ->
                         replica.serving() == serving && replica.partition().slices() > 1)
-                .map(replica -> replica.partition().zone())
+                .map(replica -> StageZone.of(replica.partition()))
                 .distinct()
+                .map(StageZone::zone)
                 .toList();
     }
 
@@ -46,11 +49,14 @@ class PacingTest {
     }
 
     @Test
-    void splitsOneZoneAtATime() {
-        heatEveryRegion();
-        rig.await("five splits", 200, () -> {
-            assertThat(zonesWithNewSlices(false)).hasSizeLessThan(2);
-            return zonesWithNewSlices(true).size() == 5;
+    void splitsOneStageOfARegionAtATime() {
+        rig.ok("POST", "queries", "regional:other");
+        rig.workNanos = (partition, _) -> Set.of(1L, 4L).contains(partition.query()) && partition.stage() == 1
+                ? 200_000_000 / partition.slices()
+                : 5_000_000;
+        rig.await("ten splits", 200, () -> {
+            assertThat(zonesWithNewSlices(false)).doesNotHaveDuplicates();
+            return zonesWithNewSlices(true).size() == 10;
         });
     }
 
@@ -67,25 +73,21 @@ class PacingTest {
     }
 
     @Test
-    void callsOffASplitWhenANodeOfItsRegionDiesAndTriesAgainLater() {
-        heatEveryRegion();
-        rig.catchUpMillis = _ -> 15_000;
+    void callsOffASplitOnlyWhenASliceHasLostBothItsNodesAndTriesAgainOnOthers() {
+        rig.workNanos = (partition, _) -> partition.equals(EUROPE) ? 250_000_000 : 5_000_000;
+        rig.catchUpMillis = _ -> 20_000;
         rig.await("a split to begin", 60, () -> !zonesWithNewSlices(false).isEmpty());
-        String zone = zonesWithNewSlices(false).getFirst();
-        NodeId bystander = rig.catalog().topology().nodes().stream()
-                .map(Node::id)
-                .filter(node -> node.name().startsWith(zone)
-                        && !rig.catalog().members().contains(node)
-                        && rig.catalog().replicas().stream()
-                                .noneMatch(replica -> replica.node().equals(node) && !replica.serving()))
-                .findFirst()
-                .orElseThrow();
-        rig.machine(bystander).kill();
+        List<NodeId> twins = rig.catalog().replicas().stream()
+                .filter(replica -> replica.partition().equals(new Partition(1, 1, "europe", 0, 2)))
+                .map(Replica::node)
+                .toList();
+        rig.machine(twins.getFirst()).kill();
+        rig.run(7);
+        assertThat(zonesWithNewSlices(false)).containsExactly("europe");
+        rig.machine(twins.getLast()).kill();
         rig.await("it to be called off", 8, () -> zonesWithNewSlices(false).isEmpty());
-        rig.run(30);
-        assertThat(zonesWithNewSlices(false)).isEmpty();
         assertThat(zonesWithNewSlices(true)).isEmpty();
-        rig.await("another try", 300, () -> zonesWithNewSlices(true).contains(zone));
+        rig.await("another try", 40, () -> zonesWithNewSlices(true).contains("europe"));
     }
 
     @Test

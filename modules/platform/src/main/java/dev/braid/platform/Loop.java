@@ -28,6 +28,11 @@ public interface Loop {
     /** Monotonic time, for timeouts. It runs on while the node is paused. Compare values by subtraction. */
     long nanos();
 
+    /** The CPU time that the calling thread has used, which leaves out its waits for a core. Any thread may ask. */
+    default long threadCpuNanos() {
+        return nanos();
+    }
+
     /** This node's idea of the time since the epoch. It may be wrong, drift and step. */
     long wallMillis();
 

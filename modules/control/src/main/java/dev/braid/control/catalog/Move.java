@@ -19,10 +19,13 @@ public record Move(List<ReplicaId> joiners, List<ReplicaId> leavers, Cause cause
         return joiners.getFirst().partition();
     }
 
+    /** Whether it changes the number of slices of this slice's zone. */
+    public boolean reslices(Partition slice) {
+        return cause == Cause.RESLICE && Draft.sameZone(partition(), slice);
+    }
+
     /** Whether it gives this slice's zone more slices. */
     public boolean splits(Partition slice) {
-        return cause == Cause.RESLICE
-                && Draft.sameZone(partition(), slice)
-                && partition().slices() > slice.slices();
+        return reslices(slice) && partition().slices() > slice.slices();
     }
 }

@@ -9,6 +9,7 @@ import dev.braid.overlay.Routes;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -77,8 +78,7 @@ public final class LinkHistory {
     }
 
     private final SortedMap<String, SortedMap<String, Link>> links = new TreeMap<>();
-    private long upheavalNanos;
-    private boolean hadUpheaval;
+    private final Map<String, Long> changedNanos = new HashMap<>();
     private double noiseMillis;
 
     /** A node measures each link only now and then, and reports the same finding until the next. */
@@ -93,8 +93,8 @@ public final class LinkHistory {
         link.failuresInARow = sample.up() ? 0 : link.failuresInARow + 1;
         if (link.up != sample.up()) {
             link.up = sample.up();
-            upheavalNanos = reportNanos;
-            hadUpheaval = true;
+            changedNanos.put(from.name(), reportNanos);
+            changedNanos.put(to.name(), reportNanos);
             if (!link.up) link.outages++;
         }
         if (link.roundTripMicros > 0 && link.up) {
@@ -130,9 +130,9 @@ public final class LinkHistory {
         return noiseMillis;
     }
 
-    /** Whether some link has gone down or come back since this time. */
-    public boolean changedSince(long nanos) {
-        return hadUpheaval && upheavalNanos - nanos > 0;
+    /** Whether a link from or to this site has gone down or come back since this time. */
+    public boolean changedSince(String site, long nanos) {
+        return changedNanos.get(site) instanceof Long changed && changed - nanos > 0;
     }
 
     /** A copy that other threads may read. */

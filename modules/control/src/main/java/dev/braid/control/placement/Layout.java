@@ -13,6 +13,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.catalog.StageZone;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,20 +24,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A working copy of the placement, as it will be once the moves under way have finished. */
 public final class Layout {
-    private record ZoneKey(long query, int stage, String zone) {
-        static ZoneKey of(Partition partition) {
-            return new ZoneKey(partition.query(), partition.stage(), partition.zone());
-        }
-    }
-
     private final PlacementInput facts;
     private final Delays delays;
     private final Slots slots;
     private final Loads loads;
-    private final Map<ZoneKey, Integer> sliceCounts = new HashMap<>();
+    private final Map<StageZone, Integer> sliceCounts = new HashMap<>();
     private final Map<Partition, List<NodeId>> nodes = new HashMap<>();
     private final Map<Long, DelayModel> paths = new HashMap<>();
 
@@ -51,7 +47,7 @@ public final class Layout {
         for (Replica replica : state.catalog().replicas()) {
             if (replica.serving())
                 sliceCounts.put(
-                        ZoneKey.of(replica.partition()), replica.partition().slices());
+                        StageZone.of(replica.partition()), replica.partition().slices());
             Query query = state.findQuery(replica.partition().query());
             if (query == null) continue;
 
@@ -108,7 +104,7 @@ public final class Layout {
             for (Slot slot : slotsOf(catalog.runnerOf(earlier, 0)))
                 if (slot.partition().slices() > 1)
                     sliceCounts.put(
-                            new ZoneKey(
+                            new StageZone(
                                     query.id(),
                                     slot.partition().stage(),
                                     slot.partition().zone()),
@@ -123,7 +119,7 @@ public final class Layout {
             if (spec.scope() == Stage.Scope.SITE || runnerOf(query, stage) != query.id()) continue;
             if (stage == query.finalStage() && facts.state().catalog().findJob(query.id()) != null) continue;
             for (String zone : Zones.of(topology(), query, stage)) {
-                int count = spec.splittable() ? sliceCounts.getOrDefault(new ZoneKey(query.id(), stage, zone), 1) : 1;
+                int count = spec.splittable() ? sliceCounts.getOrDefault(new StageZone(query.id(), stage, zone), 1) : 1;
                 for (int slice = 0; slice < count; slice++)
                     found.addAll(slotsOf(query, new Partition(query.id(), stage, zone, slice, count)));
             }
@@ -139,6 +135,15 @@ public final class Layout {
         return nodes.getOrDefault(partition, List.of());
     }
 
+    /** A node is listed once for each. */
+    List<NodeId> nodesOfOtherSlices(Partition slice) {
+        return IntStream.range(0, slice.slices())
+                .filter(other -> other != slice.slice())
+                .mapToObj(other -> new Partition(slice.query(), slice.stage(), slice.zone(), other, slice.slices()))
+                .flatMap(other -> nodesOf(other).stream())
+                .toList();
+    }
+
     List<NodeId> nodesIn(Slot slot) {
         return nodesOf(slot.partition()).stream()
                 .filter(node -> slot.sites().get(siteOf(node)))
@@ -148,7 +153,7 @@ public final class Layout {
     /** For each placed slice of a zone, the sites of its replicas. */
     List<int[]> sitesOf(Query query, int stage, String zone) {
         long runner = runnerOf(query, stage);
-        int count = sliceCounts.getOrDefault(new ZoneKey(runner, stage, zone), 1);
+        int count = sliceCounts.getOrDefault(new StageZone(runner, stage, zone), 1);
         var sites = new ArrayList<int[]>();
         for (int slice = 0; slice < count; slice++) {
             List<NodeId> twins = nodesOf(new Partition(runner, stage, zone, slice, count));

@@ -32,9 +32,7 @@ final class Loads {
     /** Stages may have half of a node's time, so one that would fill that share makes the node half busy. */
     private static final double BUSY_PER_WEIGHT = 0.5;
 
-    /** Replicas leave a node above the first load only for one that stays below the second, so none comes back. */
-    private static final double OVERLOADED = 0.8;
-
+    /** Replicas leave an overloaded node only for one that stays below this, so none comes back. */
     private static final double ROOMY = 0.65;
 
     private static final double OVERFULL_MILLIS = 2000;
@@ -103,7 +101,7 @@ final class Loads {
         double weight = weightOf(query, partition);
         double load = crowding.getOrDefault(node, 0.0);
         double excess = Math.max(
-                load + weight - 1, (busy.getOrDefault(node, 0.0) + busyOf(partition) - OVERLOADED) / BUSY_PER_WEIGHT);
+                load + weight - 1, (busy.getOrDefault(node, 0.0) + busyOf(partition) - PlacementInput.OVERLOADED) / BUSY_PER_WEIGHT);
         double failures = Math.min(MOST_FAILURES, facts.condition(node).failures());
         return SHARING_MILLIS * load * weight
                 + OVERFULL_MILLIS * Math.clamp(excess, 0, weight)

@@ -24,6 +24,14 @@ public final class MovePlanner {
     /** A move, and by how much it would cut the cost of its slot. */
     public record Improvement(Move move, double gainMillis) {}
 
+    /** Which nodes new slices may go to. */
+    public enum Hosts {
+        WITH_ROOM,
+        ANY,
+        /** Any, but one slice each if there are enough, since sharing a heap would gain nothing. */
+        DISTINCT
+    }
+
     private final PlacementInput facts;
     private final long nowMillis;
     private final Layout layout;
@@ -121,25 +129,24 @@ public final class MovePlanner {
         return surplus;
     }
 
-    /**
-     * Runs a partition's zone as so many slices instead, or returns null if too few nodes have room.
-     *
-     * @param required whether busy nodes will do. The slices then keep apart, since sharing a heap would gain nothing.
-     */
-    public @Nullable Move reslice(Query query, Partition old, int slices, String reason, boolean required) {
+    /** Runs a partition's zone as so many slices instead, or as half as many if only those fit. Null if none do. */
+    public @Nullable Move reslice(Query query, Partition old, int slices, String reason, Hosts hosts) {
         var joiners = new ArrayList<ReplicaId>();
         var placed = new ArrayList<Slot>();
         for (int slice = 0; slice < slices; slice++) {
             var partition = new Partition(old.query(), old.stage(), old.zone(), slice, slices);
             layout.loads().expect(partition, old);
             Slot slot = layout.slotsOf(query, partition).getFirst();
-            List<NodeId> taken = joiners.stream().map(ReplicaId::node).toList();
             var chooser = new NodeChooser(layout, slot, List.of());
-            List<NodeId> chosen =
-                    (required ? chooser.chooseAvoiding(taken) : chooser.chooseWithRoom(List.of())).nodes();
+            List<NodeId> chosen = (switch (hosts) {
+                        case WITH_ROOM -> chooser.chooseWithRoom(List.of());
+                        case ANY -> chooser.choose(List.of());
+                        case DISTINCT -> chooser.chooseApartFromOtherSlices();
+                    })
+                    .nodes();
             if (chosen.size() < slot.copies()) {
                 placed.forEach(layout::takeOut);
-                return null;
+                return slices / 2 > old.slices() ? reslice(query, old, slices / 2, reason, hosts) : null;
             }
             placed.add(slot);
             layout.add(query, partition, chosen);

@@ -5,6 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -32,6 +33,9 @@ final class NodeChooser {
      */
     private static final double FINAL_WITH_PRODUCER = 20;
 
+    /** Slices on one node take turns at its core and share its heap, which undoes their split. */
+    private static final double WITH_ANOTHER_SLICE = 100;
+
     /** Among near equals, a replica stays where it is. */
     private static final double STAYING = 3;
 
@@ -47,6 +51,7 @@ final class NodeChooser {
     private final List<NodeId> present;
     private final Set<NodeId> neighbours;
     private final Set<NodeId> otherInputs;
+    private final List<NodeId> otherSlices;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     NodeChooser(Layout layout, Slot slot, List<NodeId> present) {
@@ -55,6 +60,7 @@ final class NodeChooser {
         this.present = present;
         paths = layout.pathsOf(slot.query());
         neighbours = layout.acrossTheLastHop(slot);
+        otherSlices = layout.nodesOfOtherSlices(slot.partition());
         otherInputs = layout.otherInputsOfTheFinal(slot);
     }
 
@@ -74,9 +80,9 @@ final class NodeChooser {
                 candidates(node -> present.contains(node) || layout.loads().hasRoom(node, slot.partition())));
     }
 
-    /** The best nodes that are not among these, or if there are too few, the best of all. */
-    Choice chooseAvoiding(List<NodeId> avoided) {
-        Choice choice = choose(List.of(), candidates(node -> !avoided.contains(node)));
+    /** The best nodes that have no other slice of the zone, or if there are too few, the best of all. */
+    Choice chooseApartFromOtherSlices() {
+        Choice choice = choose(List.of(), candidates(node -> !otherSlices.contains(node)));
         return choice.nodes().size() < slot.copies() ? choose(List.of()) : choice;
     }
 
@@ -140,7 +146,8 @@ final class NodeChooser {
 
     private double loadMillis(NodeId node) {
         return layout.loads().costMillis(node, slot.query(), slot.partition())
-                + (neighbours.contains(node) ? FINAL_WITH_PRODUCER : 0);
+                + (neighbours.contains(node) ? FINAL_WITH_PRODUCER : 0)
+                + WITH_ANOTHER_SLICE * Collections.frequency(otherSlices, node);
     }
 
     private Candidate candidate(NodeId node) {

@@ -19,6 +19,8 @@ public record PlacementInput(
         Map<NodeId, Condition> conditions,
         Map<Partition, Double> weights,
         Map<NodeId, Double> loads) {
+    /** The load above which a node sheds work. */
+    public static final double OVERLOADED = 0.8;
 
     /**
      * A node's fitness.

@@ -23,26 +23,30 @@ final class Incidents {
     private static final long STALL_MILLIS = 100;
     private static final int BUSY_PERCENT = 50;
     private static final int NODES_PER_CASUALTY = 10;
+
+    /** In a busy cluster a good many nodes stall, each for its own load. */
+    private static final int NODES_PER_STALL = 3;
+
     private static final int MOST_CASUALTIES_AT_LEAST = 2;
 
-    /** Stands for all regions, as it does in the zone of a global stage. */
-    private static final String ANYWHERE = "";
 
     private final Loop loop;
     private final CatalogStore store;
     private final ClusterView view;
-    private final long startNanos;
     private final Map<String, Long> troubledNanos = new HashMap<>();
     private final Map<NodeId, Long> failedNanos = new HashMap<>();
     private final SortedSet<NodeId> stalling = new TreeSet<>();
     private SortedSet<String> cutOff = new TreeSet<>();
     private boolean storm;
+    private long widespreadNanos;
+    private long strainedNanos;
 
     Incidents(Loop loop, CatalogStore store, ClusterView view) {
         this.loop = loop;
         this.store = store;
         this.view = view;
-        startNanos = loop.nanos();
+        widespreadNanos = loop.nanos();
+        strainedNanos = loop.nanos() - CALM_NANOS;
     }
 
     void tick() {
@@ -51,7 +55,7 @@ final class Incidents {
         for (Site site : state.topology().sites()) {
             if (state.suspendedSites().contains(site.name())) continue;
             if (site.nodes().stream().allMatch(node -> view.isOverdue(node.id()))) silent.add(site.name());
-            if (silent.contains(site.name()) != cutOff.contains(site.name()) || sealsLate(site)) note(site);
+            if (silent.contains(site.name()) != cutOff.contains(site.name())) troubledNanos.put(site.name(), loop.nanos());
         }
         cutOff = silent;
         storm = isCut(state.topology());
@@ -61,12 +65,13 @@ final class Incidents {
             NodeReport report = view.report(node.id());
             if (report != null && report.stallMillis() >= STALL_MILLIS) stalling.add(node.id());
         }
-        if (storm || isStrained()) state.topology().sites().forEach(this::note);
+        if (isStrained()) strainedNanos = loop.nanos();
+        if (storm || isStrained()) widespreadNanos = loop.nanos();
     }
 
     void noteFailure(NodeId node) {
         failedNanos.put(node, loop.nanos());
-        note(store.state().topology().siteOf(node));
+        troubledNanos.put(store.state().topology().node(node).site(), loop.nanos());
     }
 
     /** Many sites silent at once are a cut, not deaths: their replicas still serve their side, and moves would only add load. */
@@ -76,35 +81,32 @@ final class Incidents {
 
     /** Many nodes stalling or failing together share a cause, such as a starved host, which moves would only feed. */
     boolean isStrained() {
-        int most = Math.max(
-                MOST_CASUALTIES_AT_LEAST, store.state().topology().nodes().size() / NODES_PER_CASUALTY);
-        return Math.max(stalling.size(), failedNanos.size()) > most;
+        int nodes = store.state().topology().nodes().size();
+        return stalling.size() > Math.max(MOST_CASUALTIES_AT_LEAST, nodes / NODES_PER_STALL)
+                || failedNanos.size() > Math.max(MOST_CASUALTIES_AT_LEAST, nodes / NODES_PER_CASUALTY);
     }
 
-    /** Whether nothing has broken or healed for a while, so that measurements can be believed. */
+    boolean wasStrained() {
+        return loop.nanos() - strainedNanos < CALM_NANOS;
+    }
+
+    /** Whether the cluster as a whole has been neither cut nor strained for a while. Single failures don't count. */
     boolean isCalm() {
-        return quietNanos(ANYWHERE) >= CALM_NANOS && !view.links().changedSince(loop.nanos() - CALM_NANOS);
+        return loop.nanos() - widespreadNanos >= CALM_NANOS;
     }
 
-    /** How long ago a node last failed or a trio sealed late, among those that feed a stage's zone. */
-    long quietNanos(String zone) {
-        return loop.nanos() - troubledNanos.getOrDefault(zone, startNanos);
+    /** Whether no node or link of this node's site has failed or come back for a while. */
+    boolean isCalmAround(NodeId node) {
+        Topology topology = store.state().topology();
+        if (!topology.contains(node)) return false;
+        String site = topology.node(node).site();
+        Long troubled = troubledNanos.get(site);
+        return (troubled == null || loop.nanos() - troubled >= CALM_NANOS)
+                && !view.links().changedSince(site, loop.nanos() - CALM_NANOS);
     }
 
     SortedSet<NodeId> stallingNodes() {
         return Collections.unmodifiableSortedSet(stalling);
-    }
-
-    private void note(Site site) {
-        troubledNanos.put(site.region(), loop.nanos());
-        troubledNanos.put(ANYWHERE, loop.nanos());
-    }
-
-    /** A trio that is late but idle only waits for sources, and a catch-up takes nothing from it. */
-    private boolean sealsLate(Site site) {
-        return site.trios().stream()
-                .anyMatch(trio -> Lag.sealsBehind(view, trio).orElse(0) > Lag.ON_TIME_WINDOWS
-                        && trio.members().stream().anyMatch(this::isBusy));
     }
 
     /** Whether more work would make this trio later. */

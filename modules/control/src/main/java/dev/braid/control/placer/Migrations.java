@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,6 @@ final class Migrations {
     private static final long UNMATCHED_NANOS = Seconds.nanos(10);
 
     private static final long FRESH_NANOS = Seconds.nanos(2);
-    private static final long NEW_TROUBLE_NANOS = Seconds.nanos(5);
     private static final long GIVE_UP_MILLIS = 300_000;
 
     private final Loop loop;
@@ -79,9 +79,7 @@ final class Migrations {
                 reconciler.ended(move, false);
                 continue;
             }
-            boolean ready = true;
-            for (ReplicaId joiner : move.joiners()) ready &= mayServe(joiner, move, state, draft);
-            if (!ready) {
+            if (!areEnough(move, state, joiner -> mayServe(joiner, move, state, draft))) {
                 if (isRace(move, state)) settleRace(move, state, draft);
                 continue;
             }
@@ -162,21 +160,30 @@ final class Migrations {
     }
 
     private boolean isPointless(Move move, ClusterState state) {
-        for (ReplicaId joiner : move.joiners())
-            if (fitness.isLost(joiner.node()) || state.draining().contains(joiner.node())) return true;
+        if (!areEnough(
+                move, state, joiner -> !fitness.isLost(joiner.node()) && !state.draining().contains(joiner.node())))
+            return true;
         if (move.cause() == Move.Cause.REPAIR)
             return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isLevelAgain);
         return !Collections.disjoint(move.joiners(), sizing.outgrown())
-                || mustYield(state, move)
+                || (incidents.isStorm() && !isSplit(move, state))
                 || (view.millis() - move.sinceMillis() > GIVE_UP_MILLIS
                         && move.joiners().stream().noneMatch(catchUps::isGaining));
     }
 
-    /** Whether trouble has come since an optional move began. It is noted once a second. */
-    private boolean mustYield(ClusterState state, Move move) {
-        return incidents.isStorm()
-                || (MoveBudget.hasHistory(state, move.partition())
-                        && incidents.quietNanos(move.partition().zone()) < NEW_TROUBLE_NANOS);
+    private static boolean isSplit(Move move, ClusterState state) {
+        Partition slice = move.partition();
+        return state.catalog().replicas().stream()
+                .anyMatch(replica -> replica.serving() && move.splits(replica.partition()));
+    }
+
+    /** A split has many joiners, and one slow or dead node among them must not hold it up, so one for each slice is enough. */
+    private static boolean areEnough(Move move, ClusterState state, Predicate<ReplicaId> good) {
+        List<ReplicaId> enough = move.joiners().stream().filter(good).toList();
+        return isSplit(move, state)
+                ? enough.stream().map(ReplicaId::partition).distinct().count()
+                        == move.partition().slices()
+                : enough.size() == move.joiners().size();
     }
 
     private boolean mayServe(ReplicaId joiner, Move move, ClusterState state, Draft draft) {
@@ -197,7 +204,8 @@ final class Migrations {
         // New slices cut the keys differently, so no twin has their frames. The two of each slice vouch for each other.
         if (move.cause() == Move.Cause.RESLICE)
             twins = move.joiners().stream()
-                    .filter(other -> other.partition().equals(joiner.partition()) && !other.equals(joiner))
+                    .filter(other -> other.partition().equals(joiner.partition())
+ && !other.equals(joiner) && !fitness.isLost(other.node()))
                     .toList();
         for (var digest : view.digests(joiner).descendingMap().entrySet())
             for (ReplicaId twin : twins) {

@@ -25,6 +25,8 @@ final class MoveBudget {
         OUTAGE,
         /** It brings back a lost twin. */
         REDUNDANCY,
+        /** It splits a stage that is hot, or as an operator has asked. It takes turns only with its region's other splits. */
+        CAPACITY,
         OPTIONAL
     }
 
@@ -55,7 +57,7 @@ final class MoveBudget {
         var resources = new HashSet<>(List.of(new Resource(Kind.CLUSTER, "")));
         if (hasHistory(state, partition)) {
             resources.add(new Resource(Kind.ZONE, partition.zone()));
-            if (cause == Move.Cause.RESLICE) resources.add(new Resource(Kind.RESLICING, ""));
+            if (cause == Move.Cause.RESLICE) resources.add(new Resource(Kind.RESLICING, partition.zone()));
             for (NodeId joiner : joiners) resources.add(new Resource(Kind.NODE, joiner.name()));
         }
         if (resources.stream().anyMatch(resource -> used.getOrDefault(resource, 0) >= limit(need, resource.kind())))
@@ -71,13 +73,15 @@ final class MoveBudget {
 
     private int limit(Need need, Kind kind) {
         int nodes = state.topology().nodes().size();
+        int catchUps = 1 + nodes / NODES_PER_CATCH_UP;
         return switch (need) {
             case OUTAGE -> Integer.MAX_VALUE;
             case REDUNDANCY -> kind == Kind.NODE ? MOST_REPAIRS_ON_A_NODE : Integer.MAX_VALUE;
+            case CAPACITY -> kind == Kind.RESLICING ? catchUps : Integer.MAX_VALUE;
             case OPTIONAL ->
                 switch (kind) {
                     case CLUSTER -> Math.max(MOST_MOVES_AT_LEAST, nodes / NODES_PER_MOVE);
-                    case RESLICING, ZONE -> 1 + nodes / NODES_PER_CATCH_UP;
+                    case RESLICING, ZONE -> catchUps;
                     case NODE -> 1;
                 };
         };

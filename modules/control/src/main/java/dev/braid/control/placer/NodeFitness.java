@@ -126,7 +126,7 @@ public final class NodeFitness {
         for (Replica replica : state.catalog().replicas()) {
             NodeReport node = view.report(replica.node());
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
-            if (node == null || report == null || !report.caughtUp()) continue;
+            if (node == null || report == null || (!report.caughtUp() && report.workNanosPerWindow() == 0)) continue;
             double weight = Math.max(
                     (double) report.workNanosPerWindow() / CAPACITY_NANOS,
                     (double) report.stateBytes() / (double) node.heapBytes() / CAPACITY_SHARE_OF_HEAP);
@@ -163,6 +163,8 @@ public final class NodeFitness {
     private void findLimpers(ClusterState state) {
         Set<NodeId> slow = stragglers.nodes(state);
         slow.addAll(incidents.stallingNodes());
+        // A node that is slow because it is full has nothing wrong with it, and the rebalancer takes work off it.
+        slow.removeIf(node -> view.load(node) >= PlacementInput.OVERLOADED);
         slowSince.keySet().retainAll(slow);
         limpingSince
                 .entrySet()

@@ -8,6 +8,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.catalog.StageZone;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.MovePlanner;
@@ -26,40 +27,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings the placement towards what it should be. It plans every kind of move in one pass, off the loop, and begins them
- * in the order of need for as long as the {@link MoveBudget} lasts. {@link Migrations} sees them through.
+ * Brings the placement towards what it should be. It plans moves off the loop, and begins them in the order of need for
+ * as long as the {@link MoveBudget} lasts. {@link Migrations} sees them through.
  */
 final class Reconciler {
     private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
     private static final long REVIEW_NANOS = Seconds.nanos(10);
-    private static final long LASTING_NANOS = Seconds.nanos(20);
-    private static final double CLEAR_GAIN_MILLIS = 25;
-    private static final double GAIN_OVER_NOISE = 5;
-    private static final long REST_NANOS = Seconds.nanos(300);
-    private static final long QUIET_NANOS = Seconds.nanos(30);
-    private static final long RESIZE_GAP_NANOS = Seconds.nanos(10);
+    private static final long RETRY_NANOS = Seconds.nanos(5);
     private static final int MOST_DOUBLINGS = 4;
 
-    private record Plan(
-            List<Move> urgentSplits,
-            List<Move> repairs,
-            List<Move> resizes,
-            List<Improvement> improvements,
-            List<ReplicaId> surplus) {}
+    private record Needed(Move move, Need need) {}
+
+    private record Plan(List<Move> repairs, List<Needed> resizes, List<ReplicaId> surplus) {}
+
+    /** For a zone whose resize found no room or was given up. */
+    private record Backoff(int failures, long untilNanos) {}
 
     private final Loop loop;
     private final ClusterView view;
     private final NodeFitness fitness;
     private final Incidents incidents;
     private final Sizing sizing;
+    private final Rebalancer rebalancer;
     private final Runnable planned;
-    private final Map<Partition, Long> improvableSince = new HashMap<>();
-    private final Map<ReplicaId, Long> arrivals = new HashMap<>();
+    private final Map<StageZone, Backoff> backoffs = new HashMap<>();
     private Map<NodeId, PlacementInput.Condition> reviewedConditions = Map.of();
     private long reviewedVersion;
     private long reviewedNanos;
-    private long nextResizeNanos;
-    private int abandonedResizes;
     private boolean planning;
     private @Nullable Plan plan;
 
@@ -70,100 +64,112 @@ final class Reconciler {
         this.incidents = incidents;
         this.sizing = sizing;
         this.planned = planned;
+        rebalancer = new Rebalancer(loop, view, fitness, incidents, planned);
         reviewedNanos = loop.nanos();
-        nextResizeNanos = loop.nanos();
     }
 
     /** Call while no change is under way. Plans, if there is news or a review is due. */
     void review(ClusterState state) {
+        rebalancer.review(state);
         if (planning || plan != null) return;
-        boolean urgent = sizing.wanted().stream().anyMatch(resize -> resize.motive() == Sizing.Motive.OUTGROWN);
-        boolean due = !urgent && loop.nanos() - reviewedNanos >= REVIEW_NANOS;
+        backoffs.keySet().removeIf(zone -> state.findQuery(zone.query()) == null);
+        List<Sizing.Resize> resizes = affordableResizes(state);
         Map<NodeId, PlacementInput.Condition> conditions = fitness.conditions();
-        boolean changed = reviewedVersion != state.catalog().version();
-        if (!urgent && !due && !changed && conditions.equals(reviewedConditions)) return;
+        if (resizes.isEmpty()
+                && loop.nanos() - reviewedNanos < REVIEW_NANOS
+                && reviewedVersion == state.catalog().version()
+                && conditions.equals(reviewedConditions)) return;
         reviewedConditions = conditions;
         reviewedVersion = state.catalog().version();
-        if (due) reviewedNanos = loop.nanos();
-        if (!incidents.isCalm()) improvableSince.clear();
-        boolean improve = !urgent && incidents.isCalm() && (due || (changed && !improvableSince.isEmpty()));
-        List<Sizing.Resize> resizes = affordableResizes(state, due);
+        reviewedNanos = loop.nanos();
         PlacementInput facts = fitness.facts();
         long now = view.millis();
         planning = true;
-        loop.offload(
-                urgent ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.BACKGROUND,
-                () -> plan(facts, now, resizes, improve),
-                done -> {
-                    planning = false;
-                    if (improve) noteImprovable(done.improvements());
-                    plan = done;
-                    planned.run();
-                });
+        loop.offload(Loop.Priority.PROTECTED_QUERY, () -> plan(facts, now, resizes), done -> {
+            planning = false;
+            for (Sizing.Resize resize : resizes)
+                if (done.resizes().stream()
+                        .noneMatch(found -> Draft.sameZone(found.move().partition(), resize.zone())))
+                    backOff(resize.zone(), 1);
+            plan = done;
+            planned.run();
+        });
     }
 
-    /** Begins as much of the latest plan as still makes sense. */
+    /** Begins as much of the latest plans as still makes sense. */
     void apply(ClusterState state, Draft draft) {
+        var budget = new MoveBudget(state, draft.moves);
         Plan ready = plan;
         plan = null;
-        if (ready == null) return;
-        var budget = new MoveBudget(state, draft.moves);
-        for (Move move : ready.urgentSplits()) begin(state, draft, budget, Need.OUTAGE, move);
-        for (Move move : ready.repairs()) begin(state, draft, budget, needOfRepair(state, move), move);
-        for (Move move : ready.resizes()) begin(state, draft, budget, Need.OPTIONAL, move);
-        arrivals.values().removeIf(nanos -> loop.nanos() - nanos > REST_NANOS);
-        for (Improvement improvement : ready.improvements()) {
-            Move move = improvement.move();
-            if (!hasLasted(improvement) || move.leavers().stream().anyMatch(arrivals::containsKey)) continue;
-            if (begin(state, draft, budget, Need.OPTIONAL, move))
-                for (ReplicaId joiner : move.joiners()) arrivals.put(joiner, loop.nanos());
+        if (ready != null) {
+            for (Needed resize : ready.resizes()) begin(state, draft, budget, resize.need(), resize.move());
+            for (Move move : ready.repairs()) begin(state, draft, budget, needOfRepair(state, move), move);
+            if (state.catalog().version() == reviewedVersion && draft.moves.isEmpty())
+                for (ReplicaId copy : ready.surplus()) draft.replicas.remove(copy.serving(true));
         }
-        if (state.catalog().version() == reviewedVersion && draft.moves.isEmpty())
-            for (ReplicaId copy : ready.surplus()) draft.replicas.remove(copy.serving(true));
+        rebalancer.offer(draft, move -> begin(state, draft, budget, Need.OPTIONAL, move));
     }
 
-    /** A resize that had to be called off may itself have caused the trouble, so each next try waits twice as long. */
+    /** A zone whose resize was given up waits twice as long each time. No other zone waits for it. */
     void ended(Move move, boolean finished) {
         if (move.cause() != Move.Cause.RESLICE) return;
-        abandonedResizes = finished ? 0 : Math.min(MOST_DOUBLINGS, abandonedResizes + 1);
-        nextResizeNanos = loop.nanos() + (finished ? RESIZE_GAP_NANOS : QUIET_NANOS << abandonedResizes);
+        Backoff earlier = backoffs.remove(StageZone.of(move.partition()));
+        if (!finished) backOff(move.partition(), earlier == null ? 0 : earlier.failures() + 1);
+    }
+
+    private void backOff(Partition zone, int failures) {
+        backoffs.put(
+                StageZone.of(zone),
+                new Backoff(failures, loop.nanos() + (RETRY_NANOS << Math.min(failures, MOST_DOUBLINGS))));
     }
 
     /** Only those that could begin now, so that the plan sets no room aside for the others. */
-    private List<Sizing.Resize> affordableResizes(ClusterState state, boolean due) {
+    private List<Sizing.Resize> affordableResizes(ClusterState state) {
         var budget = new MoveBudget(state, state.moves());
         var affordable = new ArrayList<Sizing.Resize>();
-        for (Sizing.Resize resize : sizing.wanted()) {
-            Partition zone = resize.zone();
-            boolean mayBegin = resize.motive() == Sizing.Motive.OUTGROWN
-                    ? state.moves().stream().noneMatch(move -> move.splits(zone))
-                    : (due || resize.motive() == Sizing.Motive.ORDERED)
-                            && loop.nanos() - nextResizeNanos >= 0
-                            && incidents.quietNanos(zone.zone()) >= QUIET_NANOS
-                            && state.moves().stream()
-                                    .noneMatch(move -> move.cause() == Move.Cause.RESLICE
-                                            && Draft.sameZone(move.partition(), zone))
-                            && budget.take(Need.OPTIONAL, zone, Move.Cause.RESLICE, List.of());
-            if (mayBegin) affordable.add(resize);
-        }
+        for (Sizing.Resize resize : sizing.wanted())
+            if (mayBegin(state, resize) && budget.take(needOf(resize), resize.zone(), Move.Cause.RESLICE, List.of()))
+                affordable.add(resize);
         return affordable;
     }
 
-    private static Plan plan(PlacementInput facts, long now, List<Sizing.Resize> wanted, boolean improve) {
+    private boolean mayBegin(ClusterState state, Sizing.Resize resize) {
+        Partition zone = resize.zone();
+        if (resize.motive() == Sizing.Motive.OUTGROWN)
+            return state.moves().stream().noneMatch(move -> move.splits(zone));
+        if (state.moves().stream().anyMatch(move -> move.reslices(zone))) return false;
+        if (backoffs.get(StageZone.of(zone)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
+            return false;
+        return switch (resize.motive()) {
+            case OUTGROWN, OVERLOADED, ORDERED -> true;
+            case HOT -> !incidents.wasStrained();
+            case COOL -> incidents.isCalm();
+        };
+    }
+
+    private static Need needOf(Sizing.Resize resize) {
+        return switch (resize.motive()) {
+            case OUTGROWN, OVERLOADED -> Need.OUTAGE;
+            case ORDERED, HOT -> Need.CAPACITY;
+            case COOL -> Need.OPTIONAL;
+        };
+    }
+
+    private static Plan plan(PlacementInput facts, long now, List<Sizing.Resize> wanted) {
         var planner = new MovePlanner(facts, now);
         List<Move> repairs = planner.repairs();
         List<ReplicaId> surplus = planner.surplus();
-        var urgent = new ArrayList<Move>();
-        var resizes = new ArrayList<Move>();
-        for (Sizing.Resize resize : wanted)
-            if (planner.reslice(
-                            resize.query(),
-                            resize.zone(),
-                            resize.slices(),
-                            resize.reason(),
-                            resize.motive() != Sizing.Motive.LOAD)
-                    instanceof Move move) (resize.motive() == Sizing.Motive.OUTGROWN ? urgent : resizes).add(move);
-        return new Plan(urgent, repairs, resizes, improve ? planner.improvements() : List.of(), surplus);
+        var resizes = new ArrayList<Needed>();
+        for (Sizing.Resize resize : wanted) {
+            MovePlanner.Hosts hosts = switch (resize.motive()) {
+                case OUTGROWN -> MovePlanner.Hosts.DISTINCT;
+                case OVERLOADED, ORDERED -> MovePlanner.Hosts.ANY;
+                case HOT, COOL -> MovePlanner.Hosts.WITH_ROOM;
+            };
+            if (planner.reslice(resize.query(), resize.zone(), resize.slices(), resize.reason(), hosts)
+                    instanceof Move move) resizes.add(new Needed(move, needOf(resize)));
+        }
+        return new Plan(repairs, resizes, surplus);
     }
 
     /** When many nodes fail or stall together, even repairs take turns, since they could feed the cause. */
@@ -174,24 +180,6 @@ final class Reconciler {
         return incidents.isStrained() && MoveBudget.hasHistory(state, move.partition())
                 ? Need.OPTIONAL
                 : Need.REDUNDANCY;
-    }
-
-    private void noteImprovable(List<Improvement> improvements) {
-        Set<Partition> partitions = improvements.stream()
-                .filter(found ->
-                        found.gainMillis() >= GAIN_OVER_NOISE * view.links().noiseMillis())
-                .map(found -> found.move().partition())
-                .collect(Collectors.toSet());
-        improvableSince.keySet().retainAll(partitions);
-        for (Partition partition : partitions) improvableSince.putIfAbsent(partition, loop.nanos());
-    }
-
-    /** Noise can feign a small gain for as long as a link's samples are kept, so the smaller it is, the longer it must last. */
-    private boolean hasLasted(Improvement improvement) {
-        Long since = improvableSince.get(improvement.move().partition());
-        return since != null
-                && loop.nanos() - since
-                        >= (long) (LASTING_NANOS * Math.max(1, CLEAR_GAIN_MILLIS / improvement.gainMillis()));
     }
 
     private boolean begin(ClusterState state, Draft draft, MoveBudget budget, Need need, Move move) {

@@ -9,6 +9,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.catalog.StageZone;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,27 +39,27 @@ public final class Sizing {
     private static final double HOT_NANOS = 1.5e8;
 
     private static final double HOT_SHARE_OF_HEAP = 0.25;
-    /** From this heat on, growth counts. */
-    private static final double WARM = 0.6;
-    /** Merged slices must stay well below warm. */
+    /** With this much work a slice soon falls behind, beside ingest and its own upkeep. */
+    private static final double OVERLOADED_NANOS = 5e8;
+    /** Merged slices must stay well below hot. */
     private static final double MERGED_HEAT = 0.4;
     /** A replica that needs over a second for each second's window never catches up. */
     private static final long HOPELESS_WORK_NANOS = Seconds.nanos(1);
     /** An urgent split stalls the query, so one should be enough. */
     private static final int URGENT_SPLIT_FACTOR = 4;
 
-    private static final int OBSERVED_SECONDS = 30;
-    /** Time enough for a split to get its turn and catch up. */
-    private static final int FORESEEN_SECONDS = 90;
-
-    private static final long COOL_FOR_NANOS = Seconds.nanos(300);
+    private static final int OVERLOADED_FOR_SECONDS = 5;
+    private static final int LARGEST_SPLIT_FACTOR = 16;
+    private static final int COOL_FOR_SECONDS = 300;
     private static final long PROBATION_NANOS = Seconds.nanos(600);
 
     /** In the order of need. */
     enum Motive {
         OUTGROWN,
+        OVERLOADED,
         ORDERED,
-        LOAD
+        HOT,
+        COOL
     }
 
     /** A zone, named by its first slice, that should run as so many slices. */
@@ -74,40 +76,11 @@ public final class Sizing {
         }
     }
 
-    /** A zone's heat, sampled once a second. */
-    private static final class Trend {
-        final ArrayDeque<Double> heats = new ArrayDeque<>();
-        long lastNotCoolNanos;
-
-        Trend(long nanos) {
-            lastNotCoolNanos = nanos;
-        }
-
-        void add(double heat, long nanos) {
-            heats.addLast(heat);
-            if (heats.size() > OBSERVED_SECONDS) heats.removeFirst();
-            if (2 * heat > MERGED_HEAT) lastNotCoolNanos = nanos;
-        }
-
-        /** The heat to size for. Each third of the samples counts by its least, so that a spike or a step is no growth. */
-        double expected() {
-            if (heats.size() < OBSERVED_SECONDS) return 0;
-            List<Double> all = List.copyOf(heats);
-            int third = OBSERVED_SECONDS / 3;
-            double first = Collections.min(all.subList(0, third));
-            double second = Collections.min(all.subList(third, 2 * third));
-            double last = Collections.min(all.subList(2 * third, OBSERVED_SECONDS));
-            double least = Collections.min(all);
-            double growth = Math.min(second - first, last - second) / third;
-            return least < WARM || growth <= 0 ? least : last + growth * FORESEEN_SECONDS;
-        }
-    }
-
     private final Loop loop;
     private final ClusterView view;
     private final Handovers handovers;
     private final Map<Long, Long> createdNanos = new HashMap<>();
-    private final Map<Partition, Trend> trends = new HashMap<>();
+    private final Map<StageZone, HeatTrend> trends = new HashMap<>();
     private Map<ReplicaId, Replicas.Report> outgrown = Map.of();
     private List<Resize> wanted = List.of();
     private long knownBeforeId;
@@ -143,14 +116,17 @@ public final class Sizing {
         outgrown = findOutgrown(state);
         var resizes = new LinkedHashMap<Partition, Resize>();
         Map<Partition, Effort> efforts = hottestSlices(state);
-        trends.keySet().retainAll(efforts.keySet());
+        trends.keySet()
+                .retainAll(state.catalog().replicas().stream()
+                        .map(replica -> StageZone.of(replica.partition()))
+                        .collect(Collectors.toSet()));
         efforts.forEach((zone, effort) -> {
             if (forLoad(state, draft, zone, effort) instanceof Resize resize) resizes.put(zone, resize);
         });
         for (Replica replica : state.catalog().replicas())
             if (replica.serving() && forOrder(state, firstSlice(replica.partition())) instanceof Resize resize)
                 resizes.merge(
-                        resize.zone(), resize, (load, ordered) -> load.slices() > ordered.slices() ? load : ordered);
+                        resize.zone(), resize, Sizing::moreNeeded);
         outgrown.forEach((copy, report) -> {
             if (forOutgrown(state, draft, copy, report) instanceof Resize resize) resizes.put(resize.zone(), resize);
         });
@@ -159,17 +135,29 @@ public final class Sizing {
                 .toList();
     }
 
+    private static Resize moreNeeded(Resize load, Resize ordered) {
+        Resize larger = load.slices() > ordered.slices() ? load : ordered;
+        Motive motive = Collections.min(List.of(load.motive(), ordered.motive()));
+        return new Resize(larger.query(), larger.zone(), larger.slices(), motive, load.heat(), larger.reason());
+    }
+
     private @Nullable Resize forLoad(ClusterState state, Draft draft, Partition zone, Effort effort) {
         Query query = state.findQuery(zone.query());
         if (query == null || !query.isOpen()) return null;
-        Trend trend = trends.computeIfAbsent(zone, _ -> new Trend(loop.nanos()));
-        trend.add(effort.heat(), loop.nanos());
-        double heat = trend.expected();
+        HeatTrend trend = trends.computeIfAbsent(StageZone.of(zone), _ -> new HeatTrend());
+        trend.add(effort.heat(), zone.slices());
+        // A new query that never fitted doesn't get to crowd the nodes of those that do.
+        boolean overloaded = effort.workNanos() >= OVERLOADED_NANOS
+                && trend.least(OVERLOADED_FOR_SECONDS) >= OVERLOADED_NANOS / HOT_NANOS
+                && !isOnProbation(query);
+        double heat = Math.max(trend.expected(), overloaded ? trend.least(OVERLOADED_FOR_SECONDS) : 0);
         int slices = zone.slices();
-        if (heat > 1)
-            slices = Math.max(slices, Math.min(mostSlices(state), slices * (heat > 4 ? 8 : heat > 2 ? 4 : 2)));
-        else if (loop.nanos() - trend.lastNotCoolNanos >= COOL_FOR_NANOS) {
-            int needed = (int) Math.ceil(slices * Collections.max(trend.heats) / MERGED_HEAT);
+        if (heat > 1) {
+            int factor = 2;
+            while (factor < heat && factor < LARGEST_SPLIT_FACTOR) factor *= 2;
+            slices = Math.max(slices, Math.min(mostSlices(state), slices * factor));
+        } else if (2 * trend.most(COOL_FOR_SECONDS) <= MERGED_HEAT) {
+            int needed = (int) Math.ceil(slices * trend.most(COOL_FOR_SECONDS) / MERGED_HEAT);
             slices = Math.min(slices, Math.max(needed, state.leastSlices(zone)));
         }
         if (slices != zone.slices() && query.plan().stages().get(zone.stage()).splittable())
@@ -177,7 +165,7 @@ public final class Sizing {
                     query,
                     zone,
                     slices,
-                    Motive.LOAD,
+                    overloaded ? Motive.OVERLOADED : heat > 1 ? Motive.HOT : Motive.COOL,
                     heat,
                     effort.describe() + (heat > 1 && effort.heat() <= 1 ? ", and is growing" : ""));
         if (heat > 1 && effort.workNanos() > HOPELESS_WORK_NANOS && isOnProbation(query))

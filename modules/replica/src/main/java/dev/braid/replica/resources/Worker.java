@@ -81,11 +81,12 @@ public final class Worker {
         windowNanos = 0;
     }
 
+    /** CPU time, since a stage that only waits for a busy core needs no more slices. */
     public long nanosPerWindow() {
         return meanNanos;
     }
 
-    /** About what the cheapest recent window took. Waiting for a core only ever adds time, so this is nearer the CPU's. */
+    /** About what the cheapest recent window took, which leaves out cold code. */
     public long leastNanosPerWindow() {
         return leastNanos;
     }
@@ -107,13 +108,13 @@ public final class Worker {
     // it.
     private <T> Outcome<T> attempt(Supplier<T> work) {
         if (stopped) return new Outcome<>(null, null, 0);
-        long start = loop.nanos();
+        long start = loop.threadCpuNanos();
         meter.began(code);
         try {
             T value = code.isProtected() ? Limits.lifted(work) : work.get();
-            return new Outcome<>(value, null, loop.nanos() - start);
+            return new Outcome<>(value, null, loop.threadCpuNanos() - start);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError error) {
-            return new Outcome<>(null, error, loop.nanos() - start);
+            return new Outcome<>(null, error, loop.threadCpuNanos() - start);
         } finally {
             meter.ended(code);
         }
