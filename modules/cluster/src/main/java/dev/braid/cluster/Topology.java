@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The sites, nodes and trios of a cluster, in the order of their names. Immutable. */
 public final class Topology {
-    private final SortedMap<String, Site> sites = new TreeMap<>();
-    private final SortedMap<String, Trio> trios = new TreeMap<>();
+    private final Map<String, Site> sites = new HashMap<>();
+    private final Map<String, Trio> trios = new HashMap<>();
     private final Map<Integer, Node> nodesByCode = new HashMap<>();
     private final List<Site> siteList;
     private final List<Trio> trioList;
     private final List<Node> nodeList;
+    private final List<String> regions;
 
     public Topology(Collection<Site> sites) {
         for (Site site : sites) {
@@ -31,8 +32,9 @@ public final class Topology {
                             "the nodes " + clash.id() + " and " + node.id() + " can't be told apart: rename one");
             }
         }
-        siteList = List.copyOf(this.sites.values());
-        trioList = List.copyOf(trios.values());
+        siteList = List.copyOf(new TreeMap<>(this.sites).values());
+        trioList = List.copyOf(new TreeMap<>(trios).values());
+        regions = siteList.stream().map(Site::region).distinct().sorted().toList();
         nodeList = nodesByCode.values().stream()
                 .sorted(Comparator.comparing(Node::id))
                 .toList();
@@ -51,7 +53,7 @@ public final class Topology {
     }
 
     public List<String> regions() {
-        return sites.values().stream().map(Site::region).distinct().sorted().toList();
+        return regions;
     }
 
     public @Nullable Node findNode(int code) {
@@ -65,7 +67,7 @@ public final class Topology {
 
     /** The other sites, nearest first. */
     public List<Site> nearestTo(Site site) {
-        return sites.values().stream()
+        return siteList.stream()
                 .filter(other -> !other.name().equals(site.name()))
                 .sorted(Comparator.comparingDouble(site::kilometresTo))
                 .toList();

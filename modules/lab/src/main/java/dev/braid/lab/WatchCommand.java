@@ -37,7 +37,7 @@ final class WatchCommand implements Callable<Integer> {
         })) {
             while (System.currentTimeMillis() < clock.endMillis() && !interrupt.requested()) Thread.sleep(100);
             long end = Math.min(clock.endMillis(), Clock.endOf(System.currentTimeMillis() / 1000 + 1));
-            new RunRecords(List.of(), List.of(watch.finish(end)), List.of()).write(host.out);
+            new RunRecords(List.of(), List.of(watch.finish(end, interrupt::requested)), List.of()).write(host.out);
         }
         return 0;
     }

@@ -14,6 +14,7 @@ import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.QueryCodec;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.placement.Families;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.placer.Sizing;
 import dev.braid.operators.plan.LatestTable;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /** Creates, replaces and drops queries, and declares what they build on. A script takes effect whole or not at all. */
@@ -186,12 +188,10 @@ final class QueryChanges {
     /** One query always gets its chance, since nodes pause what turns out to cost too much. */
     private void checkCost(List<Query> added) {
         if (added.size() < 2) return;
+        ToDoubleFunction<Site> cost = Families.costInSiteStages(added);
         for (Trio trio : context.state().topology().trios()) {
             Site site = context.state().topology().site(trio.site());
-            long stages = added.stream()
-                    .flatMap(query -> query.plan().stages().stream())
-                    .filter(stage -> Zones.reads(Query.NEXT_ID, stage, site))
-                    .count();
+            long stages = Math.round(cost.applyAsDouble(site));
             int room = trio.members().stream()
                     .map(context.view()::report)
                     .filter(Objects::nonNull)
@@ -201,8 +201,8 @@ final class QueryChanges {
             if (stages > room)
                 throw new Refusal(
                         422,
-                        "these " + added.size() + " queries would read the rows of " + site.name() + " " + stages
-                                + " times, and its nodes have the time for about " + room
+                        "these " + added.size() + " queries would cost " + site.name() + " as much as " + stages
+                                + " unshared ones, and its nodes have the time for about " + room
                                 + " more; create fewer at once, drop some, or add nodes");
         }
     }

@@ -3,6 +3,7 @@ package dev.braid.control.placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.Draft;
 import dev.braid.operators.plan.QueryPlan;
@@ -14,15 +15,21 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts queries into those that can share their stages. It reads their programs, so it is not for the loop. */
+/** Sorts queries into those that can share their stages. */
 public final class Families {
     /** A job's site stage is one task, and a job that fails takes all its members off schedule. */
     private static final int MOST_MEMBERS = 64;
+
+    /** A further member adds only its aggregates to a job's scan. Measured in journal/shared-stages.md. */
+    private static final double COST_OF_A_FURTHER_MEMBER = 0.25;
 
     /** Queries that one job could serve, oldest first. */
     public record Family(List<Query> queries, List<Candidate> candidates) {
@@ -44,6 +51,7 @@ public final class Families {
                     .toList();
         }
 
+        /** It plans the job, so it is not for the loop. */
         public QueryPlan fuse() {
             return SharedPlan.of(candidates);
         }
@@ -88,6 +96,19 @@ public final class Families {
                     family.queries().getFirst().firstWindow());
             draft.sharedJobs.add(job.serving(job.members()));
         }
+    }
+
+    /** What queries that begin together would cost a site, counted in site stages that share nothing. */
+    public static ToDoubleFunction<Site> costInSiteStages(List<Query> added) {
+        Set<Long> further = of(added, Query::firstWindow).stream()
+                .flatMap(family -> family.ids().stream().skip(1))
+                .collect(Collectors.toSet());
+        return site -> added.stream()
+                .mapToDouble(query -> (further.contains(query.id()) ? COST_OF_A_FURTHER_MEMBER : 1)
+                        * (double) query.plan().stages().stream()
+                                .filter(stage -> Zones.reads(Query.NEXT_ID, stage, site))
+                                .count())
+                .sum();
     }
 
     private static List<Family> of(List<Query> queries, Function<Query, Object> alsoEqual) {

@@ -19,11 +19,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Plays one host's share of the consoles, from the moment it is made. Each follows its queries at two nodes. */
 public final class Watch implements AutoCloseable {
     private static final int CONNECT_SPREAD_MILLIS = 2000;
+    private static final int ON_TIME_MILLIS = 2000;
 
     private final Plan plan;
     private final String host;
@@ -68,9 +70,17 @@ public final class Watch implements AutoCloseable {
 
     /** Waits until every stream has reached the input's end, or the time to drain is up. */
     public WatchRecord finish(long endMillis) throws InterruptedException {
+        return finish(endMillis, () -> false);
+    }
+
+    /** Once {@code stopped}, it waits only for the windows that are still on time. */
+    public WatchRecord finish(long endMillis, BooleanSupplier stopped) throws InterruptedException {
         Clock.sleepUntil(endMillis);
         long deadline = endMillis + 1000L * plan.scenario().drain();
-        while (!reached(endMillis / 1000 - 1) && System.currentTimeMillis() < deadline) Thread.sleep(200);
+        while (!reached(endMillis / 1000 - 1) && System.currentTimeMillis() < deadline) {
+            if (stopped.getAsBoolean()) deadline = Math.min(deadline, endMillis + ON_TIME_MILLIS);
+            Thread.sleep(200);
+        }
         close();
         return new WatchRecord(
                 host,

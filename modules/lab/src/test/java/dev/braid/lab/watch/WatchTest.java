@@ -14,9 +14,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class WatchTest {
     /** Only the third node answers. The stream that finds it keeps it, and the other goes on trying the rest. */
+    @Test
+    @Timeout(300)
+    void aWatchThatIsStoppedWhileFarBehindGivesItsRecordWithoutDraining() throws Exception {
+        Scenario scenario = ScenarioFile.parse(
+                "{warm_up: 0, duration: 1, drain: 3600, cluster: {sites: 1}, consoles: {count: 1, queries_each: 1}}",
+                List.of());
+        Clock clock = Clock.of(scenario, System.currentTimeMillis() / 1000);
+        HttpServer silent = HttpServer.create(new InetSocketAddress(Hosts.LOOPBACK, 0), 0, "/", _ -> {});
+        silent.start();
+        var node = new Plan.Node("ams-1", "ams", "europe", Hosts.LOOPBACK, silent.getAddress().getPort(), 0, 0, false);
+        var site = new Plan.Site("ams", "europe", 0, 0, 0, 1, false, true, List.of(node, node));
+        var plan = new Plan(Plan.FORMAT, scenario, List.of(site), Map.of(), Map.of(Hosts.LOOPBACK, List.of(0)));
+        try (var watch = new Watch(plan, Hosts.LOOPBACK, clock, new RunTokens("", "", ""), _ -> {})) {
+            assertThat(watch.finish(clock.endMillis(), () -> true).subscriptions())
+                    .hasSize(2);
+        } finally {
+            silent.stop(0);
+        }
+    }
+
     @Test
     void aConsolesStreamsNeverResumeAtOneNode() throws Exception {
         Scenario scenario = ScenarioFile.parse(
