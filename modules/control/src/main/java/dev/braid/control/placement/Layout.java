@@ -144,6 +144,17 @@ public final class Layout {
                 .toList();
     }
 
+    /** For a final stage, how many final replicas each node has of the other queries that its shared job serves. */
+    Map<NodeId, Integer> finalsOfTheSameJob(Slot slot) {
+        var counts = new HashMap<NodeId, Integer>();
+        if (slot.stage().scope() == Stage.Scope.FINAL
+                && facts.state().catalog().jobServing(slot.query().id()) instanceof SharedJob job)
+            for (long member : job.served())
+                if (member != slot.query().id())
+                    for (NodeId node : nodesOf(slot.partition().of(member))) counts.merge(node, 1, Integer::sum);
+        return counts;
+    }
+
     List<NodeId> nodesIn(Slot slot) {
         return nodesOf(slot.partition()).stream()
                 .filter(node -> slot.sites().get(siteOf(node)))

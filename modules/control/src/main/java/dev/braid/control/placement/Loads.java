@@ -97,9 +97,10 @@ final class Loads {
         return busy.getOrDefault(node, 0.0) + busyOf(partition) <= ROOMY;
     }
 
-    double costMillis(NodeId node, Query query, Partition partition) {
+    /** The {@code fellows} are replicas like this one on the node, which it is no worse for being with. */
+    double costMillis(NodeId node, Query query, Partition partition, int fellows) {
         double weight = weightOf(query, partition);
-        double load = crowding.getOrDefault(node, 0.0);
+        double load = Math.max(0, crowding.getOrDefault(node, 0.0) - fellows * weight);
         double excess = Math.max(
                 load + weight - 1, (busy.getOrDefault(node, 0.0) + busyOf(partition) - PlacementInput.OVERLOADED) / BUSY_PER_WEIGHT);
         double failures = Math.min(MOST_FAILURES, facts.condition(node).failures());

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -36,6 +37,9 @@ final class NodeChooser {
     /** Slices on one node take turns at its core and share its heap, which undoes their split. */
     private static final double WITH_ANOTHER_SLICE = 100;
 
+    /** The final replicas of one job have the same producers and consumers, so on one node they share their packets. */
+    private static final double BESIDE_ITS_JOBS_FINALS = -5;
+
     /** Among near equals, a replica stays where it is. */
     private static final double STAYING = 3;
 
@@ -52,6 +56,7 @@ final class NodeChooser {
     private final Set<NodeId> neighbours;
     private final Set<NodeId> otherInputs;
     private final List<NodeId> otherSlices;
+    private final Map<NodeId, Integer> fellowFinals;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     NodeChooser(Layout layout, Slot slot, List<NodeId> present) {
@@ -60,6 +65,7 @@ final class NodeChooser {
         this.present = present;
         paths = layout.pathsOf(slot.query());
         neighbours = layout.acrossTheLastHop(slot);
+        fellowFinals = layout.finalsOfTheSameJob(slot);
         otherSlices = layout.nodesOfOtherSlices(slot.partition());
         otherInputs = layout.otherInputsOfTheFinal(slot);
     }
@@ -145,7 +151,9 @@ final class NodeChooser {
     }
 
     private double loadMillis(NodeId node) {
-        return layout.loads().costMillis(node, slot.query(), slot.partition())
+        int fellows = fellowFinals.getOrDefault(node, 0);
+        return layout.loads().costMillis(node, slot.query(), slot.partition(), fellows)
+                + (fellows > 0 ? BESIDE_ITS_JOBS_FINALS : 0)
                 + (neighbours.contains(node) ? FINAL_WITH_PRODUCER : 0)
                 + WITH_ANOTHER_SLICE * Collections.frequency(otherSlices, node);
     }
