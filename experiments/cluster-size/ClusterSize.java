@@ -71,6 +71,8 @@ public final class ClusterSize {
     private void schedule(int settle, List<String> faults) {
         world.network().tap(this::count);
         cap(Integer.getInteger("mbit", 0));
+        for (String order : System.getProperty("slices", "").split(","))
+            if (!order.isEmpty()) at(settle / 2, () -> slice(order.split(":")));
         at(settle / 2, () -> report("forming", settle / 2));
         at(settle, () -> report("settling", settle - settle / 2));
         int time = settle + SPAN;
@@ -92,6 +94,13 @@ public final class ClusterSize {
                 weigh();
             });
         }
+    }
+
+    private void slice(String[] order) {
+        byte[] body = ("{\"stage\": " + order[1] + ", \"slices\": " + order[2] + "}").getBytes();
+        var node = cluster.topology.nodes().getFirst().id();
+        var request = new dev.braid.control.Control.Request("PUT", List.of("slices", order[0]), new TreeMap<>(), body);
+        cluster.machine(node).run(() -> cluster.running(node).member().control().handle(request, answer -> System.out.println(new String(answer.json()))));
     }
 
     /** A node's fault hits the one that receives the most. */
