@@ -173,7 +173,7 @@ final class Migrations {
 
     private static boolean isSplit(Move move, ClusterState state) {
         Partition slice = move.partition();
-        return state.catalog().replicas().stream()
+        return state.catalog().placement().ofZone(slice.query(), slice.stage(), slice.zone()).stream()
                 .anyMatch(replica -> replica.serving() && move.splits(replica.partition()));
     }
 
