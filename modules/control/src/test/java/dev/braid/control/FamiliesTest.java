@@ -7,9 +7,9 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Topology;
 import dev.braid.control.consensus.InitialCatalog;
 import dev.braid.control.consensus.Members;
-import dev.braid.cluster.Topology;
 import dev.braid.control.placement.Families;
 import dev.braid.operators.plan.Planner;
 import dev.braid.sql.SqlPlanner;
@@ -34,7 +34,10 @@ class FamiliesTest {
     @Test
     void theFinalReplicasOfOneJobShareTheirNodes() {
         List<NodeId> members = Members.founding(topology);
-        Catalog catalog = InitialCatalog.plan(ClusterFile.of(topology, new byte[32], script()), new SqlPlanner(), members.getFirst()).build(members, members.getFirst(), 1).catalog();
+        Catalog catalog = InitialCatalog.plan(
+                        ClusterFile.of(topology, new byte[32], script()), new SqlPlanner(), members.getFirst())
+                .build(members, members.getFirst(), 1)
+                .catalog();
         assertThat(catalog.sharedJobs().getFirst().served())
                 .hasSize(9)
                 .map(member -> catalog.placement().ofQuery(member).stream()
@@ -50,7 +53,8 @@ class FamiliesTest {
             if (declaration instanceof Planner.DeclaredQuery query)
                 queries.add(Query.of(queries.size() + 1, query.name(), query.sql(), query.plan(), 0, topology));
 
-        assertThat(Families.costInSiteStages(queries).applyAsDouble(topology.sites().getFirst()))
+        assertThat(Families.costInSiteStages(queries)
+                        .applyAsDouble(topology.sites().getFirst()))
                 .isEqualTo(1 + 8 * 0.25 + 1);
     }
 }

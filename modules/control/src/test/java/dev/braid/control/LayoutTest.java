@@ -60,8 +60,11 @@ class LayoutTest {
         var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0, asia, 0.6), loads);
         Move unhindered = new MovePlanner(survey, 0).reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM);
         var rebalancer = new MovePlanner(survey, 0);
-        assertThat(rebalancer.reslice(query, europe, 2, "hot", MovePlanner.Hosts.WITH_ROOM)).isNull();
-        assertThat(rebalancer.reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM)).isNotNull().isEqualTo(unhindered);
+        assertThat(rebalancer.reslice(query, europe, 2, "hot", MovePlanner.Hosts.WITH_ROOM))
+                .isNull();
+        assertThat(rebalancer.reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM))
+                .isNotNull()
+                .isEqualTo(unhindered);
     }
 
     private static ClusterState first(Topology topology, String sql) {

@@ -28,7 +28,8 @@ class LivenessTest {
         rig.workNanos = (partition, _) -> partition.query() == 1 && partition.stage() == 1
                 ? nanosOfZone.applyAsLong(partition.zone()) / partition.slices()
                 : LIGHT_NANOS;
-        rig.lagWindows = (partition, node) -> (long) (double) backlogs.getOrDefault(new ReplicaId(partition, node), 0.0);
+        rig.lagWindows =
+                (partition, node) -> (long) (double) backlogs.getOrDefault(new ReplicaId(partition, node), 0.0);
         chargeEachSecond();
     }
 
@@ -37,7 +38,8 @@ class LivenessTest {
         var demand = new HashMap<NodeId, Double>();
         List<Replica> replicas = rig.catalog().replicas();
         for (Replica replica : replicas)
-            demand.merge(replica.node(), rig.workNanos.applyAsLong(replica.partition(), replica.node()) / 1e9, Double::sum);
+            demand.merge(
+                    replica.node(), rig.workNanos.applyAsLong(replica.partition(), replica.node()) / 1e9, Double::sum);
         for (Node node : rig.catalog().topology().nodes())
             rig.machine(node.id()).load = Math.min(1, 0.3 + demand.getOrDefault(node.id(), 0.0));
         for (Replica replica : replicas) {
@@ -110,8 +112,11 @@ class LivenessTest {
     @Test
     void oneSlowNewReplicaDoesNotHoldUpASplit() {
         rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"zone\": \"europe\", \"slices\": 4}");
-        rig.await("a split to begin", 45, () -> rig.catalog().replicas().stream()
-                .anyMatch(replica -> replica.partition().slices() == 4));
+        rig.await(
+                "a split to begin",
+                45,
+                () -> rig.catalog().replicas().stream()
+                        .anyMatch(replica -> replica.partition().slices() == 4));
         NodeId slow = rig.catalog().replicas().stream()
                 .filter(replica -> replica.partition().slices() == 4)
                 .findFirst()

@@ -102,7 +102,8 @@ final class Loads {
         double weight = weightOf(query, partition);
         double load = Math.max(0, crowding.getOrDefault(node, 0.0) - fellows * weight);
         double excess = Math.max(
-                load + weight - 1, (busy.getOrDefault(node, 0.0) + busyOf(partition) - PlacementInput.OVERLOADED) / BUSY_PER_WEIGHT);
+                load + weight - 1,
+                (busy.getOrDefault(node, 0.0) + busyOf(partition) - PlacementInput.OVERLOADED) / BUSY_PER_WEIGHT);
         double failures = Math.min(MOST_FAILURES, facts.condition(node).failures());
         return SHARING_MILLIS * load * weight
                 + OVERFULL_MILLIS * Math.clamp(excess, 0, weight)

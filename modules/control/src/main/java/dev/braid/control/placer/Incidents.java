@@ -29,7 +29,6 @@ final class Incidents {
 
     private static final int MOST_CASUALTIES_AT_LEAST = 2;
 
-
     private final Loop loop;
     private final CatalogStore store;
     private final ClusterView view;
@@ -55,7 +54,8 @@ final class Incidents {
         for (Site site : state.topology().sites()) {
             if (state.suspendedSites().contains(site.name())) continue;
             if (site.nodes().stream().allMatch(node -> view.isOverdue(node.id()))) silent.add(site.name());
-            if (silent.contains(site.name()) != cutOff.contains(site.name())) troubledNanos.put(site.name(), loop.nanos());
+            if (silent.contains(site.name()) != cutOff.contains(site.name()))
+                troubledNanos.put(site.name(), loop.nanos());
         }
         cutOff = silent;
         storm = isCut(state.topology());

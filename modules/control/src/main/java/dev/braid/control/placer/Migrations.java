@@ -161,8 +161,9 @@ final class Migrations {
 
     private boolean isPointless(Move move, ClusterState state) {
         if (!areEnough(
-                move, state, joiner -> !fitness.isLost(joiner.node()) && !state.draining().contains(joiner.node())))
-            return true;
+                move,
+                state,
+                joiner -> !fitness.isLost(joiner.node()) && !state.draining().contains(joiner.node()))) return true;
         if (move.cause() == Move.Cause.REPAIR)
             return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isLevelAgain);
         return !Collections.disjoint(move.joiners(), sizing.outgrown())
@@ -205,7 +206,8 @@ final class Migrations {
         if (move.cause() == Move.Cause.RESLICE)
             twins = move.joiners().stream()
                     .filter(other -> other.partition().equals(joiner.partition())
- && !other.equals(joiner) && !fitness.isLost(other.node()))
+                            && !other.equals(joiner)
+                            && !fitness.isLost(other.node()))
                     .toList();
         for (var digest : view.digests(joiner).descendingMap().entrySet())
             for (ReplicaId twin : twins) {

@@ -16,7 +16,6 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -125,8 +124,7 @@ public final class Sizing {
         });
         for (Replica replica : state.catalog().replicas())
             if (replica.serving() && forOrder(state, firstSlice(replica.partition())) instanceof Resize resize)
-                resizes.merge(
-                        resize.zone(), resize, Sizing::moreNeeded);
+                resizes.merge(resize.zone(), resize, Sizing::moreNeeded);
         outgrown.forEach((copy, report) -> {
             if (forOutgrown(state, draft, copy, report) instanceof Resize resize) resizes.put(resize.zone(), resize);
         });

@@ -27,7 +27,8 @@ class WatchTest {
         Clock clock = Clock.of(scenario, System.currentTimeMillis() / 1000);
         HttpServer silent = HttpServer.create(new InetSocketAddress(Hosts.LOOPBACK, 0), 0, "/", _ -> {});
         silent.start();
-        var node = new Plan.Node("ams-1", "ams", "europe", Hosts.LOOPBACK, silent.getAddress().getPort(), 0, 0, false);
+        var node = new Plan.Node(
+                "ams-1", "ams", "europe", Hosts.LOOPBACK, silent.getAddress().getPort(), 0, 0, false);
         var site = new Plan.Site("ams", "europe", 0, 0, 0, 1, false, true, List.of(node, node));
         var plan = new Plan(Plan.FORMAT, scenario, List.of(site), Map.of(), Map.of(Hosts.LOOPBACK, List.of(0)));
         try (var watch = new Watch(plan, Hosts.LOOPBACK, clock, new RunTokens("", "", ""), _ -> {})) {
