@@ -43,6 +43,7 @@ import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Scrubber;
+import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
@@ -430,11 +431,16 @@ final class TrioMember implements Peer.Handler {
         }
 
         @Override
+        public boolean beganBefore(SourceId source, long window) {
+            return roster.beganBefore(source, window);
+        }
+
+        @Override
         public void sealed(long window, Seal seal) {
             if (!recovery.isReady()) return;
             long now = peers.siteMillis();
             if (!seal.missing().isEmpty()) LOG.debug("Window {} is sealed without {}", window, seal.missing());
-            roster.gaveUp(window, seal.missing(), now);
+            roster.sealed(window, seal.missing(), now);
             givenUp.add(seal.missing().size());
             sealDelay.record(Math.max(0, now - Windows.endMillis(window)) * 1_000_000);
         }

@@ -124,7 +124,7 @@ public final class Closer {
             for (Peer peer : peers) peer.flush();
         }
         askForSpares(window, now - Windows.endMillis(window));
-        return grace.giveUp(now);
+        return ledger.knowsWhoWasGivenUpOn() ? grace.giveUp(now) : null;
     }
 
     /** A batch whose taker has died or been cut off may have reached only the other peer. */

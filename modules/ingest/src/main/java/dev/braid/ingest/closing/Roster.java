@@ -150,16 +150,36 @@ public final class Roster {
             if (label.lastWindow() < first && label.marks().awaitedFrom() >= first) labels.add(label);
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
-        // Otherwise a resend of a dead source's newest batch would pass for its announcement.
+        // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched for.
+        for (Source source : awaited)
+            source.awaitedFromWindow = Math.min(source.awaitedFromWindow, source.markedFromWindow);
+        // Otherwise a resend of one of a dead source's batches would pass for its announcement.
         long oldest = Math.max(ledger.firstWindow(), ledger.sealedBefore() - LOOKBACK_WINDOWS);
         for (long window = oldest; window < ledger.sealedBefore(); window++)
             if (ledger.seal(window) instanceof Seal seal)
                 for (SourceId id : seal.missing())
-                    if (sources.get(id) instanceof Source source) source.wasGivenUpOn = true;
+                    if (sources.get(id) instanceof Source source) {
+                        source.wasGivenUpOn = true;
+                        source.lapsedInWindow = window;
+                    }
+    }
+
+    /** Whether a source's present run had begun before a window. */
+    public boolean beganBefore(SourceId id, long window) {
+        return sources.get(id) instanceof Source source && source.firstFrom < Windows.startMillis(window);
+    }
+
+    /** Follows a seal. Silent sources that several seals in a row have done without are awaited here alone. */
+    public void sealed(long window, List<SourceId> missing, long nowMillis) {
+        gaveUp(window, missing, nowMillis);
+        for (int index = awaited.size() - 1; index >= 0; index--) {
+            Source source = awaited.get(index);
+            if (isLeftBehind(source, window) && !source.covers(window)) lapse(source, window);
+        }
     }
 
     /** Stops awaiting the sources given up on in a window, unless they are back already. */
-    public void gaveUp(long window, List<SourceId> missing, long nowMillis) {
+    void gaveUp(long window, List<SourceId> missing, long nowMillis) {
         for (SourceId id : missing) {
             Source source = sources.get(id);
             if (source == null || !source.awaited || source.awaitedFromWindow > window) continue;
@@ -175,10 +195,7 @@ public final class Roster {
 
     /** Stops awaiting the sources that never reached a window which this member skipped to. */
     public void skippedTo(long window) {
-        for (Source source : List.copyOf(awaited))
-            if (source.newestUntil < Windows.startMillis(window)
-                    && !isOwedSince(source, Math.max(source.awaitedFromWindow, source.markedFromWindow)))
-                lapse(source, window - 1);
+        for (Source source : List.copyOf(awaited)) if (isLeftBehind(source, window)) lapse(source, window - 1);
     }
 
     /** Expects nothing more from a source up to a window, but goes on awaiting it after that. */
@@ -274,8 +291,10 @@ public final class Roster {
         if (batch.until() > source.stopsUntil) {
             if (batch.from() > source.stopsUntil) source.coverage.add(source.stopsUntil, batch.from(), openMillis());
             source.stopsUntil = Source.UNENDING;
+            source.firstFrom = batch.from();
             checked = checkedHere = 0;
         }
+        source.firstFrom = Math.min(source.firstFrom, batch.from());
         long progress = source.progress(ledger.judgedBefore());
         if (source.newestUntil == 0 && taker != UNKNOWN) source.usualLagMillis = nowMillis - batch.until();
         if (batch.until() >= source.newestUntil) {
@@ -323,6 +342,11 @@ public final class Roster {
     private static boolean isSending(Source source, long nowMillis) {
         return source.stopsUntil != Source.UNENDING
                 || nowMillis - source.newestUntil - source.periodMillis <= source.stream.graceMillis();
+    }
+
+    private boolean isLeftBehind(Source source, long window) {
+        return source.newestUntil < Windows.startMillis(window)
+                && !isOwedSince(source, Math.max(source.awaitedFromWindow, source.markedFromWindow));
     }
 
     /** Whether the seals from a window on are here, and none has given up on the source. */

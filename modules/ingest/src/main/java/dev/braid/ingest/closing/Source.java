@@ -22,6 +22,9 @@ final class Source {
     StreamDefinition stream;
     long newestUntil;
 
+    /** Where the earliest batch of its present run begins. */
+    long firstFrom = Long.MAX_VALUE;
+
     /** The usual time between its batches. */
     long periodMillis;
 

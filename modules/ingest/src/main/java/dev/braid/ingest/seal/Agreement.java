@@ -33,6 +33,9 @@ public final class Agreement {
         /** Asks the peers for records of a window. A pass follows when they come. */
         void fetch(long window, List<Digest> keys);
 
+        /** Whether a source's present run had begun before a window. */
+        boolean beganBefore(SourceId source, long window);
+
         void sealed(long window, Seal seal);
     }
 
@@ -274,7 +277,10 @@ public final class Agreement {
 
     private Seal union(Instance instance, BatchSet theirs, List<SourceId> theirMissing) {
         BatchSet batches = resolver.onTime(instance).union(theirs);
-        return new Seal(batches, unions.missing(instance.window, batches, instance.missing, theirMissing));
+        long window = instance.window;
+        return new Seal(
+                batches,
+                unions.missing(window, batches, instance.missing, theirMissing, id -> context.beganBefore(id, window)));
     }
 
     /** Begins a ballot of this member's own if the window is stuck, later the more members come before it. */

@@ -9,10 +9,10 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Works out sets of batches from a member's store. */
 final class Unions {
@@ -62,8 +62,13 @@ final class Unions {
         return lacking;
     }
 
-    /** The sources that either member gave up on, apart from those whose batches in the seal cover the window. */
-    List<SourceId> missing(long window, BatchSet batches, List<SourceId> first, List<SourceId> second) {
+    /**
+     * The sources that either member gave up on, apart from those whose batches in the seal cover the window.
+     *
+     * @param beganEarlier false for a newcomer, which owes nothing before its first batch
+     */
+    List<SourceId> missing(
+            long window, BatchSet batches, List<SourceId> first, List<SourceId> second, Predicate<SourceId> beganEarlier) {
         if (first.isEmpty() && second.isEmpty()) return List.of();
         var labels = new TreeMap<SourceId, List<Label>>();
         for (SourceId source : first) labels.put(source, new ArrayList<>());
@@ -73,12 +78,7 @@ final class Unions {
             List<Label> ofSource = labels.get(label.source());
             if (ofSource != null) ofSource.add(label);
         }
-        // A newcomer owes nothing before its first batch. One member may have lacked the rest, while the other had it.
-        var owedFromStart = new HashSet<>(first);
-        owedFromStart.retainAll(new HashSet<>(second));
-        for (Entry entry : store.batchesIn(window - 1))
-            owedFromStart.add(entry.label().source());
-        labels.entrySet().removeIf(each -> covers(each.getValue(), window, owedFromStart.contains(each.getKey())));
+        labels.entrySet().removeIf(each -> covers(each.getValue(), window, beganEarlier.test(each.getKey())));
         return List.copyOf(labels.keySet());
     }
 

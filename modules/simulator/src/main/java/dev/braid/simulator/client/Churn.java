@@ -7,6 +7,7 @@ import dev.braid.ingest.Ingest;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.Geography;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -81,10 +82,17 @@ public final class Churn {
                 .count();
     }
 
+    /** The steady sources may have stopped by a new trio's first window, and a lone death would then be an outage. */
+    private boolean hasBegun(Trio trio) {
+        return cluster.catalog().feeds().stream()
+                .anyMatch(feed ->
+                        feed.trio().equals(trio.name()) && feed.firstWindow() <= Windows.of(cluster.world.millis()));
+    }
+
     private void depart(Source visitor) {
         Trio trio = trioOf(visitor);
         int way = random.nextInt(4);
-        if (way < 2 && deathsByTrio.merge(trio.name(), 1, Integer::sum) < steadySources(trio)) {
+        if (way < 2 && hasBegun(trio) && deathsByTrio.merge(trio.name(), 1, Integer::sum) < steadySources(trio)) {
             visitor.die();
             cluster.census.add("churn", "dies, " + visitor.manner);
         } else if (way == 2) {

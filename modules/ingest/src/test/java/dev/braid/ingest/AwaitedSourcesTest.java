@@ -1,0 +1,84 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** The members of a trio come to await the same sources, so that a dead one is waited for once and missed once. */
+class AwaitedSourcesTest {
+    @Test
+    void aPowerCutBetweenGivingUpAndSealingDoesNotMakeADeadSourceAwaitedAgain() {
+        for (int millis = 498; millis < 520; millis++) {
+            var site = new TestSite(millis).start();
+            Probe probe = site.addProbes(6, false).getFirst();
+            long window = site.run(3000).runToPhase(300).window();
+            probe.die();
+            site.runToPhase(0).run(millis).world.machines().forEach(Machine::losePower);
+            site.run(300).world.machines().forEach(Machine::start);
+            site.run(25_000);
+            assertThat(missedFrom(site, window)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aResendThroughAPeerDoesNotMakeAMemberThatLostItsDiskAwaitADeadSource() {
+        for (int seconds = 1; seconds < 6; seconds++) {
+            TestSite site = resendAsAMemberReturnsEmpty(seconds);
+            long window = site.window();
+            site.machine(1).kill();
+            assertThat(site.run(13_000).worstDelayMillis(window)).isLessThan(500);
+        }
+    }
+
+    /** So long after its death, the member has yet to fetch any seal that names the source. */
+    @Test
+    void aMemberThatAloneAwaitsASourceLearnsThatFromTheSeals() {
+        TestSite site = resendAsAMemberReturnsEmpty(30).run(5000);
+        long window = site.window();
+        site.machine(1).kill();
+        assertThat(site.run(13_000).worstDelayMillis(window)).isLessThan(500);
+    }
+
+    @Test
+    void aNewcomerIsNotMissingFromAWindowThatHasAllOfItsBatchesThoughAMemberRestarts() {
+        for (int millis = 0; millis < 300; millis += 10) {
+            var site = new TestSite(millis).start();
+            long window = site.run(3000).runToPhase(520).window();
+            long start = Windows.startMillis(window);
+            site.save(1, TestSite.batch("new", start + 400, start + 500, false, 0));
+            site.machine(2).kill();
+            site.runToPhase(990).isolate(0);
+            site.send(1, TestSite.STREAM, TestSite.batch("new", start + 500, start + 1000, true, 3), _ -> {});
+            site.run(150).machine(0).run(() -> site.ingest(0).release(TestSite.SITE));
+            site.machine(0).disk().syncNanos = 50_000_000;
+            site.run(50).heal();
+            site.run(millis).machine(1).kill();
+            site.world.machines().forEach(Machine::start);
+            TestSite.Sealed sealed = site.run(3000).windows().get(window);
+            assertThat(sealed.batches().size() + sealed.missing()).isEqualTo(2);
+        }
+    }
+
+    private static TestSite resendAsAMemberReturnsEmpty(int secondsAfterDeath) {
+        var site = new TestSite(secondsAfterDeath).start();
+        Probe probe = site.addProbes(6, false).getFirst();
+        site.run(20_000).runToPhase(300);
+        probe.die();
+        site.run(1000L * secondsAfterDeath).machine(0).kill();
+        site.machine(0).disk().wipe();
+        site.machine(0).start();
+        site.world.runUntil(() -> site.ingest(0).trios().getFirst().ready(), Duration.ofSeconds(1));
+        site.save(1, probe.sent.get(10).batch);
+        return site.run(500);
+    }
+
+    private static int missedFrom(TestSite site, long window) {
+        assertThat(site.windows().lastKey()).isGreaterThan(site.window() - 3);
+        return site.windows().tailMap(window).values().stream()
+                .mapToInt(TestSite.Sealed::missing)
+                .sum();
+    }
+}
