@@ -27,11 +27,11 @@ import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.link.Status;
 import dev.braid.ingest.overlap.Claim;
 import dev.braid.ingest.overlap.Disputes;
+import dev.braid.ingest.overlap.Endorsements;
 import dev.braid.ingest.recovery.Fencing;
 import dev.braid.ingest.recovery.Greeting;
 import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.recovery.Recovery;
-import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
@@ -93,6 +93,7 @@ final class TrioMember implements Peer.Handler {
     private final Fetcher fetcher;
     private final Agreement agreement;
     private final Disputes disputes;
+    private final Endorsements endorsements;
     private final Copies[] copies = new Copies[2];
     private final Receipts receipts;
     private final Intake intake;
@@ -131,8 +132,9 @@ final class TrioMember implements Peer.Handler {
         parsedBodies = new ParsedBodies(store, peers);
         ledger = new Ledger(store, firstWindow);
         roster = new Roster(ledger, availability);
-        disputes = new Disputes(loop, pulse, self, store, peers, new Disputing());
-        admission = new Admission(store, ledger, roster, peers, disputes, this::isMerged);
+        disputes = new Disputes(loop, pulse, store, peers, new Disputing());
+        endorsements = new Endorsements(store, peers, disputes);
+        admission = new Admission(store, ledger, roster, peers, disputes);
         reconciler = new Reconciler(platform, calls, name, store, admission, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
         history = new HistoryMerge(loop, peers, ledger, reconciler);
@@ -147,7 +149,7 @@ final class TrioMember implements Peer.Handler {
         closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
 
         var lateness = new Lateness(ledger, fetcher);
-        receipts = new Receipts(platform, name, pulse, peers, store.log(), lateness, disputes, roster);
+        receipts = new Receipts(platform, name, pulse, peers, store.log(), lateness, disputes, endorsements, roster);
         intake = new Intake(loop, disputes, peers, store, ledger, roster, admission, history, receipts);
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes);
         stamper = new Stamper(loop, peers, ledger, fetcher);
@@ -283,6 +285,7 @@ final class TrioMember implements Peer.Handler {
         fencing.forget(peer);
         agreement.forget(peer);
         disputes.forget(peer);
+        endorsements.forget(peer);
         receipts.forget(peer);
 
         closer.forget(peer);
@@ -299,13 +302,15 @@ final class TrioMember implements Peer.Handler {
             case LACKING -> receipts.receiveLacking(peer, in);
             case PARSED -> parsedBodies.receive(in);
             case STORED -> receipts.receiveStored(peer, in);
-            case ACCEPTOR_STATE -> agreement.receiveAcceptorState(peer, AcceptorState.read(in));
+            case ACCEPTOR_STATE -> agreement.receiveAcceptorState(peer, in);
             case DECIDED -> agreement.receiveDecided(peer, in.varint(), Seal.read(in));
             case ASK_FOR_KEYS -> agreement.receiveAskForKeys(peer, in.varint());
             case POLL -> polls.receivePoll(peer, in);
             case SPARE -> admission.receiveSpare(in, recovery.isReady());
             case FENCE -> fencing.receive(peer, in);
             case DISPUTE -> disputes.receive(peer, in);
+            case ENDORSE -> endorsements.receive(peer, in, recovery.mayStore());
+            case ENDORSED -> receipts.receiveEndorsed(peer, in);
             case EVIDENCE -> polls.receiveEvidence(peer, in);
             case JUDGED -> closer.receiveJudged(peer, in);
             case SOURCE -> witness.receiveSource(in);
@@ -323,6 +328,7 @@ final class TrioMember implements Peer.Handler {
         recovery.step();
         peerWatch.step(isStoring());
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
+        endorsements.step();
         receipts.ask();
         if (recovery.isReady()) {
             disputes.step();
@@ -380,10 +386,6 @@ final class TrioMember implements Peer.Handler {
         return Objects.requireNonNull(peers.find(members.get((members.indexOf(self) + 1) % members.size())));
     }
 
-    private boolean isMerged(long window) {
-        return history.isMerged(window);
-    }
-
     private boolean isStoring() {
         return recovery.isReady() && !admission.isFull();
     }
@@ -408,7 +410,7 @@ final class TrioMember implements Peer.Handler {
         }
 
         @Override
-        public Claim claimFromSeals(Label batch) {
+        public @Nullable Claim claimFromSeals(Label batch) {
             return agreement.claimOn(batch);
         }
 
@@ -428,6 +430,16 @@ final class TrioMember implements Peer.Handler {
         @Override
         public void fetch(long window, List<Digest> keys) {
             fetcher.want(window, keys);
+        }
+
+        @Override
+        public boolean isWhole() {
+            return history.isWhole();
+        }
+
+        @Override
+        public boolean ensureMerged(long firstWindow, long lastWindow) {
+            return history.ensureMerged(firstWindow, lastWindow);
         }
 
         @Override

@@ -25,7 +25,7 @@ class AwaitedSourcesTest {
 
     @Test
     void aResendThroughAPeerDoesNotMakeAMemberThatLostItsDiskAwaitADeadSource() {
-        for (int seconds = 1; seconds < 6; seconds++) {
+        for (int seconds = 2; seconds < 7; seconds++) {
             TestSite site = resendAsAMemberReturnsEmpty(seconds);
             long window = site.window();
             site.machine(1).kill();

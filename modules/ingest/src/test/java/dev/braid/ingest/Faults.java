@@ -20,7 +20,6 @@ final class Faults {
     private int doubtedDisk = -1;
     private boolean racing;
     private boolean longAbsences;
-    private boolean sparesDisks;
 
     Faults(TestSite site) {
         this.site = site;
@@ -44,8 +43,7 @@ final class Faults {
         }
         site.run(10_000);
         site.wires.lossShare = 0;
-        if (racing && !sparesDisks) site.run(20_000).races.askAgain();
-        if (random.nextBoolean() && !sparesDisks) overloadAndLoseAMember();
+        if (random.nextBoolean()) overloadAndLoseAMember();
     }
 
     Faults withLongAbsences() {
@@ -104,15 +102,12 @@ final class Faults {
     }
 
     /** Overlapping batches race a moment before or after each fault. */
-    Faults withRaces(boolean harmsDisks) {
-        sparesDisks = !harmsDisks;
+    Faults withRaces() {
         racing = true;
         return this;
     }
 
-    private void inject(int node, long drawnMillis) {
-        // Two members that miss the third for 10 s keep both batches, if it alone could tell them apart.
-        long millis = sparesDisks ? drawnMillis / 3 : drawnMillis;
+    private void inject(int node, long millis) {
         if (racing) {
             for (long delay : new long[] {0, 3, 300, 3000})
                 site.world.after(Duration.ofMillis(random.nextLong(delay + 1)), site.races::start);
@@ -193,7 +188,7 @@ final class Faults {
                 || (site.machine(doubtedDisk).isUp() && isWhole(doubtedDisk));
         Machine machine = site.machine(node);
         machine.kill();
-        if (!healed || sparesDisks) return;
+        if (!healed) return;
         doubtedDisk = node;
 
         int kind = random.nextInt(3);

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OverlapTest {
@@ -57,6 +60,28 @@ class OverlapTest {
         site.machine(0).disk().wipe();
         site.machine(0).start();
         site.heal();
+        site.run(3000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.save(node, rival)).isEqualTo(new SaveOutcome.Overlaps(acknowledged.until()));
+            assertThat(SavingTest.late(site.save(node, acknowledged))).isEqualTo(late);
+            assertThat(site.export(node, TestSite.FIRST_WINDOW, site.window())).hasSize(1);
+        }
+    }
+
+    /** Nothing but the endorsement then tells the acknowledged batch from its rival. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, true", "4, true", "5, true", "2, false", "3, false", "4, false", "5, false"})
+    void anAcknowledgedBatchBeatsItsRivalThoughAllRestartAndADiskIsLost(int rows, boolean looksSound) {
+        Batch acknowledged = TestSite.batch("a", now - 30_000, now - 20_000, true, rows);
+        Batch rival = TestSite.batch("a", now - 21_000, now - 10_000, true, 1);
+        var backup = site.machine(1).disk().copy();
+        site.isolate(2);
+        site.send(2, TestSite.STREAM, rival, _ -> {});
+        List<Long> late = SavingTest.late(site.save(0, acknowledged));
+        site.run(100).world.machines().forEach(Machine::losePower);
+        site.machine(1).disk().restore(looksSound ? backup : Map.of());
+        site.run(4000).heal();
+        site.world.machines().forEach(Machine::start);
         site.run(3000);
         for (int node = 0; node < 3; node++) {
             assertThat(site.save(node, rival)).isEqualTo(new SaveOutcome.Overlaps(acknowledged.until()));

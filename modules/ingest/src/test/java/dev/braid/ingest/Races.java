@@ -47,17 +47,6 @@ final class Races {
         races.add(batches);
     }
 
-    /** Asks about every refused batch once more, since a lost disk can leave a trio unable to tell which to drop. */
-    void askAgain() {
-        for (List<Batch> race : races)
-            for (Batch batch : race)
-                if (outcomes.get(batch.digest()) instanceof SaveOutcome.Overlaps) {
-                    outcomes.remove(batch.digest());
-                    unanswered++;
-                    send(random.nextInt(3), batch);
-                }
-    }
-
     int count() {
         return races.size();
     }

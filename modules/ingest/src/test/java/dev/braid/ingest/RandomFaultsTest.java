@@ -19,7 +19,7 @@ class RandomFaultsTest {
 
     /** Sources that race are at fault, and may hold windows up, so these seeds are a set of their own. */
     @TestFactory
-    Stream<DynamicTest> receiptsSealsAndExportsAgreeOnOverlappingBatches() {
+    Stream<DynamicTest> atMostOneOfOverlappingBatchesCounts() {
         long first = Long.getLong("ingest.firstSeed", 1);
         return LongStream.range(first, first + Long.getLong("ingest.seeds", 50))
                 .mapToObj(seed -> DynamicTest.dynamicTest("racing seed " + seed, () -> race(seed)));
@@ -39,11 +39,10 @@ class RandomFaultsTest {
 
     static TestSite race(long seed) {
         var site = new TestSite(seed);
-        boolean harmsDisks = seed % 2 == 0;
-        new Faults(site).withRaces(harmsDisks).runFor(60_000);
+        Faults faults = new Faults(site).withRaces();
+        (seed % 4 == 0 ? faults.withLongAbsences() : faults).runFor(60_000);
         Promises.check(site);
-        if (!harmsDisks)
-            assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
+        assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
         return site;
     }
 

@@ -134,6 +134,14 @@ public final class Roster {
         return held.with(source.id, new Marks(marks.countsFrom(), marks.ownFrom(), ledger.judgedBefore()));
     }
 
+    /** The label to copy a resent batch under. Its old mark would make a peer that lacks it await a source that is gone. */
+    public Label resent(Label held) {
+        Source source = sources.get(held.source());
+        if (source != null && (source.awaited || !source.wasGivenUpOn)) return held;
+        return held.with(
+                held.source(), new Marks(held.marks().countsFrom(), held.marks().ownFrom(), Marks.NEVER));
+    }
+
     /** Starts afresh from the batches of the live windows. */
     public void rebuild(Store store, long nowMillis) {
         sources.clear();
@@ -150,7 +158,8 @@ public final class Roster {
             if (label.lastWindow() < first && label.marks().awaitedFrom() >= first) labels.add(label);
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
-        // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched for.
+        // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched
+        // for.
         for (Source source : awaited)
             source.awaitedFromWindow = Math.min(source.awaitedFromWindow, source.markedFromWindow);
         // Otherwise a resend of one of a dead source's batches would pass for its announcement.

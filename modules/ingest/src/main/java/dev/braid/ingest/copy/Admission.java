@@ -16,7 +16,6 @@ import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The one way in for batches and seals, which keeps the store and the roster in step. */
@@ -31,14 +30,10 @@ public final class Admission {
     private final Roster roster;
     private final Peers peers;
     private final Disputes disputes;
-    private final LongPredicate isMerged;
     private boolean full;
 
-    /** @param isMerged whether all that this member may have lost of a window with its disk is back */
-    public Admission(
-            Store store, Ledger ledger, Roster roster, Peers peers, Disputes disputes, LongPredicate isMerged) {
+    public Admission(Store store, Ledger ledger, Roster roster, Peers peers, Disputes disputes) {
         this.disputes = disputes;
-        this.isMerged = isMerged;
         this.store = store;
         this.ledger = ledger;
         this.roster = roster;
@@ -96,8 +91,8 @@ public final class Admission {
         if (label.lastWindow() < ledger.oldestKept() - Ledger.MARGIN_WINDOWS) return true;
         if (label.kind() == Label.Kind.BATCH) return keep(label, bytes, Roster.UNKNOWN, inherit) != null;
         if (label.kind() == Label.Kind.DISPUTE) return disputes.adopt(label, bytes);
-        if (label.kind() != Label.Kind.SEAL) throw new MalformedException("a peer sent its own vote");
-        Seal.read(new WireReader(bytes));
+        if (label.kind() == Label.Kind.VOTE) throw new MalformedException("a peer sent its own vote");
+        if (label.kind() == Label.Kind.SEAL) Seal.read(new WireReader(bytes));
         if (store.holds(label.firstWindow(), label.key())) return true;
         if (!store.log().hasRoom(bytes.length)) return false;
         store.add(label, bytes);
@@ -124,12 +119,6 @@ public final class Admission {
             full = true;
             return null;
         }
-        boolean merging = own == null && !isMerged.test(batch.firstWindow());
-        if (own == null) {
-            Label admitted = disputes.admit(batch, merging);
-            if (admitted == null || !store.log().hasRoom(needed)) return null;
-            batch = admitted;
-        }
         if (own == null)
             own = taker == Roster.SELF
                     ? roster.take(batch, peers.siteMillis())
@@ -146,8 +135,8 @@ public final class Admission {
                                     held == null ? Marks.NEVER : marks.awaitedFrom(),
                                     batch.marks().awaitedFrom())));
         }
-        Entry entry = store.add(own, bytes);
-        if (merging) entry.confirmation = Entry.Confirmation.MERGED;
+        store.add(own, bytes);
+        if (held == null) disputes.stored(own);
         return own;
     }
 }

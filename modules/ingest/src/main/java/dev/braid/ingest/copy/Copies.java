@@ -84,7 +84,7 @@ public final class Copies {
     }
 
     private boolean confirm(Label label) {
-        if (!disputes.confirm(label)) return false;
+        if (!disputes.mayConfirm(label)) return false;
         peer.send(Item.STORED).digest(label.key()).varint(label.marks().ownFrom());
         return true;
     }

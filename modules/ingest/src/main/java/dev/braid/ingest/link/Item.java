@@ -39,7 +39,11 @@ public enum Item {
     /** The fingerprint of the request body that a batch came from. */
     PARSED(false),
     /** How far the sender has come in shutting a dead member out. */
-    FENCE(false);
+    FENCE(false),
+    /** An endorsement of batches that the third member has not confirmed. */
+    ENDORSE(true),
+    /** The endorsement of these batches is on the sender's disk. */
+    ENDORSED(false);
 
     private static final Item[] ALL = values();
 

@@ -1,12 +1,10 @@
 package dev.braid.ingest.overlap;
 
-import dev.braid.cluster.NodeId;
 import dev.braid.cluster.paxos.Acceptor;
 import dev.braid.cluster.paxos.Ballot;
 import dev.braid.ingest.store.Label;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** One member's view of the Paxos instance that decides between two overlapping batches. */
@@ -27,8 +25,11 @@ final class Dispute {
 
     final boolean[] told = new boolean[2];
 
-    /** Whether this member holds both batches. Until then it makes no claims, and only fetches them. */
+    /** Whether this member holds both batches. Until then it only fetches them. */
     boolean joined;
+
+    /** Whether it has looked up what it knows of each. Until then it says nothing. */
+    boolean claimed;
 
     Acceptor<Verdict> state = Acceptor.blank();
 
@@ -44,9 +45,6 @@ final class Dispute {
 
     int attempts;
     long changedAtNanos;
-
-    /** When the first of the peers that are heard now spoke. */
-    long heardAtNanos;
 
     private Claim onLow = Claim.NONE;
     private Claim onHigh = Claim.NONE;
@@ -67,9 +65,12 @@ final class Dispute {
         return Windows.of(Math.max(low.from(), high.from()));
     }
 
-    boolean touches(long window) {
-        return Math.min(low.firstWindow(), high.firstWindow()) <= window
-                && window <= Math.max(low.lastWindow(), high.lastWindow());
+    long firstWindow() {
+        return Math.min(low.firstWindow(), high.firstWindow());
+    }
+
+    long lastWindow() {
+        return Math.max(low.lastWindow(), high.lastWindow());
     }
 
     void claim(Label batch, Claim claim) {
@@ -77,8 +78,8 @@ final class Dispute {
         else onHigh = onHigh.max(claim);
     }
 
-    DisputeRecord record(NodeId self, boolean decided) {
-        return new DisputeRecord(low, high, self, onLow, onHigh, state, decided);
+    DisputeRecord record(boolean decided) {
+        return new DisputeRecord(low, high, onLow, onHigh, state, decided);
     }
 
     /** Whether a peer has promised the ballot that this member is proposing with, and no vote is cast in it yet. */
@@ -96,19 +97,12 @@ final class Dispute {
         return false;
     }
 
-    boolean hasHeardAll() {
-        return heard[0] != null && heard[1] != null;
-    }
-
     Verdict judge() {
-        var lows = new ArrayList<Claim>();
-        var highs = new ArrayList<Claim>();
-        lows.add(onLow);
-        highs.add(onHigh);
+        Claim lows = onLow, highs = onHigh;
         for (DisputeRecord peer : heard) {
             if (peer == null) continue;
-            lows.add(peer.onLow());
-            highs.add(peer.onHigh());
+            lows = lows.max(peer.onLow());
+            highs = highs.max(peer.onHigh());
         }
         return Verdict.of(lows, highs);
     }

@@ -1,6 +1,5 @@
 package dev.braid.ingest.overlap;
 
-import dev.braid.cluster.NodeId;
 import dev.braid.cluster.paxos.Acceptor;
 import dev.braid.ingest.store.Label;
 import dev.braid.wire.MalformedException;
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decided whether the acceptor's value is the verdict
  */
-record DisputeRecord(
-        Label low, Label high, NodeId author, Claim onLow, Claim onHigh, Acceptor<Verdict> acceptor, boolean decided) {
+record DisputeRecord(Label low, Label high, Claim onLow, Claim onHigh, Acceptor<Verdict> acceptor, boolean decided) {
     private static final Claim[] CLAIMS = Claim.values();
     private static final Verdict[] VERDICTS = Verdict.values();
 
@@ -23,7 +21,6 @@ record DisputeRecord(
         var record = new DisputeRecord(
                 Label.read(in),
                 Label.read(in),
-                new NodeId(in.text()),
                 in.oneOf(CLAIMS),
                 in.oneOf(CLAIMS),
                 Acceptor.read(in, value -> value.oneOf(VERDICTS)),
@@ -37,7 +34,7 @@ record DisputeRecord(
         var out = new WireWriter();
         low.write(out);
         high.write(out);
-        out.text(author.name()).u8(onLow.ordinal()).u8(onHigh.ordinal());
+        out.u8(onLow.ordinal()).u8(onHigh.ordinal());
         acceptor.write(out, (to, verdict) -> to.u8(verdict.ordinal()));
         return out.bool(decided).toBytes();
     }

@@ -1,6 +1,5 @@
 package dev.braid.ingest.overlap;
 
-import dev.braid.cluster.NodeId;
 import dev.braid.cluster.paxos.Ballot;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
@@ -25,9 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Lets at most one of two overlapping batches count. A receipt or a seal takes two members, and a member that holds both
- * batches confirms neither and votes for neither, so only one of them can get that far. Such a member opens a dispute,
- * which one Paxos instance settles in favour of the batch that may have got that far, or else of the lower key.
+ * Lets at most one of two overlapping batches count. A member that holds both confirms, endorses and votes for neither,
+ * and opens a dispute. One Paxos instance settles that in favour of the batch that an {@linkplain Endorsements
+ * endorsement}, a vote or a seal names, or else of the lower key. A batch that counts is named so on two disks, or has
+ * reached all three members before any rival, which none of them will then take.
  */
 public final class Disputes {
     /** What disputes need from the rest of the member. */
@@ -38,7 +38,8 @@ public final class Disputes {
         /** Whether all that this member may have lost of these windows with its disk is back. If not, fetches it. */
         boolean ensureMerged(long firstWindow, long lastWindow);
 
-        /** What the seals, and this member's votes on them, say of a batch. */
+        /** What the seals, and this member's votes on them, say of a batch. Null until the seals are here. */
+        @Nullable
         Claim claimFromSeals(Label batch);
 
         /** How many members that answer promptly come before this one. */
@@ -59,14 +60,10 @@ public final class Disputes {
     private static final long STAGGER_NANOS = 15_000_000;
     private static final int MAX_DOUBLINGS = 6;
 
-    /** How long two members that can't tell which batch may have counted wait for the third's word. */
-    private static final long THIRD_WORD_NANOS = 10_000_000_000L;
-
     private static final long LOG_SPACING_NANOS = 10_000_000_000L;
 
     private final Loop loop;
     private final Pulse pulse;
-    private final NodeId self;
     private final Store store;
     private final Peers peers;
     private final Context context;
@@ -77,10 +74,9 @@ public final class Disputes {
 
     private long logAgainAtNanos;
 
-    public Disputes(Loop loop, Pulse pulse, NodeId self, Store store, Peers peers, Context context) {
+    public Disputes(Loop loop, Pulse pulse, Store store, Peers peers, Context context) {
         this.loop = loop;
         this.pulse = pulse;
-        this.self = self;
         this.store = store;
         this.peers = peers;
         this.context = context;
@@ -95,31 +91,9 @@ public final class Disputes {
                     liveLosers.put(entry.label().key(), entry.label());
     }
 
-    /**
-     * Opens a dispute with every batch that a new one overlaps. Call it before the batch is stored, so that the claims
-     * are on disk whenever both batches are.
-     *
-     * @param merging this member may have held the batch before it lost its disk
-     * @return the label to store it under, or null if there is no room
-     */
-    public @Nullable Label admit(Label batch, boolean merging) {
-        List<Label> overlapping = store.overlapping(batch);
-        if (overlapping.isEmpty()) return batch.withUnordered(merging);
-        Label own = batch.withUnordered(true);
-        Claim sealed = context.claimFromSeals(own) == Claim.CONFIRMED ? Claim.CONFIRMED : Claim.NONE;
-        var opened = new ArrayList<Dispute>();
-        for (Label rival : overlapping) {
-            if (rival.kind() != Label.Kind.BATCH || verdictOn(own, rival) != null) continue;
-            Dispute dispute = dispute(own, rival);
-            dispute.claim(rival, claimOnHeld(rival));
-            dispute.claim(own, merging && rival.unordered() ? sealed.max(merged()) : sealed);
-            if (hasLost(own)) dispute.claim(own, Claim.LOST);
-            if (!write(dispute)) return null;
-            opened.add(dispute);
-        }
-        for (Dispute dispute : opened) dispute.joined = true;
-        if (hasLost(own)) liveLosers.put(own.key(), own);
-        return own;
+    /** Opens a dispute with every batch that overlaps one which has just been stored. */
+    public void stored(Label batch) {
+        if (standing(batch) == Standing.LOST) liveLosers.put(batch.key(), batch);
     }
 
     /** The standing of a batch that is stored here. It writes nothing. */
@@ -133,19 +107,15 @@ public final class Disputes {
         Standing standing = Standing.CLEAR;
         for (Label rival : store.overlapping(batch)) {
             if (rival.kind() != Label.Kind.BATCH || decided.contains(Dispute.Id.of(batch, rival))) continue;
-            rejoin(dispute(batch, rival));
+            dispute(batch, rival).joined = true;
             standing = Standing.DISPUTED;
         }
         return standing;
     }
 
-    /** Whether this member may confirm a batch or give its receipt. If so, it takes that as done. */
-    public boolean confirm(Label batch) {
-        if (!context.ensureMerged(batch.firstWindow(), batch.lastWindow()) || standing(batch) != Standing.CLEAR)
-            return false;
-        Entry entry = store.find(batch.firstWindow(), batch.key());
-        if (entry != null) entry.confirmation = Entry.Confirmation.GIVEN;
-        return true;
+    /** Whether this member may confirm or endorse a stored batch, or give its receipt. */
+    public boolean mayConfirm(Label batch) {
+        return context.ensureMerged(batch.firstWindow(), batch.lastWindow()) && standing(batch) == Standing.CLEAR;
     }
 
     /** Of the batches that overlap this one and have not lost, the one that ends last. */
@@ -166,7 +136,8 @@ public final class Disputes {
     /** Whether a window's seal has to wait for a verdict. */
     public boolean holdUp(long window) {
         if (open.isEmpty()) return false;
-        for (Dispute dispute : open.values()) if (dispute.joined && dispute.touches(window)) return true;
+        for (Dispute dispute : open.values())
+            if (dispute.joined && dispute.firstWindow() <= window && window <= dispute.lastWindow()) return true;
         return false;
     }
 
@@ -177,9 +148,7 @@ public final class Disputes {
             if (!record.decided()) peer.send(Item.DISPUTE).bytes(verdict.toBytes());
             return;
         }
-        Dispute dispute = dispute(record.low(), record.high());
-        if (dispute.heard[0] == null && dispute.heard[1] == null) dispute.heardAtNanos = loop.nanos();
-        dispute.heard[peer.slot()] = record;
+        dispute(record.low(), record.high()).heard[peer.slot()] = record;
     }
 
     /** Stores a record that was fetched from a peer. False if there is no room. */
@@ -218,13 +187,13 @@ public final class Disputes {
                 return;
             }
         if (!dispute.joined && !gather(dispute)) return;
-        if (!context.ensureMerged(dispute.window(), dispute.window())) return;
+        if (!dispute.claimed && !claim(dispute)) return;
         for (DisputeRecord heard : dispute.heard)
             if (heard != null) dispute.state = dispute.state.merge(heard.acceptor());
         if (isSynced(dispute)) propose(dispute);
         if (!write(dispute) || !isSynced(dispute)) return;
         boolean chosen = dispute.isChosen();
-        DisputeRecord record = dispute.record(self, chosen);
+        DisputeRecord record = dispute.record(chosen);
         for (Peer peer : peers) {
             if (!peer.status().ready() || (dispute.told[peer.slot()] && !chosen)) continue;
             dispute.told[peer.slot()] = true;
@@ -237,7 +206,7 @@ public final class Disputes {
     private boolean gather(Dispute dispute) {
         long window = dispute.window();
         Digest low = dispute.low.key(), high = dispute.high.key();
-        if (store.find(window, low) != null && store.find(window, high) != null) rejoin(dispute);
+        if (store.find(window, low) != null && store.find(window, high) != null) dispute.joined = true;
         else if (dispute.heard[0] == null && dispute.heard[1] == null) open.remove(dispute.id());
         else context.fetch(window, List.of(low, high));
         return dispute.joined;
@@ -246,12 +215,8 @@ public final class Disputes {
     private void propose(Dispute dispute) {
         Ballot own = dispute.own;
         if (own != null && dispute.mayVote()) {
-            Verdict verdict = dispute.state.value() != null ? dispute.state.value() : dispute.judge();
-            if (verdict != Verdict.NEITHER_LOSES
-                    || dispute.state.value() != null
-                    || dispute.hasHeardAll()
-                    || pulse.isDue(dispute.heardAtNanos + THIRD_WORD_NANOS))
-                dispute.state = dispute.state.accept(own, verdict);
+            dispute.state =
+                    dispute.state.accept(own, dispute.state.value() != null ? dispute.state.value() : dispute.judge());
             return;
         }
         if (dispute.isChosen() || (dispute.heard[0] == null && dispute.heard[1] == null)) return;
@@ -266,13 +231,12 @@ public final class Disputes {
     }
 
     private boolean isSynced(Dispute dispute) {
-        return dispute.record(self, false).equals(dispute.written)
-                && store.log().reached(dispute.ticket);
+        return dispute.record(false).equals(dispute.written) && store.log().reached(dispute.ticket);
     }
 
     /** Writes the dispute's state if it has changed. False if there is no room. */
     private boolean write(Dispute dispute) {
-        DisputeRecord record = dispute.record(self, false);
+        DisputeRecord record = dispute.record(false);
         if (record.equals(dispute.written)) return true;
         if (!add(record)) return false;
         dispute.written = record;
@@ -299,7 +263,7 @@ public final class Disputes {
                     "Two different batches of one source of {} overlap at {}, and {}. Do two sources share a name?",
                     verdict.low().source().stream(),
                     Math.max(verdict.low().from(), verdict.high().from()),
-                    loser == null ? "both are kept, since either may have been acknowledged" : "one was refused");
+                    loser == null ? "both are kept, since release 0.2 may have acknowledged both" : "one was refused");
         }
         context.settled(verdict.low(), isLoser(verdict, verdict.low()));
         context.settled(verdict.high(), isLoser(verdict, verdict.high()));
@@ -319,39 +283,22 @@ public final class Disputes {
 
     private void inherit(Dispute dispute, DisputeRecord record) {
         dispute.state = dispute.state.merge(record.acceptor());
-        if (!record.author().equals(self)) return;
         dispute.claim(dispute.low, record.onLow());
         dispute.claim(dispute.high, record.onHigh());
     }
 
-    /** Takes up a dispute whose batches are both stored. Release 0.2 left no record of claims, and may have acknowledged both. */
-    private void rejoin(Dispute dispute) {
-        if (dispute.joined) return;
-        dispute.joined = true;
-        for (DisputeRecord record : records(dispute.low, dispute.high))
-            if (record.author().equals(self)) return;
-        for (Label batch : List.of(dispute.low, dispute.high))
-            dispute.claim(batch, claimOnHeld(batch).max(Claim.SUSPECTED));
-    }
-
-    private Claim claimOnHeld(Label batch) {
-        if (hasLost(batch)) return Claim.LOST;
-        Entry entry = store.find(batch.firstWindow(), batch.key());
-        Claim claim = switch (entry == null ? Entry.Confirmation.UNKNOWN : entry.confirmation) {
-            case GIVEN -> Claim.CONFIRMED;
-            // An entry of this run has merely been out of memory, and so is no reason to rule out a lost disk.
-            case UNKNOWN -> entry == null || store.isFromThisRun(entry) ? Claim.SUSPECTED : Claim.FORGOTTEN;
-            case MERGED -> merged();
-            case NOT_GIVEN -> Claim.NONE;
-        };
-        Claim fromSeals = context.claimFromSeals(batch);
-        // Closing with a fetched batch takes no lost disk.
-        if (fromSeals == Claim.CLOSED_WITH && (claim == Claim.MERGED || claim == Claim.WIPED)) return Claim.SUSPECTED;
-        return claim.max(fromSeals);
-    }
-
-    private Claim merged() {
-        return store.startedWithLoss() ? Claim.WIPED : Claim.MERGED;
+    /** Looks up what this member knows of each batch. False while it has to fetch some of that. */
+    private boolean claim(Dispute dispute) {
+        if (!context.ensureMerged(dispute.firstWindow(), dispute.lastWindow())) return false;
+        for (Label batch : List.of(dispute.low, dispute.high)) {
+            Claim fromSeals = context.claimFromSeals(batch);
+            if (fromSeals == null) return false;
+            dispute.claim(batch, fromSeals);
+            if (batch.legacy() || Endorsements.name(store, batch)) dispute.claim(batch, Claim.ENDORSED);
+            if (hasLost(batch)) dispute.claim(batch, Claim.LOST);
+        }
+        dispute.claimed = true;
+        return true;
     }
 
     private boolean hasLost(Label batch) {

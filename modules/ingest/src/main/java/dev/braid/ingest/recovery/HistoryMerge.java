@@ -51,7 +51,7 @@ public final class HistoryMerge {
     }
 
     /** Whether all that this member may have lost of a window with its disk is back. */
-    public boolean isMerged(long window) {
+    private boolean isMerged(long window) {
         return window >= mergedFrom || isWhole() || mergedPages.contains(Page.of(window));
     }
 
@@ -149,6 +149,8 @@ public final class HistoryMerge {
             asked++;
             reconciler.compare(peer, Reconciler.Purpose.LIVE, first, last, result -> {
                 if (result != Reconciler.Result.FAILED) compared++;
+                if (result != Reconciler.Result.FAILED
+                        && (compared == 2 || mergedOnce[peers.other(peer).slot()])) noteMerged();
                 if (compared == 2 || (whole && result == Reconciler.Result.DONE_WITH_WHOLE_PEER)) end(true);
                 else if (asked == 2 || ended) end(false);
                 else ask(peers.other(peer));
@@ -159,10 +161,12 @@ public final class HistoryMerge {
             if (ended) return;
             ended = true;
             timer.cancel();
-            if (vouched && !isWhole())
-                for (long page = Page.of(first); page <= Page.of(Math.min(last, mergedFrom)); page++)
-                    mergedPages.add(page);
             done.accept(vouched);
+        }
+
+        private void noteMerged() {
+            if (isWhole()) return;
+            for (long page = Page.of(first); page <= Page.of(Math.min(last, mergedFrom)); page++) mergedPages.add(page);
         }
     }
 }

@@ -10,6 +10,7 @@ import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Claim;
 import dev.braid.ingest.overlap.Disputes;
+import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
@@ -17,8 +18,11 @@ import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
+import dev.braid.wire.WireReader;
+import dev.braid.wire.WireWriter;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides each closed window's seal. Usually all three members close it with the same batches, and that settles it.
@@ -32,6 +36,12 @@ public final class Agreement {
     public interface Context {
         /** Asks the peers for records of a window. A pass follows when they come. */
         void fetch(long window, List<Digest> keys);
+
+        /** Whether all that this member may have lost with its disk is back. */
+        boolean isWhole();
+
+        /** The same for some windows, which are fetched if not. */
+        boolean ensureMerged(long firstWindow, long lastWindow);
 
         /** Whether a source's present run had begun before a window. */
         boolean beganBefore(SourceId source, long window);
@@ -127,12 +137,15 @@ public final class Agreement {
         return instance != null && instance.anyPeerClosed();
     }
 
-    public void receiveAcceptorState(Peer peer, AcceptorState reported) {
+    public void receiveAcceptorState(Peer peer, WireReader in) {
+        AcceptorState reported = AcceptorState.read(in);
+        BatchSet alsoHeld = in.bool() ? BatchSet.read(in) : null;
         if (reported.onTime() == null) throw new MalformedException("a promise lacks its on-time set");
         if (!isInReach(reported.window())) return;
         Instance instance = votes.instance(reported.window());
         if (!instance.anyPeerClosed()) instance.changedAtNanos = loop.nanos();
         instance.sides[peer.slot()].reported = reported;
+        instance.sides[peer.slot()].heldThere = alsoHeld;
     }
 
     public void receiveDecided(Peer peer, long window, Seal seal) {
@@ -148,23 +161,20 @@ public final class Agreement {
         for (Instance instance : votes.instances.values()) instance.sides[peer.slot()] = new Instance.Side();
     }
 
-    /** What the seals, and this member's votes on them, say of a batch. */
-    public Claim claimOn(Label batch) {
-        Claim claim = Claim.NONE;
-        for (long window = Math.max(batch.firstWindow(), ledger.firstWindow());
-                window <= batch.lastWindow();
-                window++) {
+    /** What the seals, and this member's votes on them, say of a batch. Null while a seal has to be fetched. */
+    public @Nullable Claim claimOn(Label batch) {
+        long oldest = Math.max(ledger.firstWindow(), ledger.oldestKept() - Ledger.MARGIN_WINDOWS);
+        boolean known = true;
+        for (long window = Math.max(batch.firstWindow(), oldest); window <= batch.lastWindow(); window++) {
             Instance instance = votes.instances.get(window);
-            boolean sealed = window < ledger.sealedBefore();
-            Seal seal = sealed ? ledger.seal(window) : instance == null ? null : instance.decided;
-            if (seal != null && seal.batches().contains(batch.key())) return Claim.CONFIRMED;
-            Seal vote = instance == null ? null : instance.state.value();
-            if (seal == null && (sealed || (vote != null && vote.batches().contains(batch.key()))))
-                claim = Claim.SUSPECTED;
-            else if (!sealed && ledger.isClosed(window) && batch.marks().countsFrom() <= window)
-                claim = claim.max(Claim.CLOSED_WITH);
+            Seal seal = instance == null ? null : instance.decided != null ? instance.decided : instance.state.value();
+            if (window < ledger.sealedBefore() && (seal = ledger.seal(window)) == null) {
+                context.fetch(window, List.of(Label.key(Label.Kind.SEAL, window)));
+                known = false;
+            }
+            if (seal != null && seal.batches().contains(batch.key())) return Claim.ENDORSED;
         }
-        return claim;
+        return known ? Claim.NONE : null;
     }
 
     /** A batch has lost a dispute. */
@@ -207,7 +217,8 @@ public final class Agreement {
             decide(instance, decided.with(batches));
             return;
         }
-        if (disputes.holdUp(instance.window) || (instance.hasNewLosers && !votes.dropLosers(instance))) return;
+        if (disputes.holdUp(instance.window) || !knowsEveryRival(instance)) return;
+        if (instance.hasNewLosers && !votes.dropLosers(instance)) return;
         if (isUnanimous(instance)) {
             decide(instance, new Seal(resolver.onTime(instance), List.of()));
             return;
@@ -216,12 +227,50 @@ public final class Agreement {
         if (instance.window >= ledger.countsFrom()) return;
         if (!instance.state.promised().isAbove(Ballot.NONE))
             open(instance, peers.get(0).isPrompt(), peers.get(1).isPrompt());
+        for (Peer peer : peers) holdProposersSet(instance, peer);
         propose(instance);
         if (!store.log().reached(instance.ticket) || !instance.state.promised().isAbove(Ballot.NONE)) return;
         announce(instance);
         Seal vote = instance.state.value();
         if (vote != null && (votedAlike(instance, 0) || votedAlike(instance, 1))) decide(instance, vote);
         else retry(instance);
+    }
+
+    /** A long batch may overlap one that this member endorsed in a window which it has not merged since its start. */
+    private boolean knowsEveryRival(Instance instance) {
+        if (context.isWhole()) return true;
+        List<Entry> batches = store.batchesIn(instance.window);
+        for (; instance.scanned < batches.size(); instance.scanned++)
+            instance.reachesBackTo = Math.min(
+                    instance.reachesBackTo,
+                    batches.get(instance.scanned).label().firstWindow());
+        return instance.reachesBackTo == instance.window
+                || context.ensureMerged(instance.reachesBackTo, instance.window - 1);
+    }
+
+    /** Fetches what a proposer has and this member lacks, and tells it so, which it needs for a first vote. */
+    private void holdProposersSet(Instance instance, Peer peer) {
+        Instance.Side side = instance.sides[peer.slot()];
+        AcceptorState reported = side.reported;
+        if (reported == null || reported.acceptor().value() != null || instance.state.value() != null) return;
+        Ballot ballot = reported.acceptor().promised();
+        if (isStanding(ballot) && !ballot.equals(standing(members.indexOf(peer.id())))) return;
+        BatchSet theirs = Objects.requireNonNull(reported.onTime());
+        if (theirs.matches(resolver.onTime(instance)) || (side.heldHere != null && side.heldHere.matches(theirs)))
+            return;
+        if (resolver.held(instance, peer, theirs) == null) return;
+        side.heldHere = theirs;
+        side.told = false;
+    }
+
+    /** A vote endorses its batches, so two members must have held each of them with no rival. */
+    private boolean isHeldByAPeer(Instance instance, BatchSet theirs) {
+        BatchSet own = resolver.onTime(instance);
+        for (Instance.Side side : instance.sides)
+            if (side.reported != null
+                    && (own.matches(Objects.requireNonNull(side.reported.onTime()))
+                            || (side.heldThere != null && own.matches(side.heldThere)))) return true;
+        return theirs.size() > own.size() && own.union(theirs).matches(theirs);
     }
 
     /** If all three have closed a plain window with the same batches, no ballot can find another union. */
@@ -268,7 +317,7 @@ public final class Agreement {
                     instance.state.value() != null || reported.acceptor().value() != null;
             BatchSet theirs = Objects.requireNonNull(reported.onTime());
             BatchSet onTime = bound ? theirs : resolver.held(instance, peer, theirs);
-            if (onTime == null) continue;
+            if (onTime == null || (!bound && !isHeldByAPeer(instance, onTime))) continue;
             Seal seal = proposal.pick(() -> union(instance, onTime, reported.missing()));
             BatchSet batches = resolver.held(instance, peer, seal.batches());
             if (batches != null && votes.change(instance, instance.state.accept(ballot, seal.with(batches)))) return;
@@ -333,8 +382,11 @@ public final class Agreement {
             if (side.told || !peer.status().ready()) continue;
             side.told = true;
             instance.changedAtNanos = loop.nanos();
+            WireWriter out = peer.send(Item.ACCEPTOR_STATE);
             new AcceptorState(instance.window, instance.state, resolver.onTime(instance), instance.missing)
-                    .write(peer.send(Item.ACCEPTOR_STATE), side.wantsKeys);
+                    .write(out, side.wantsKeys);
+            out.bool(side.heldHere != null);
+            if (side.heldHere != null) side.heldHere.write(out, false);
         }
     }
 

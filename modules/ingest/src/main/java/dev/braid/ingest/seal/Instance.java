@@ -16,6 +16,10 @@ final class Instance {
         @Nullable
         Seal decided;
 
+        /** The peer's on-time set once this member holds it all, and this member's once the peer does. */
+        @Nullable
+        BatchSet heldHere, heldThere;
+
         boolean plain;
         boolean told;
         boolean wantsKeys;
@@ -52,11 +56,15 @@ final class Instance {
     @Nullable
     Seal decided;
 
+    /** The first window of any of the first so many batches that the store has for this one. */
+    long reachesBackTo;
+
+    int scanned;
     int attempts;
     long changedAtNanos;
 
     Instance(long window, long nowNanos) {
-        this.window = window;
+        this.window = reachesBackTo = window;
         changedAtNanos = nowNanos;
     }
 

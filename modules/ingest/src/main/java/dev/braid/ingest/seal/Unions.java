@@ -68,7 +68,11 @@ final class Unions {
      * @param beganEarlier false for a newcomer, which owes nothing before its first batch
      */
     List<SourceId> missing(
-            long window, BatchSet batches, List<SourceId> first, List<SourceId> second, Predicate<SourceId> beganEarlier) {
+            long window,
+            BatchSet batches,
+            List<SourceId> first,
+            List<SourceId> second,
+            Predicate<SourceId> beganEarlier) {
         if (first.isEmpty() && second.isEmpty()) return List.of();
         var labels = new TreeMap<SourceId, List<Label>>();
         for (SourceId source : first) labels.put(source, new ArrayList<>());

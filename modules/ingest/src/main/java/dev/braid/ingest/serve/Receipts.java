@@ -8,6 +8,7 @@ import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
+import dev.braid.ingest.overlap.Endorsements;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.platform.Loop;
@@ -21,8 +22,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Sees a stored batch through to its receipt: a second copy, and two on-time copies or else the seal. */
+/** Sees a stored batch through to its receipt: a second copy, a third or else an endorsement, and two on-time copies or else the seal. */
 public final class Receipts {
     private static final int MAX_WAITING = 16_384;
     private static final long MAX_WAITING_BYTES = 40 << 20;
@@ -30,6 +32,9 @@ public final class Receipts {
 
     /** A receipt that takes longer may be waiting for a seal. */
     private static final long SLOW_NANOS = 100_000_000;
+
+    /** How long the third member's copy is waited for, before an endorsement is written in its place. */
+    private static final long THIRD_COPY_NANOS = 8_000_000;
 
     private static final long UNHEARD = Long.MAX_VALUE;
 
@@ -45,11 +50,23 @@ public final class Receipts {
         boolean repeat;
         boolean answered;
 
+        /** Whether it is in line for an endorsement, or has been since the last change of sessions. */
+        boolean endorsing;
+
+        long secondCopyNanos;
+        long endorsementTicket;
+        /** The peers that have the endorsement on disk, one bit each. */
+        int endorsedBy;
+
         Waiting(Label label, byte[] bytes, long ticket, long sinceNanos) {
             this.label = label;
             this.bytes = bytes;
             this.ticket = ticket;
             this.sinceNanos = sinceNanos;
+        }
+
+        boolean isOnAllThree() {
+            return peerMarks[0] != UNHEARD && peerMarks[1] != UNHEARD;
         }
 
         /** The first window that two of the copies came in time for. */
@@ -71,6 +88,7 @@ public final class Receipts {
     private final Log log;
     private final Lateness lateness;
     private final Disputes disputes;
+    private final Endorsements endorsements;
     private final Roster roster;
     private final Metrics.Timing receiptTime;
     private final Metrics.Counter lateBatches;
@@ -83,6 +101,10 @@ public final class Receipts {
     /** Those whose disputes have ended, and those that couldn't be confirmed before their windows are merged. */
     private final ArrayDeque<Waiting> reconsidered = new ArrayDeque<>();
 
+    /** Those with just two copies, and those whose endorsement a peer has synced before this member. */
+    private final ArrayDeque<Waiting> lackingThird = new ArrayDeque<>(), endorsed = new ArrayDeque<>();
+
+    private Loop.@Nullable Timer thirdCopyTimer;
     private long sealsSeen;
     private long waitingBytes;
     private int waitingReplies;
@@ -95,6 +117,7 @@ public final class Receipts {
             Log log,
             Lateness lateness,
             Disputes disputes,
+            Endorsements endorsements,
             Roster roster) {
         loop = platform.loop();
         this.pulse = pulse;
@@ -102,6 +125,7 @@ public final class Receipts {
         this.log = log;
         this.lateness = lateness;
         this.disputes = disputes;
+        this.endorsements = endorsements;
         this.roster = roster;
         Metrics metrics = platform.metrics();
         receiptTime = metrics.timing(
@@ -123,7 +147,7 @@ public final class Receipts {
     void await(Label label, byte[] bytes, boolean repeat, Consumer<SaveOutcome> reply) {
         Waiting batch = waiting.get(label.key());
         if (batch == null) {
-            batch = new Waiting(label, bytes, log.barrier(), loop.nanos());
+            batch = new Waiting(repeat ? roster.resent(label) : label, bytes, log.barrier(), loop.nanos());
             waiting.put(label.key(), batch);
             waitingBytes += bytes.length;
             batch.repeat = repeat;
@@ -153,11 +177,23 @@ public final class Receipts {
         confirmed.add(batch);
     }
 
+    public void receiveEndorsed(Peer peer, WireReader in) {
+        for (Digest key : in.list(WireReader::digest)) {
+            Waiting batch = waiting.get(key);
+            if (batch == null || batch.endorsementTicket == 0) continue;
+            batch.endorsedBy |= 1 << peer.slot();
+            endorsed.add(batch);
+        }
+    }
+
     /** A session has begun or ended, and the peer may have lost its disk. */
     public void forget(Peer peer) {
         sent[peer.slot()] = new Sent();
         for (Waiting batch : waiting.values()) {
             batch.peerMarks[peer.slot()] = UNHEARD;
+            batch.endorsedBy &= ~(1 << peer.slot());
+            batch.endorsing = false;
+            if (batch.copied) confirmed.add(batch);
             copy(peer, batch);
         }
     }
@@ -180,17 +216,19 @@ public final class Receipts {
             needingSeals.clear();
         }
         sealsSeen = lateness.changes();
+        while (!endorsed.isEmpty() && log.reached(endorsed.peek().endorsementTicket)) confirmed.add(endorsed.remove());
         long now = confirmed.isEmpty() ? 0 : loop.nanos();
         for (Waiting batch; (batch = confirmed.poll()) != null; ) {
             long onTimeFrom = batch.onTimeFrom();
             if (batch.answered || onTimeFrom == UNHEARD || !log.reached(batch.ticket)) continue;
             batch.copied = true;
+            if (!isSafeFromRivals(batch, now)) continue;
             List<Long> late = lateness.of(batch.label, onTimeFrom);
             if (late == null) {
                 needingSeals.add(batch);
                 continue;
             }
-            if (!disputes.confirm(batch.label)) {
+            if (!disputes.mayConfirm(batch.label)) {
                 if (disputes.standing(batch.label) != Disputes.Standing.DISPUTED) reconsidered.add(batch);
                 continue;
             }
@@ -200,6 +238,7 @@ public final class Receipts {
             long openFrom = roster.promise(batch.label, onTimeFrom, peers.siteMillis());
             answer(batch, new SaveOutcome.Saved(late, Windows.startMillis(openFrom)));
         }
+        endorse();
     }
 
     /** Gives up on batches that have waited too long. */
@@ -223,6 +262,49 @@ public final class Receipts {
     /** Fails every waiting batch. */
     public void abandon(String reason) {
         for (Waiting batch : List.copyOf(waiting.values())) answer(batch, new SaveOutcome.Unavailable(reason));
+    }
+
+    /** Whether any two members would keep the batch in a dispute. If not, it gets in line for an endorsement. */
+    private boolean isSafeFromRivals(Waiting batch, long nowNanos) {
+        if (batch.isOnAllThree() || batch.label.source().isOneOff()) return true;
+        if (batch.endorsedBy != 0) return log.reached(batch.endorsementTicket);
+        if (!batch.endorsing) {
+            batch.endorsing = true;
+            batch.secondCopyNanos = nowNanos;
+            lackingThird.add(batch);
+        }
+        return false;
+    }
+
+    /** Endorses the batches whose third copy is overdue. */
+    private void endorse() {
+        List<Waiting> due = List.of();
+        for (Waiting batch; (batch = lackingThird.peek()) != null; lackingThird.remove()) {
+            if (batch.answered || batch.endorsedBy != 0 || batch.isOnAllThree()) continue;
+            long leftNanos = peers.bothPrompt() ? batch.secondCopyNanos + THIRD_COPY_NANOS - loop.nanos() : 0;
+            if (leftNanos > 0) {
+                if (thirdCopyTimer == null) thirdCopyTimer = loop.schedule(leftNanos, this::thirdCopyIsDue);
+                break;
+            }
+            batch.endorsing = batch.onTimeFrom() != UNHEARD && disputes.mayConfirm(batch.label);
+            if (batch.endorsing) {
+                if (due.isEmpty()) due = new ArrayList<>();
+                due.add(batch);
+            } else if (disputes.standing(batch.label) != Disputes.Standing.DISPUTED) reconsidered.add(batch);
+        }
+        if (lackingThird.isEmpty() && thirdCopyTimer != null) {
+            thirdCopyTimer.cancel();
+            thirdCopyTimer = null;
+        }
+        if (due.isEmpty()
+                || !endorsements.write(due.stream().map(batch -> batch.label).toList())) return;
+        for (Waiting batch : due) batch.endorsementTicket = log.barrier();
+        pulse.wake();
+    }
+
+    private void thirdCopyIsDue() {
+        thirdCopyTimer = null;
+        pulse.wake();
     }
 
     /**

@@ -4,17 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A record's label and its place on disk. */
 public final class Entry {
-    /** Whether this member has confirmed a batch to a peer, or given its receipt. Only memory holds that. */
-    public enum Confirmation {
-        UNKNOWN,
-        /** Not in this run, but it was fetched after a start. */
-        MERGED,
-        NOT_GIVEN,
-        GIVEN
-    }
-
-    public Confirmation confirmation = Confirmation.UNKNOWN;
-
     private final Label label;
     final Segment segment;
     final int position;

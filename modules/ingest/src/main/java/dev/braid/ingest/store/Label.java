@@ -12,11 +12,10 @@ import java.util.SplittableRandom;
 /**
  * All that the index knows about a record. Members exchange batches and seals under the same labels.
  *
- * @param unordered the batch was merged after a start, or overlaps an earlier one, so its place in the log doesn't show
- *     that this member held it before any rival
+ * @param legacy release 0.2 took the batch, and kept no record of whether it may count
  */
 public record Label(
-        Kind kind, Digest key, SourceId source, long from, long until, boolean last, boolean unordered, Marks marks) {
+        Kind kind, Digest key, SourceId source, long from, long until, boolean last, boolean legacy, Marks marks) {
     public static final long MAX_SPAN_MILLIS = 300_000;
 
     /** Stored and sent by ordinal: add at the end. */
@@ -26,11 +25,13 @@ public record Label(
         /** A member's own promise and vote, which is never copied. */
         VOTE,
         /** Where a member stands on two overlapping batches. */
-        DISPUTE
+        DISPUTE,
+        /** Names batches of a window that two members have held with no rival. */
+        ENDORSEMENT
     }
 
     private static final Kind[] KINDS = Kind.values();
-    private static final int LAST = 1, UNORDERED = 2;
+    private static final int LAST = 1, CURRENT = 2;
 
     /** Equal bytes in two streams are two batches, so the key mixes in the digest of the stream's name. */
     public static Label of(String stream, Digest streamDigest, Batch batch) {
@@ -58,6 +59,11 @@ public record Label(
         return new Label(Kind.DISPUTE, key, one.source, from, from + 1, false, false, Marks.NONE);
     }
 
+    public static Label ofEndorsement(Digest key, long window) {
+        long from = Windows.startMillis(window);
+        return new Label(Kind.ENDORSEMENT, key, SourceId.NONE, from, from, false, false, Marks.NONE);
+    }
+
     /** The key of a window's seal or vote. It is scrambled because keys are summed to compare pages. */
     public static Digest key(Kind kind, long window) {
         return new Digest(kind.ordinal(), new SplittableRandom(2 * window + kind.ordinal()).nextLong());
@@ -70,9 +76,9 @@ public record Label(
         long until = from + in.bounded((int) MAX_SPAN_MILLIS);
         Digest key = in.digest();
         SourceId source = SourceId.read(in);
-        int flags = in.bounded(LAST | UNORDERED);
+        int flags = in.bounded(LAST | CURRENT);
         Marks marks = Marks.read(in, Windows.of(from));
-        return new Label(kind, key, source, from, until, (flags & LAST) != 0, (flags & UNORDERED) != 0, marks);
+        return new Label(kind, key, source, from, until, (flags & LAST) != 0, (flags & CURRENT) == 0, marks);
     }
 
     public void write(WireWriter out) {
@@ -80,16 +86,12 @@ public record Label(
         if (!hasSource(kind)) return;
         out.varint(until - from).digest(key);
         source.write(out);
-        out.u8((last ? LAST : 0) | (unordered ? UNORDERED : 0));
+        out.u8((last ? LAST : 0) | (legacy ? 0 : CURRENT));
         marks.write(out, firstWindow());
     }
 
     public Label with(SourceId sameSource, Marks newMarks) {
-        return new Label(kind, key, sameSource, from, until, last, unordered, newMarks);
-    }
-
-    public Label withUnordered(boolean value) {
-        return value == unordered ? this : new Label(kind, key, source, from, until, last, value, marks);
+        return new Label(kind, key, sameSource, from, until, last, legacy, newMarks);
     }
 
     public long firstWindow() {
@@ -105,7 +107,7 @@ public record Label(
     }
 
     static boolean hasSource(Kind kind) {
-        return kind == Kind.BATCH || kind == Kind.DISPUTE;
+        return kind == Kind.BATCH || kind == Kind.DISPUTE || kind == Kind.ENDORSEMENT;
     }
 
     private static long readMillis(WireReader in) {

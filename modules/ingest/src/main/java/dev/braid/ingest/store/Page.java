@@ -30,6 +30,7 @@ public final class Page {
     }
 
     final LinkedHashMap<Digest, Entry> entries = new LinkedHashMap<>();
+    final List<Digest> endorsements = new ArrayList<>();
     final long[] sliceSums = new long[SLICES];
     long lastUse;
 
@@ -65,6 +66,7 @@ public final class Page {
         Entry replaced = entries.put(label.key(), entry);
         if (replaced == null) sliceSums[slice(of(firstWindow), label)] += weight(label);
         if (replaced == null && Label.hasSource(label.kind()) && !label.source().isOneOff()) file(label);
+        if (replaced == null && label.kind() == Label.Kind.ENDORSEMENT) endorsements.add(label.key());
         if (label.kind() != Label.Kind.BATCH) return;
         long last = Math.min(label.lastWindow(), firstWindow + WINDOWS - 1);
         for (long window = Math.max(label.firstWindow(), firstWindow); window <= last; window++) {

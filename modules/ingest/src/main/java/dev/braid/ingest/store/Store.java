@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Store {
     private static final int CACHED_OLD_PAGES = 3;
     private static final int CACHED_CONTENT_BYTES = 16 << 20;
-    private static final int MAX_UNCONFIRMED = 16_384;
     private static final int OPEN_OLD_SEGMENTS = 4;
 
     /** Where one page's index lies. */
@@ -51,13 +49,7 @@ public final class Store {
     private final ArrayDeque<Segment> opened = new ArrayDeque<>();
     private final LinkedHashMap<Digest, Label> damaged = new LinkedHashMap<>();
 
-    /** Batches of pages that have left memory, and that this member never confirmed. There are few, unless it was away. */
-    private final LinkedHashSet<Digest> unconfirmed = new LinkedHashSet<>();
-
     private final Metrics.Counter damage;
-    private final long firstSegmentOfRun;
-    private final int firstPositionOfRun;
-    private final boolean startedWithLoss;
     private Progress progress = Progress.NONE;
     private Fence fence = Fence.NONE;
     private long cachedBytes;
@@ -75,7 +67,6 @@ public final class Store {
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
         String directory = "ingest/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
         for (String name : disk.list(directory)) segments.add(Segment.load(disk, name));
-        startedWithLoss = segments.isEmpty() || segments.stream().anyMatch(segment -> segment.damagedSpans > 0);
         if (segments.isEmpty() || segments.getLast().finished) {
             long number = segments.isEmpty() ? 0 : segments.getLast().number + 1;
             segments.add(Segment.create(
@@ -85,8 +76,6 @@ public final class Store {
         segments.getLast().progress = progress;
         segments.getLast().fence = fence;
         liveFromWindow = progress.settledBefore();
-        firstSegmentOfRun = segments.getLast().number;
-        firstPositionOfRun = segments.getLast().end;
         log = new Log(platform, directory, segments.getLast(), onSynced);
         // The segment that holds the fence may expire before this one is finished.
         if (!fence.equals(Fence.NONE)) note(fence);
@@ -99,16 +88,6 @@ public final class Store {
     /** Whether what was found at the start is durable. A killed process leaves writes that were never synced. */
     public boolean startSynced() {
         return unsyncedAtStart == 0 && log.reached(1);
-    }
-
-    /** Whether the log was found empty or damaged. An old one looks sound. */
-    public boolean startedWithLoss() {
-        return startedWithLoss;
-    }
-
-    public boolean isFromThisRun(Entry entry) {
-        return entry.segment.number > firstSegmentOfRun
-                || (entry.segment.number == firstSegmentOfRun && entry.position >= firstPositionOfRun);
     }
 
     public Progress progress() {
@@ -135,10 +114,8 @@ public final class Store {
 
     /** Appends a record, for which the log must have room. */
     public Entry add(Label label, byte[] content) {
-        Entry replaced = find(label.firstWindow(), label.key());
-        boolean isNew = replaced == null;
+        boolean isNew = find(label.firstWindow(), label.key()) == null;
         Entry entry = log.append(label, content, isNew);
-        entry.confirmation = replaced == null ? Entry.Confirmation.NOT_GIVEN : replaced.confirmation;
         Segment segment = entry.segment;
         if (segments.getLast().number != segment.number) segments.add(segment);
         for (long number = Page.of(label.firstWindow()); number <= Page.of(label.lastWindow()); number++) {
@@ -185,6 +162,14 @@ public final class Store {
     /** A view of the batches that overlap a window, in the order of the log. */
     public List<Entry> batchesIn(long window) {
         return load(Page.of(window)).batchesIn(window);
+    }
+
+    public List<Entry> endorsementsIn(long window) {
+        Page page = load(Page.of(window));
+        return page.endorsements.stream()
+                .map(page.entries::get)
+                .filter(entry -> entry.label().firstWindow() == window)
+                .toList();
     }
 
     /** The source's other batches, and the records of its disputes, that overlap this one. */
@@ -266,7 +251,7 @@ public final class Store {
         if (in == null) {
             Label label = entry.label();
             // A damaged vote may be the only copy, and the peers stand in for it.
-            boolean isCopy = label.kind() == Label.Kind.BATCH || label.kind() == Label.Kind.SEAL;
+            boolean isCopy = label.kind() != Label.Kind.VOTE && label.kind() != Label.Kind.DISPUTE;
             if (isCopy && damaged.put(label.key(), label) == null) damage.add(1);
             return null;
         }
@@ -444,12 +429,7 @@ public final class Store {
                 lostEntries = true;
             }
         index.keySum = 0;
-        for (Entry entry : page.entries.values()) {
-            Label label = entry.label();
-            index.keySum += Page.weight(label);
-            if (Page.of(label.firstWindow()) == number && unconfirmed.remove(label.key()))
-                entry.confirmation = Entry.Confirmation.NOT_GIVEN;
-        }
+        for (Entry entry : page.entries.values()) index.keySum += Page.weight(entry.label());
         return page;
     }
 
@@ -458,12 +438,6 @@ public final class Store {
         SortedMap<Long, Page> old = pages.headMap(Page.of(liveFromWindow));
         while (old.size() > CACHED_OLD_PAGES) {
             var oldest = Collections.min(old.entrySet(), Comparator.comparingLong(page -> page.getValue().lastUse));
-            for (Entry entry : oldest.getValue().entries.values())
-                if (entry.confirmation == Entry.Confirmation.NOT_GIVEN
-                        && entry.label().kind() == Label.Kind.BATCH
-                        && Page.of(entry.label().firstWindow()) == oldest.getKey())
-                    unconfirmed.add(entry.label().key());
-            while (unconfirmed.size() > MAX_UNCONFIRMED) unconfirmed.removeFirst();
             old.remove(oldest.getKey());
         }
     }

@@ -6,7 +6,6 @@ import dev.braid.ingest.overlap.Verdict;
 import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,18 +29,17 @@ class ModelTest {
                 .isNotNull();
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 1", "0, 3"})
-    void ofTwoOverlappingBatchesNoneThatCountsIsDropped(int lostDisks, int restarts) {
-        var model = new OverlapModel(EnumSet.allOf(OverlapModel.Rule.class), lostDisks, restarts);
+    @Test
+    void ofTwoOverlappingBatchesOneIsDroppedAndNeverOneThatCounts() {
+        var model = new OverlapModel(EnumSet.allOf(OverlapModel.Rule.class));
         assertThat(model.explore()).isNull();
-        assertThat(model.verdicts()).containsExactly(Verdict.values());
+        assertThat(model.verdicts()).containsExactly(Verdict.LOW_LOSES, Verdict.HIGH_LOSES);
     }
 
     @ParameterizedTest
     @EnumSource
     void overlappingBatchesGoWrongWithout(OverlapModel.Rule rule) {
-        assertThat(new OverlapModel(EnumSet.complementOf(EnumSet.of(rule)), 1, 1).explore())
+        assertThat(new OverlapModel(EnumSet.complementOf(EnumSet.of(rule))).explore())
                 .isNotNull();
     }
 

@@ -4,45 +4,45 @@ import dev.braid.ingest.overlap.Claim;
 import dev.braid.ingest.overlap.Verdict;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
- * Explores every order in which three members store, confirm and vote for two overlapping batches, with restarts, and
- * perhaps one disk that loses either batch or both. Every verdict that any two or three members could reach by the shipped
- * {@link Verdict#of} is held against what was acknowledged or sealed, before or after. Picking one of those verdicts is
- * plain Paxos, which {@link Model} covers.
+ * Explores every order in which three members store, confirm, endorse and vote for two overlapping batches, with any
+ * number of restarts, and one disk that loses any part of what it held. Every verdict that any two members could reach by
+ * the shipped {@link Verdict#of} is held against what was acknowledged or sealed, before or after. Picking one of those
+ * verdicts is plain Paxos, which {@link Model} covers.
  */
 final class OverlapModel {
     /** A condition of the protocol, which the model can drop to show that it is needed. */
     enum Rule {
-        /** A member that holds both batches gives no receipt, even if the confirmation was on its way. */
-        NO_RECEIPT_IN_DISPUTE,
-        NO_CONFIRMATION_IN_DISPUTE,
-        NO_VOTE_IN_DISPUTE,
-        /** A member that holds both batches asks for no copy of either. */
-        NO_COPY_IN_DISPUTE,
+        /** A member that holds both batches takes no part in making either count. */
+        NOTHING_IN_DISPUTE,
+        /** A member takes a batch from its source only once it has merged, and if it holds no rival. */
+        TAKE_ONLY_WITH_NO_RIVAL,
+        /** Without an endorsement, a receipt takes all three copies. */
+        THREE_COPIES_OR_AN_ENDORSEMENT,
+        ENDORSEMENT_ON_TWO_DISKS,
+        /** A member writes an endorsement, or casts a first vote, only for a batch that a peer has held with no rival. */
+        ENDORSE_ONLY_WHAT_TWO_HELD,
         MERGE_BEFORE_CONFIRMING,
-        UNSURE_AFTER_A_VOTE,
-        UNSURE_AFTER_A_RESTART,
-        /** Of two merged batches, the one that came second may have been first on the lost disk. */
-        UNSURE_OF_MERGED_ORDER
+        MERGE_BEFORE_CLAIMING,
+        MERGE_ENDORSEMENTS
     }
 
-    private static final Claim[] CLAIMS = Claim.values();
     private static final int BOTH = 3;
 
-    /** Sets of batches, and of peers, are two bits each. */
+    /** Sets of batches, and of peers, are two bits each. A vote counts as an endorsement. */
     private static final class Member {
-        int holds, unordered, confirmedByPeer;
+        int holds, endorses;
         int merged = BOTH;
 
-        /** Its claims if it holds both batches, and otherwise what it would claim. */
-        final Claim[] claims = {Claim.NONE, Claim.NONE};
+        /** What it endorsed by the time that it made its claims, plus 4 once it has. */
+        int claims;
+
+        /** By peer, the batches that the peer has confirmed in this session, and has endorsed. */
+        final int[] confirmedBy = new int[2], endorsedBy = new int[2];
 
         boolean isReady() {
             return merged == BOTH;
@@ -51,55 +51,48 @@ final class OverlapModel {
 
     private static final class State {
         final Member[] members = {new Member(), new Member(), new Member()};
-        int counted, mayLose, restarts, diskLost;
-
-        /** The member that has cast a first vote for each batch, plus one. */
-        final int[] voter = new int[2];
+        int counted, mayLose, diskLost;
 
         long pack() {
-            long bits = ((((counted << 2 | mayLose) << 2 | restarts) << 1 | diskLost) << 2 | voter[0]) << 2 | voter[1];
+            long bits = (counted << 2 | mayLose) << 1 | diskLost;
             for (Member one : members) {
-                int sets = ((one.holds << 2 | one.unordered) << 2 | one.confirmedByPeer) << 2 | one.merged;
-                bits = bits << 14 | sets << 6 | one.claims[0].ordinal() << 3 | one.claims[1].ordinal();
+                int sets = ((one.claims << 2 | one.holds) << 2 | one.endorses) << 2 | one.merged;
+                for (int side = 0; side < 2; side++)
+                    sets = (sets << 2 | one.confirmedBy[side]) << 2 | one.endorsedBy[side];
+                bits = bits << 17 | sets;
             }
             return bits;
         }
 
         static State unpack(long bits) {
             var state = new State();
-            for (int i = 2; i >= 0; i--, bits >>= 14) {
+            for (int i = 2; i >= 0; i--, bits >>= 17) {
                 Member one = state.members[i];
                 int own = (int) bits;
-                one.claims[1] = CLAIMS[own & 7];
-                one.claims[0] = CLAIMS[own >> 3 & 7];
-                one.merged = own >> 6 & 3;
-                one.confirmedByPeer = own >> 8 & 3;
-                one.unordered = own >> 10 & 3;
-                one.holds = own >> 12 & 3;
+                for (int side = 1; side >= 0; side--, own >>= 4) {
+                    one.endorsedBy[side] = own & 3;
+                    one.confirmedBy[side] = own >> 2 & 3;
+                }
+                one.merged = own & 3;
+                one.endorses = own >> 2 & 3;
+                one.holds = own >> 4 & 3;
+                one.claims = own >> 6 & 7;
             }
-            int rest = (int) bits;
-            state.voter[1] = rest & 3;
-            state.voter[0] = rest >> 2 & 3;
-            state.diskLost = rest >> 4 & 1;
-            state.restarts = rest >> 5 & 3;
-            state.mayLose = rest >> 7 & 3;
-            state.counted = rest >> 9 & 3;
+            state.diskLost = (int) bits & 1;
+            state.mayLose = (int) bits >> 1 & 3;
+            state.counted = (int) bits >> 3 & 3;
             return state;
         }
     }
 
     private final Set<Rule> rules;
-    private final int lostDisks;
-    private final int restarts;
     private final LongOpenHashSet seen = new LongOpenHashSet();
     private final LongArrayList queue = new LongArrayList();
     private final Set<Verdict> verdicts = new TreeSet<>();
     private long current;
     private String violation;
 
-    OverlapModel(Set<Rule> rules, int lostDisks, int restarts) {
-        this.lostDisks = lostDisks;
-        this.restarts = restarts;
+    OverlapModel(Set<Rule> rules) {
         this.rules = rules;
     }
 
@@ -110,7 +103,8 @@ final class OverlapModel {
             current = queue.popLong();
             State state = State.unpack(current);
             for (int self = 0; self < 3; self++) {
-                for (int batch = 0; batch < 2; batch++) act(state, self, batch);
+                for (int bit = 1; bit < BOTH; bit++) act(state, self, bit);
+                claim(state, self);
                 recover(state, self);
             }
         }
@@ -122,135 +116,101 @@ final class OverlapModel {
         return verdicts;
     }
 
-    private void act(State state, int self, int batch) {
+    private void act(State state, int self, int bit) {
         Member me = state.members[self];
-        int bit = 1 << batch;
         if ((me.holds & bit) == 0) {
-            step(next -> store(next.members[self], batch));
+            boolean takes = (me.holds == 0 && me.isReady()) || !rules.contains(Rule.TAKE_ONLY_WITH_NO_RIVAL);
+            if (takes || ((peer(state, self, 0).holds | peer(state, self, 1).holds) & bit) != 0)
+                step(next -> next.members[self].holds |= bit);
             return;
         }
-        if (!me.isReady() && rules.contains(Rule.MERGE_BEFORE_CONFIRMING)) return;
-        if ((me.confirmedByPeer & bit) != 0 && isFree(me, bit, Rule.NO_RECEIPT_IN_DISPUTE))
-            step(next -> {
-                raise(next.members[self], batch, Claim.CONFIRMED);
-                next.counted |= bit;
-            });
-        for (int other = 0; other < 3; other++) {
-            int taker = other;
-            Member peer = state.members[taker];
-            if (taker == self || !peer.isReady() || !isFree(peer, bit, Rule.NO_COPY_IN_DISPUTE)) continue;
-            if (isFree(me, bit, Rule.NO_CONFIRMATION_IN_DISPUTE))
+        if (!mayConfirm(me, bit)) return;
+        for (int each = 0; each < 2; each++) {
+            int side = each;
+            Member peer = peer(state, self, side);
+            if (!mayConfirm(peer, bit)) continue;
+            step(next -> next.members[self].confirmedBy[side] |= bit);
+            if ((me.endorses & bit) != 0)
                 step(next -> {
-                    raise(next.members[self], batch, Claim.CONFIRMED);
-                    next.members[taker].confirmedByPeer |= bit;
+                    peer(next, self, side).endorses |= bit;
+                    next.members[self].endorsedBy[side] |= bit;
                 });
         }
-        if (!isFree(me, bit, Rule.NO_VOTE_IN_DISPUTE)) return;
-        step(next -> {
-            if (rules.contains(Rule.UNSURE_AFTER_A_VOTE)) raise(next.members[self], batch, Claim.SUSPECTED);
-            if (next.voter[batch] == 0) next.voter[batch] = self + 1;
-            else if (next.voter[batch] != self + 1) next.counted |= bit;
-        });
-        step(next -> raise(
-                next.members[self], batch, me.claims[batch] == Claim.MERGED ? Claim.SUSPECTED : Claim.CLOSED_WITH));
-        boolean unanimous = true;
-        for (Member member : state.members)
-            unanimous &= member.holds == bit
-                    && member.isReady()
-                    && member.claims[batch] != Claim.NONE
-                    && member.claims[batch] != Claim.MERGED;
-        if (unanimous) step(next -> next.counted |= bit);
+        boolean second = ((me.confirmedBy[0] | me.confirmedBy[1]) & bit) != 0;
+        if (second || !rules.contains(Rule.ENDORSE_ONLY_WHAT_TWO_HELD))
+            step(next -> next.members[self].endorses |= bit);
+        boolean copies = rules.contains(Rule.THREE_COPIES_OR_AN_ENDORSEMENT)
+                ? (me.confirmedBy[0] & me.confirmedBy[1] & bit) != 0
+                : second;
+        int endorsed =
+                rules.contains(Rule.ENDORSEMENT_ON_TWO_DISKS) ? me.endorsedBy[0] | me.endorsedBy[1] : me.endorses;
+        if (copies || (endorsed & bit) != 0) step(next -> next.counted |= bit);
+    }
+
+    private void claim(State state, int self) {
+        Member me = state.members[self];
+        if (me.holds == BOTH && me.claims == 0 && (me.isReady() || !rules.contains(Rule.MERGE_BEFORE_CLAIMING)))
+            step(next -> next.members[self].claims = 4 | me.endorses);
     }
 
     private void recover(State state, int self) {
-        for (int side = 0; side < 2; side++) {
-            int bit = 1 << side;
-            int other = (self + 1 + side) % 3;
-            if ((state.members[self].merged & bit) != 0) continue;
-            step(next -> {
-                Member me = next.members[self];
-                for (int batch = 0; batch < 2; batch++)
-                    if ((next.members[other].holds & ~me.holds & 1 << batch) != 0) store(me, batch);
-                me.merged |= bit;
-                // The new session ends what the earlier life had confirmed and the peer has not yet used.
-                next.members[other].confirmedByPeer = 0;
-            });
+        Member me = state.members[self];
+        for (int each = 0; each < 2; each++) {
+            int side = each;
+            if ((me.merged & 1 << side) == 0)
+                step(next -> {
+                    Member peer = peer(next, self, side);
+                    next.members[self].holds |= peer.holds;
+                    if (rules.contains(Rule.MERGE_ENDORSEMENTS)) next.members[self].endorses |= peer.endorses;
+                    next.members[self].merged |= 1 << side;
+                    // The new session ends what the earlier life had said and the peer has not yet used.
+                    peer.confirmedBy[1 - side] = peer.endorsedBy[1 - side] = 0;
+                });
         }
-        if (state.restarts < restarts)
-            step(next -> {
-                next.restarts++;
-                restart(next.members[self], BOTH);
-            });
-        for (int kept = 0; kept < BOTH && state.diskLost < lostDisks; kept++) {
-            int keeps = kept;
+        step(next -> restart(next.members[self], BOTH, BOTH));
+        for (int kept = 0; kept < 16 && state.diskLost == 0; kept++) {
+            int holds = kept & 3, endorses = kept >> 2;
             step(next -> {
                 next.diskLost = 1;
-                restart(next.members[self], keeps);
-                // A vote whose batch is on no disk any more is withdrawn, and any other is inherited with its batch.
-                for (int batch = 0; batch < 2; batch++)
-                    if (next.voter[batch] == self + 1 && (keeps & 1 << batch) == 0) next.voter[batch] = 0;
+                restart(next.members[self], holds, endorses);
             });
         }
     }
 
-    private void restart(Member me, int keeps) {
-        me.holds &= keeps;
-        me.unordered &= keeps;
-        me.merged = me.confirmedByPeer = 0;
-        if (me.holds == BOTH) return;
-        Claim held = rules.contains(Rule.UNSURE_AFTER_A_RESTART) ? Claim.FORGOTTEN : Claim.NONE;
-        for (int batch = 0; batch < 2; batch++) {
-            boolean keepsVote = keeps == BOTH && me.claims[batch] == Claim.SUSPECTED;
-            me.claims[batch] = me.holds != 1 << batch ? Claim.NONE : keepsVote ? Claim.SUSPECTED : held;
-        }
+    private static void restart(Member me, int holds, int endorses) {
+        me.holds &= holds;
+        me.endorses &= endorses;
+        me.merged = me.claims = 0;
+        for (int side = 0; side < 2; side++) me.confirmedBy[side] = me.endorsedBy[side] = 0;
     }
 
-    private void store(Member me, int batch) {
-        boolean merging = !me.isReady();
-        if (me.holds == 0) me.claims[batch] = merging ? Claim.MERGED : Claim.NONE;
-        else if (merging && me.unordered != 0 && rules.contains(Rule.UNSURE_OF_MERGED_ORDER))
-            me.claims[batch] = Claim.MERGED;
-        if (merging || me.holds != 0) me.unordered |= 1 << batch;
-        me.holds |= 1 << batch;
+    private static Member peer(State state, int self, int side) {
+        return state.members[(self + 1 + side) % 3];
     }
 
-    private static void raise(Member me, int batch, Claim claim) {
-        if (me.holds != BOTH) me.claims[batch] = me.claims[batch].max(claim);
-    }
-
-    private boolean isFree(Member member, int bit, Rule rule) {
-        return member.holds == bit || (member.holds == BOTH && !rules.contains(rule));
+    private boolean mayConfirm(Member member, int bit) {
+        return (member.isReady() || !rules.contains(Rule.MERGE_BEFORE_CONFIRMING))
+                && (member.holds == bit || (member.holds == BOTH && !rules.contains(Rule.NOTHING_IN_DISPUTE)));
     }
 
     private void step(Consumer<State> change) {
         State next = State.unpack(current);
         change.accept(next);
-        for (int absent = -1; absent < 3; absent++) judge(next, absent);
-        if (!seen.add(next.pack())) return;
+        for (int one = 0; one < 3; one++) judge(next, next.members[one], peer(next, one, 0));
+        long packed = next.pack();
+        if (!seen.add(packed)) return;
         if (next.counted == BOTH) violation = "both batches count";
-        if ((next.counted & next.mayLose) != 0)
-            violation = "a batch that counts has lost, by the claims "
-                    + Arrays.stream(next.members)
-                            .map(member -> List.of(member.claims))
-                            .toList();
-        queue.push(next.pack());
+        if ((next.counted & next.mayLose) != 0) violation = "a batch that counts has lost";
+        queue.push(packed);
     }
 
-    private void judge(State state, int absent) {
-        List<Claim> lows = new ArrayList<>(), highs = new ArrayList<>();
-        for (int index = 0; index < 3; index++) {
-            Member member = state.members[index];
-            if (index == absent) continue;
-            if (member.holds != BOTH || !member.isReady()) return;
-            lows.add(member.claims[0]);
-            highs.add(member.claims[1]);
-        }
-        Verdict verdict = Verdict.of(lows, highs);
+    private void judge(State state, Member one, Member other) {
+        if (one.claims == 0 || other.claims == 0) return;
+        int named = one.claims | other.claims;
+        Verdict verdict = Verdict.of(
+                (named & 1) != 0 ? Claim.ENDORSED : Claim.NONE, (named & 2) != 0 ? Claim.ENDORSED : Claim.NONE);
         verdicts.add(verdict);
-        if (verdict != Verdict.NEITHER_LOSES) state.mayLose |= verdict == Verdict.LOW_LOSES ? 1 : 2;
-        else if (absent < 0
-                && state.diskLost == 0
-                && !lows.contains(Claim.SUSPECTED)
-                && !highs.contains(Claim.SUSPECTED)) violation = "both are kept, with no lost disk and no vote";
+        if (verdict == Verdict.NEITHER_LOSES) violation = "both batches are kept";
+        else state.mayLose |= verdict == Verdict.LOW_LOSES ? 1 : 2;
     }
 }
