@@ -39,6 +39,13 @@ abstract sealed class Accumulator permits Sum, Extreme, Best, Tally {
     /** Puts the groups' states in {@code states}, from {@code at} on, good until the next fetch. */
     abstract void fetch(int[] groups, int count, Vector[] states, int at);
 
+    /** The same for consecutive groups. */
+    void fetchRange(int from, int count, Vector[] states, int at) {
+        var groups = new int[count];
+        for (int i = 0; i < count; i++) groups[i] = from + i;
+        fetch(groups, count, states, at);
+    }
+
     /** The {@link Vector#weight} of what it holds beyond a fixed size for each group. */
     long extraWeight() {
         return 0;

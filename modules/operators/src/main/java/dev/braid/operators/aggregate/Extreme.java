@@ -5,6 +5,7 @@ import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Order;
 import dev.braid.operators.vector.Vector;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The least or greatest of values that are one long. Both are kept as a maximum, which needs no branch. */
 final class Extreme extends Accumulator {
@@ -16,7 +17,11 @@ final class Extreme extends Accumulator {
     private final long negativeFlip;
 
     private long[] best = {};
-    private byte[] present = {};
+
+    /** The groups that have had a value which is kept as the least long, as a group with no value is. */
+    private final BitSet hadLeast = new BitSet();
+
+    private final Vector candidates = Vector.of(Type.BIGINT);
 
     /** If {@code masked}, each input is followed by a condition, and counts only where that is true. */
     Extreme(Type type, boolean greatest, boolean masked) {
@@ -35,14 +40,13 @@ final class Extreme extends Accumulator {
     void grow(int groups) {
         int known = best.length;
         best = Arrays.copyOf(best, groups);
-        present = Arrays.copyOf(present, groups);
         Arrays.fill(best, known, groups, Long.MIN_VALUE);
     }
 
     @Override
     void clear(int groups) {
         Arrays.fill(best, 0, groups, Long.MIN_VALUE);
-        Arrays.fill(present, 0, groups, (byte) 0);
+        hadLeast.clear();
     }
 
     @Override
@@ -52,16 +56,8 @@ final class Extreme extends Accumulator {
 
     @Override
     void addToFirst(int[] zeros, Chunk rows, int at) {
-        long[] values = rows.column(at).values();
-        long[] nulls = rows.column(at).nulls();
-        long[] mask = mask(rows, at);
-        int count = rows.size();
-        long most = best[0];
-        long any = 0;
-        for (int i = 0; i < count; i++) most = Math.max(most, candidate(values[i], mask[i] & ~nulls[i]));
-        for (int i = 0; i < count; i++) any |= mask[i] & ~nulls[i];
-        best[0] = most;
-        present[0] |= (byte) any;
+        long[] given = candidates(zeros, rows.column(at), mask(rows, at), rows.size());
+        best[0] = Math.max(best[0], greatest(given, rows.size()));
     }
 
     @Override
@@ -74,16 +70,37 @@ final class Extreme extends Accumulator {
     }
 
     private void add(int[] groups, Vector column, long[] mask, int count) {
+        long[] given = candidates(groups, column, mask, count);
+        long[] kept = best;
+        for (int i = 0; i < count; i++) {
+            long before = kept[groups[i]];
+            // Math.max compiles to a branch here, which a new key mispredicts half of the time.
+            kept[groups[i]] = before ^ ((before ^ given[i]) & -Order.less(before, given[i]));
+        }
+    }
+
+    private long[] candidates(int[] groups, Vector column, long[] mask, int count) {
         long[] values = column.values();
         long[] nulls = column.nulls();
-        for (int i = 0; i < count; i++) {
-            int group = groups[i];
-            long counts = mask[i] & ~nulls[i];
-            long candidate = candidate(values[i], counts);
-            // Math.max compiles to a branch here, which a new key mispredicts half of the time.
-            best[group] ^= (best[group] ^ candidate) & -Order.less(best[group], candidate);
-            present[group] |= (byte) counts;
-        }
+        long[] given = candidates.reset(count).values();
+        for (int i = 0; i < count; i++) given[i] = candidate(values[i], mask[i] & ~nulls[i]);
+        long least = ordered(Long.MIN_VALUE ^ flip);
+        if (contains(values, least, count))
+            for (int i = 0; i < count; i++) if (values[i] == least && mask[i] > nulls[i]) hadLeast.set(groups[i]);
+        return given;
+    }
+
+    private static long greatest(long[] values, int count) {
+        long most = Long.MIN_VALUE;
+        // This branch is seldom taken, and takes a third of the time of Math.max.
+        for (int i = 0; i < count; i++) if (values[i] > most) most = values[i];
+        return most;
+    }
+
+    private static boolean contains(long[] values, long value, int count) {
+        long allDiffer = -1;
+        for (int i = 0; i < count; i++) allDiffer &= (values[i] - value) | (value - values[i]);
+        return allDiffer >= 0;
     }
 
     /** The least long, unless it counts. */
@@ -95,10 +112,20 @@ final class Extreme extends Accumulator {
     void fetch(int[] groups, int count, Vector[] states, int at) {
         states[at] = fetched.reset(count);
         long[] values = fetched.values();
+        Vector.gather(best, groups, count, values);
+        if (contains(values, Long.MIN_VALUE, count)) markNulls(groups, count);
+        for (int i = 0; i < count; i++) values[i] = ordered(values[i] ^ flip);
+        fetched.zeroNulls(count);
+    }
+
+    private void markNulls(int[] groups, int count) {
+        long[] values = fetched.values();
+        long[] nulls = fetched.writableNulls();
         for (int i = 0; i < count; i++) {
-            values[i] = ordered(best[groups[i]] ^ flip);
-            if (present[groups[i]] == 0) fetched.setNull(i);
+            long above = values[i] ^ Long.MIN_VALUE;
+            nulls[i] = ~(above | -above) >>> 63;
         }
+        if (!hadLeast.isEmpty()) for (int i = 0; i < count; i++) if (hadLeast.get(groups[i])) nulls[i] = 0;
     }
 
     /** Its own inverse. */

@@ -27,8 +27,8 @@ final class FewValues {
     private final int[] ids = new int[Chunk.ROWS];
     private final Vector fetchedWeights = Vector.of(Type.BIGINT);
 
-    /** For each group, a bit for each value that it has had. */
-    private byte[] touched = {};
+    /** For each group, a bit for each value that it has had, and {@link #MOST} higher for each that it has now. */
+    private char[] touched = {};
 
     private int[] found = {};
     private int entries;
@@ -45,7 +45,7 @@ final class FewValues {
 
     void clear(int groups) {
         for (long[] column : weights) Arrays.fill(column, 0, Math.min(groups, column.length), 0);
-        Arrays.fill(touched, 0, groups, (byte) 0);
+        Arrays.fill(touched, 0, groups, (char) 0);
         values.clear();
         entries = live = 0;
     }
@@ -57,42 +57,46 @@ final class FewValues {
         for (int id = 0; id < values.size(); id++)
             if (weights[id].length < touched.length) weights[id] = Arrays.copyOf(weights[id], touched.length);
         int added = 0;
-        long revived = 0;
+        int revived = 0;
         for (int i = 0; i < count; i++) {
             int group = (int) groups[i];
-            long[] column = weights[ids[i]];
-            long before = column[group];
-            long after = before + sign * amounts[i];
-            column[group] = after;
-            revived += ((after | -after) >>> 63) - ((before | -before) >>> 63);
-            added += (~touched[group] >> ids[i]) & 1;
-            touched[group] |= (byte) (1 << ids[i]);
+            int id = ids[i];
+            long after = weights[id][group] += sign * amounts[i];
+            int before = touched[group];
+            int alive = (int) ((after | -after) >>> 63);
+            added += (~before >> id) & 1;
+            revived += alive - ((before >> (MOST + id)) & 1);
+            touched[group] = (char) ((before & ~(1 << (MOST + id))) | (alive << MOST | 1) << id);
         }
         entries += added;
-        live += (int) revived;
+        live += revived;
         return true;
     }
 
-    /** Makes a tally column of the groups' values. */
-    void fetch(int[] groups, int count, Vector tally) {
+    /** How many values each group has. */
+    void count(int[] groups, long[] counts) {
+        for (int i = 0; i < groups.length; i++) counts[i] = Integer.bitCount(touched[groups[i]] >> MOST);
+    }
+
+    /** The groups' values and their weights, which are so many in all. */
+    Chunk list(int[] groups, int total) {
         int known = values.size();
-        int[] order = Sorter.sort(values.fetch(Chunk.everyRow(known), known), Order.total(List.of(), 1), known);
-        if (found.length <= count * known) found = new int[count * known + 1];
-        long[] foundWeights = fetchedWeights.reset(found.length).values();
-        long[] starts = tally.reset(count).lane(Vector.START);
-        long[] ends = tally.lane(Vector.END);
-        int total = 0;
-        for (int i = 0; i < count; i++) {
-            starts[i] = total;
-            for (int id : order) {
-                long weight = groups[i] < weights[id].length ? weights[id][groups[i]] : 0;
-                found[total] = id;
-                foundWeights[total] = weight;
-                total += (int) ((weight | -weight) >>> 63);
-            }
-            ends[i] = total;
+        long[] foundWeights = fetchedWeights.reset(total + 1).values();
+        if (known == 1 && total == groups.length) {
+            Vector.gather(weights[0], groups, total, foundWeights);
+            return values.fetch(new int[total], total).with(fetchedWeights);
         }
-        tally.setEntries(new Chunk(new Vector[] {values.fetch(found, total).column(0), fetchedWeights}, total));
+        int[] order = Sorter.sort(values.fetchRange(0, known), Order.total(List.of(), 1), known);
+        if (found.length <= total) found = new int[total + 1];
+        int listed = 0;
+        for (int group : groups)
+            for (int id : order) {
+                long weight = group < weights[id].length ? weights[id][group] : 0;
+                found[listed] = id;
+                foundWeights[listed] = weight;
+                listed += (int) ((weight | -weight) >>> 63);
+            }
+        return values.fetch(found, total).with(fetchedWeights);
     }
 
     /** Gives every pair that it has had, those whose weight is back at zero too. */
@@ -123,7 +127,7 @@ final class FewValues {
     }
 
     long bytes() {
-        long bytes = values.bytes() + touched.length;
+        long bytes = values.bytes() + (long) Character.BYTES * touched.length;
         for (long[] column : weights) bytes += (long) Long.BYTES * column.length;
         return bytes;
     }

@@ -98,6 +98,7 @@ public final class Finisher {
         if (sample && count < 2) return null;
         Fraction variance = squares.minus(sum.times(sum).over(count)).over(sample ? count - 1 : count);
         boolean root = kind == AggregateCall.Kind.STDDEV_POP || kind == AggregateCall.Kind.STDDEV_SAMP;
+        if (root && call.type().equals(Type.DOUBLE) && variance.quickSquareRoot() instanceof Double quick) return quick;
         return (root ? variance.squareRoot() : variance).as(call.type());
     }
 

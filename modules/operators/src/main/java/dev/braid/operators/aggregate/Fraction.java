@@ -87,6 +87,24 @@ record Fraction(BigInteger numerator, BigInteger denominator) {
         return of(exact ? root : root.setBit(0), -half);
     }
 
+    /** The double nearest to the root, or null if the numbers are too long or it lies too near the middle of two. */
+    @Nullable
+    Double quickSquareRoot() {
+        if (numerator.signum() <= 0
+                || numerator.bitLength() >= Long.SIZE - 1
+                || denominator.bitLength() > FRACTION_BITS) return null;
+        double high = (double) numerator.longValue();
+        double low = (double) (numerator.longValue() - (long) high);
+        double divisor = (double) denominator.longValue();
+        double root = Math.sqrt(high / divisor);
+        double square = root * root;
+        // One step of Newton's method, with what each product rounds off put back.
+        double residue = Math.fma(-square, divisor, high) + low - Math.fma(root, root, -square) * divisor;
+        double step = residue / (2 * root * divisor);
+        double doubt = Math.ulp(root) / (1 << 20);
+        return root + (step - doubt) == root + (step + doubt) ? root + step : null;
+    }
+
     /** Boxed as a type, or null if it doesn't fit. An integer is truncated. */
     @Nullable
     Object as(Type type) {

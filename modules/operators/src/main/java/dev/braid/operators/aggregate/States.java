@@ -67,6 +67,13 @@ public final class States {
         return columns;
     }
 
+    /** The same for consecutive groups. */
+    public Vector[] fetchRange(int from, int count) {
+        var columns = new Vector[width];
+        for (int i = 0; i < parts.length; i++) accumulators[i].fetchRange(from, count, columns, parts[i].stateAt());
+        return columns;
+    }
+
     public void prefetch(Prefetch prefetch) {
         for (Accumulator accumulator : accumulators) accumulator.prefetch(prefetch, groups);
     }

@@ -127,6 +127,17 @@ final class Sum extends Accumulator {
         if (carries.length > 0) Vector.gather(carries, groups, count, fetchedCarries.values());
     }
 
+    @Override
+    void fetchRange(int from, int count, Vector[] states, int at) {
+        if (carries.length > 0) {
+            super.fetchRange(from, count, states, at);
+            return;
+        }
+        states[at] = fetchedLows.reset(count);
+        System.arraycopy(lows, from, fetchedLows.values(), 0, count);
+        if (wide) states[at + 1] = NO_CARRIES;
+    }
+
     /** Counts of rare things, such as nulls, are mostly zero, and skipping those spares a cache miss each. */
     private void count(int[] groups, long[] values, int count, long sign) {
         long[] sums = lows;

@@ -19,10 +19,13 @@ sealed class Tally extends Accumulator permits ExactSum {
     private final Vector fetched;
     private final Selector sorted = new Selector();
     private final Selector values = new Selector();
+    private final Selector merged = new Selector();
+    private final Vector foundWeights = Vector.of(Type.BIGINT);
     private final Vector owners = Vector.of(Type.BIGINT);
     private final int[] rows = new int[Chunk.ROWS];
     private final int[] ids = new int[Chunk.ROWS];
     private long[] weights = {};
+    private int capacity;
 
     /** Each group's entries are a chain. Links are an entry's number plus one, and 0 ends it. */
     private int[] firsts = {};
@@ -31,6 +34,8 @@ sealed class Tally extends Accumulator permits ExactSum {
 
     /** The entries whose weight isn't zero. */
     private int live;
+
+    private int[] liveInGroup = {};
 
     /** Holds everything in the place of the entries, until the values become too many. */
     private @Nullable FewValues few;
@@ -48,14 +53,21 @@ sealed class Tally extends Accumulator permits ExactSum {
 
     @Override
     final void grow(int groups) {
-        firsts = Arrays.copyOf(firsts, groups);
+        capacity = groups;
         if (few != null) few.grow(groups);
+        else {
+            firsts = Arrays.copyOf(firsts, groups);
+            liveInGroup = Arrays.copyOf(liveInGroup, groups);
+        }
     }
 
     @Override
     final void clear(int groups) {
         if (few != null) few.clear(groups);
-        else Arrays.fill(firsts, 0, groups, 0);
+        else {
+            Arrays.fill(firsts, 0, groups, 0);
+            Arrays.fill(liveInGroup, 0, groups, 0);
+        }
         Arrays.fill(weights, 0, entries.size(), 0);
         entries.clear();
         live = 0;
@@ -67,11 +79,13 @@ sealed class Tally extends Accumulator permits ExactSum {
         long[] owner = owners.reset(input.size()).values();
         long[] nulls = column.column(0).nulls();
         int count = 0;
-        for (int i = 0; i < input.size(); i++) {
-            rows[count] = i;
-            owner[count] = groups[i];
-            count += 1 - (int) nulls[i];
-        }
+        if (!column.column(0).hasNulls()) for (; count < input.size(); count++) owner[count] = groups[count];
+        else
+            for (int i = 0; i < input.size(); i++) {
+                rows[count] = i;
+                owner[count] = groups[i];
+                count += 1 - (int) nulls[i];
+            }
         if (count == 0) return;
         Vector present = (count == input.size() ? column : values.select(column, rows, count)).column(0);
         weigh(owners, present, Vector.ONES, count, 1);
@@ -95,29 +109,37 @@ sealed class Tally extends Accumulator permits ExactSum {
     @Override
     final void fetch(int[] groups, int count, Vector[] states, int at) {
         states[at] = fetched;
-        if (few != null) {
-            few.fetch(groups, count, fetched);
-            return;
-        }
         long[] starts = fetched.reset(count).lane(Vector.START);
         long[] ends = fetched.lane(Vector.END);
-        var found = new int[count];
-        int total = 0;
+        int[] chosen = Arrays.copyOf(groups, count);
+        if (few != null) few.count(chosen, ends);
+        else for (int i = 0; i < count; i++) ends[i] = liveInGroup[chosen[i]];
+        long sum = 0;
         for (int i = 0; i < count; i++) {
-            starts[i] = total;
+            starts[i] = sum;
+            ends[i] = sum += ends[i];
+        }
+        int total = (int) sum;
+        fetched.setEntriesLazily(() -> few != null ? few.list(chosen, total) : list(chosen, total));
+    }
+
+    /** Sorts all the groups' entries by value at once, and then deals them out to their groups. */
+    private Chunk list(int[] groups, int total) {
+        var found = new int[total];
+        var places = new int[total];
+        var next = new int[groups.length];
+        for (int i = 0, entry = 0; i < groups.length; i++) {
+            next[i] = entry;
             for (int link = firsts[groups[i]]; link != 0; link = nexts[link - 1]) {
                 if (weights[link - 1] == 0) continue;
-                if (total == found.length) found = Arrays.copyOf(found, 2 * total);
-                found[total++] = link - 1;
+                places[entry] = i;
+                found[entry++] = link - 1;
             }
-            ends[i] = total;
         }
-        Vector foundWeights = Vector.of(Type.BIGINT).reserve(total);
-        Vector.gather(weights, found, total, foundWeights.values());
+        Vector.gather(weights, found, total, foundWeights.reset(total).values());
         var unsorted = new Chunk(new Vector[] {entries.fetch(found, total).column(1), foundWeights}, total);
-        var sorter = new Sorter(unsorted, BY_VALUE);
-        for (int i = 0; i < count; i++) sorter.sort((int) starts[i], (int) ends[i]);
-        fetched.setEntries(sorted.select(unsorted, sorter.order(), total));
+        for (int entry : Sorter.sort(unsorted, BY_VALUE, total)) found[next[places[entry]]++] = entry;
+        return sorted.select(unsorted, found, total);
     }
 
     @Override
@@ -143,6 +165,7 @@ sealed class Tally extends Accumulator permits ExactSum {
         if (few instanceof FewValues full) {
             if (full.add(groups.values(), given, amounts, count, sign)) return;
             few = null;
+            grow(capacity);
             full.sendAll((owner, value, weight, size) -> weigh(owner, value, weight, size, 1));
         }
         int known = entries.size();
@@ -156,7 +179,9 @@ sealed class Tally extends Accumulator permits ExactSum {
             long before = weights[ids[i]];
             long after = before + sign * amounts[i];
             weights[ids[i]] = after;
-            live += (int) (((after | -after) >>> 63) - ((before | -before) >>> 63));
+            int revived = (int) (((after | -after) >>> 63) - ((before | -before) >>> 63));
+            live += revived;
+            liveInGroup[(int) owner[i]] += revived;
             if (ids[i] != known) continue;
             nexts[known++] = firsts[(int) owner[i]];
             firsts[(int) owner[i]] = known;
@@ -165,17 +190,19 @@ sealed class Tally extends Accumulator permits ExactSum {
 
     private void mergeLists(int[] groups, Vector lists, int size, int sign) {
         long[] owner = owners.reset(Chunk.ROWS).values();
-        var selector = new Selector();
+        Chunk listed = lists.entries();
+        long[] starts = lists.lane(Vector.START);
+        long[] ends = lists.lane(Vector.END);
         int count = 0;
         for (int i = 0; i < size; i++)
-            for (int entry = (int) lists.lane(Vector.START)[i]; entry < lists.lane(Vector.END)[i]; entry++) {
+            for (int entry = (int) starts[i]; entry < ends[i]; entry++) {
                 owner[count] = groups[i];
                 rows[count++] = entry;
                 if (count < Chunk.ROWS) continue;
-                weigh(selector.select(lists.entries(), rows, count), sign);
+                weigh(merged.select(listed, rows, count), sign);
                 count = 0;
             }
-        if (count > 0) weigh(selector.select(lists.entries(), rows, count), sign);
+        if (count > 0) weigh(merged.select(listed, rows, count), sign);
     }
 
     private void weigh(Chunk listed, int sign) {

@@ -71,7 +71,8 @@ final class DenseLanes implements LaneCoder {
 
     private static long least(long[] values, int count) {
         long least = values[0];
-        for (int i = 0; i < count; i++) least = Math.min(least, values[i]);
+        // This branch is seldom taken, and takes a third of the time of Math.min.
+        for (int i = 0; i < count; i++) if (values[i] < least) least = values[i];
         return least;
     }
 

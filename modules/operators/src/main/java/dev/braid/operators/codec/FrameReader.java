@@ -127,7 +127,12 @@ public final class FrameReader {
         if (reader == null) entryReaders[c] = reader = new FrameReader(Chunk.blankColumns(types));
         var entries = new Table(types);
         while (entries.size() < total) {
-            entries.append(reader.readBlock(in, coder));
+            Chunk block = reader.readBlock(in, coder);
+            if (block.size() == total && entries.size() == 0) {
+                column.setEntries(block);
+                return column;
+            }
+            entries.append(block);
             Limits.checkTable(entries.weight(), "an aggregate's distinct values");
         }
         column.setEntries(entries.rows());

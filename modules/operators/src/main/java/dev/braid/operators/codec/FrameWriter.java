@@ -7,6 +7,7 @@ import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Vector;
 import dev.braid.wire.WireWriter;
+import java.util.Arrays;
 
 /**
  * Encodes rows: a version, a coding, then blocks, each a row count and its columns. The same chunks give the same bytes,
@@ -96,6 +97,15 @@ public final class FrameWriter implements Sink {
         long[] ends = column.lane(Vector.END);
         for (int i = 0; i < count; i++) scratch[i] = ends[i] - starts[i];
         coder.write(scratch, count, out);
+        Chunk entries = column.entries();
+        boolean isOneBlock = entries.size() <= Chunk.ROWS
+                && starts[0] == 0
+                && ends[count - 1] == entries.size()
+                && Arrays.equals(starts, 1, count, ends, 0, count - 1);
+        if (isOneBlock) {
+            if (entries.size() > 0) writeBlock(entries);
+            return;
+        }
         var selector = new Selector();
         var rows = new int[Chunk.ROWS];
         int held = 0;
@@ -103,9 +113,9 @@ public final class FrameWriter implements Sink {
             for (int entry = (int) starts[i]; entry < ends[i]; entry++) {
                 rows[held++] = entry;
                 if (held < Chunk.ROWS) continue;
-                writeBlock(selector.select(column.entries(), rows, held));
+                writeBlock(selector.select(entries, rows, held));
                 held = 0;
             }
-        if (held > 0) writeBlock(selector.select(column.entries(), rows, held));
+        if (held > 0) writeBlock(selector.select(entries, rows, held));
     }
 }

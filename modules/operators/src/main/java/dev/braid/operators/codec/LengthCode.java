@@ -24,11 +24,14 @@ final class LengthCode {
     private static final int NEAR_BITS = 56 - MOST_CODE_BITS;
 
     private final int[] counts = new int[LENGTHS];
+    private final int[] interleavedCounts = new int[4 * LENGTHS];
     private final int[] codeBits = new int[LENGTHS];
     private final int[] codes = new int[LENGTHS];
-    private final int[] symbols = new int[LENGTHS];
-    private final int[] weights = new int[LENGTHS];
+    private final int[] joinedTo = new int[LENGTHS];
+
+    /** Each tree's weight, above a byte for the symbol that names it. */
     private final int[] trees = new int[LENGTHS];
+
     private final long[] addends = new long[LENGTHS];
     /** By the next bits, a byte each for: the number's whole size, its code's, and its length. */
     private final int[] table = new int[1 << MOST_CODE_BITS];
@@ -39,8 +42,7 @@ final class LengthCode {
         long all = 0;
         for (int i = 0; i < count; i++) all |= values[i];
         int shift = Long.numberOfTrailingZeros(all) & 63;
-        Arrays.fill(counts, 0);
-        for (int i = 0; i < count; i++) counts[length(values[i] >>> shift)]++;
+        countLengths(values, count, shift);
         chooseCodeBits(count);
         assignCodes();
         int shortest = 0;
@@ -72,6 +74,15 @@ final class LengthCode {
         System.arraycopy(in.array(), in.skip(bytes), buffer, 0, bytes);
         if ((decode(values, count, shift, (1 << tableBits) - 1) + 7) / 8 != bytes)
             throw new MalformedException("a lane's bits don't match its length");
+    }
+
+    /** Most values have one length, and with one counter for it each would wait for the one before. */
+    private void countLengths(long[] values, int count, int shift) {
+        int[] tallies = interleavedCounts;
+        Arrays.fill(tallies, 0);
+        for (int i = 0; i < count; i++) tallies[4 * length(values[i] >>> shift) + (i & 3)]++;
+        for (int length = 0, at = 0; length < LENGTHS; length++, at += 4)
+            counts[length] = tallies[at] + tallies[at + 1] + tallies[at + 2] + tallies[at + 3];
     }
 
     private int encode(long[] values, int count, int shift, int shortest, int longest) {
@@ -135,32 +146,20 @@ final class LengthCode {
     private void chooseCodeBits(int count) {
         int used = 0;
         for (int length = 0; length < LENGTHS; length++)
-            if (counts[length] > 0) {
-                symbols[used] = length;
-                weights[used] = Math.max(counts[length], Math.ceilDiv(count, 64));
-                trees[used] = used;
-                used++;
-            }
+            if (counts[length] > 0)
+                trees[used++] = Math.max(counts[length], Math.ceilDiv(count, 64)) << Byte.SIZE | length;
         Arrays.fill(codeBits, 0);
-        if (used == 1) codeBits[symbols[0]] = 1;
-        for (int joins = 1; joins < used; joins++) {
-            int first = lightest(weights, used);
-            int weight = weights[first];
-            weights[first] = Integer.MAX_VALUE;
-            int second = lightest(weights, used);
-            weights[second] += weight;
-            for (int i = 0; i < used; i++)
-                if (trees[i] == first || trees[i] == second) {
-                    trees[i] = second;
-                    codeBits[symbols[i]]++;
-                }
+        if (used == 1) codeBits[trees[0] & 0xff] = 1;
+        Arrays.sort(trees, 0, used);
+        for (int first = 0; first + 1 < used; first++) {
+            int joined = trees[first + 1] + (trees[first] & ~0xff);
+            joinedTo[first] = joined & 0xff;
+            int at = first + 1;
+            for (; at + 1 < used && trees[at + 1] < joined; at++) trees[at] = trees[at + 1];
+            trees[at] = joined;
         }
-    }
-
-    private static int lightest(int[] weights, int count) {
-        int best = 0;
-        for (int i = 1; i < count; i++) if (weights[i] < weights[best]) best = i;
-        return best;
+        // Undoing the joins, last first, splits a leaf in two each time.
+        for (int first = used - 2; first >= 0; first--) codeBits[trees[first] & 0xff] = ++codeBits[joinedTo[first]];
     }
 
     /** Gives out canonical codes, lowest bit first, and returns the longest's size. */

@@ -46,7 +46,9 @@ record Comparison(Op op) implements Kernel {
     }
 
     private static void differ(Vector a, Vector b, long[] result, int count) {
-        if (a.isText()) for (int i = 0; i < count; i++) result[i] = a.texts()[i].equals(b.texts()[i]) ? 0 : 1;
+        if (a.isText() && a.isConstant() && b.isConstant())
+            Arrays.fill(result, 0, count, a.texts()[0].equals(b.texts()[0]) ? 0 : 1);
+        else if (a.isText()) for (int i = 0; i < count; i++) result[i] = a.texts()[i].equals(b.texts()[i]) ? 0 : 1;
         else if (a.type().scale() != b.type().scale())
             for (int i = 0; i < count; i++) result[i] = compare(a, b, i) == 0 ? 0 : 1;
         else {

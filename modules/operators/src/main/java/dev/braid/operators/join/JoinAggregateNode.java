@@ -11,7 +11,6 @@ import java.util.function.LongSupplier;
 
 /** Emits each left row with aggregates over its matches. A row's place in its chunk is its group, so no key is hashed. */
 public final class JoinAggregateNode extends ProbeNode implements Matcher.Pairs {
-    private final int[] everyRow = Chunk.everyRow(Chunk.ROWS);
     private final Evaluator inputs;
     private final States states;
     private final Finisher finisher;
@@ -30,7 +29,7 @@ public final class JoinAggregateNode extends ProbeNode implements Matcher.Pairs 
     void probe(Chunk left) {
         states.extendTo(left.size());
         matcher.match(left, this);
-        emit(left.with(finisher.finish(new Chunk(states.fetch(everyRow, left.size()), left.size()))));
+        emit(left.with(finisher.finish(new Chunk(states.fetchRange(0, left.size()), left.size()))));
         states.clear();
     }
 

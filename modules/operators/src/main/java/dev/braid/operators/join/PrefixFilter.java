@@ -35,9 +35,9 @@ final class PrefixFilter {
             bits = new long[2 * Integer.highestOneBit(words)];
         }
         while (keysSeen < keys.size()) {
-            var ids = new int[Math.min(Chunk.ROWS, keys.size() - keysSeen)];
-            for (int i = 0; i < ids.length; i++) ids[i] = keysSeen++;
-            add(keys.fetch(ids, ids.length).column(column), ids.length);
+            int count = Math.min(Chunk.ROWS, keys.size() - keysSeen);
+            add(keys.fetchRange(keysSeen, count).column(column), count);
+            keysSeen += count;
         }
         return shapes;
     }

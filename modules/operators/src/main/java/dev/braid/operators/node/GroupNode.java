@@ -65,14 +65,22 @@ public final class GroupNode extends Node {
     @Override
     public void finish() {
         if (stale) refresh();
-        int size = groups.keys.size();
-        groups.send(sorted ? groups.sorted() : Chunk.everyRow(size), size, this::emit);
+        if (!hasConsumers()) return;
+        if (sorted) groups.send(groups.sorted(), groups.keys.size(), this::emit);
+        else groups.sendAll(this::emit);
+    }
+
+    /** Once it has finished, the partial rows of those of a chunk's distinct keys that it has. */
+    public Chunk find(Chunk keys) {
+        groups.keys.find(keys, ids);
+        int found = 0;
+        for (int i = 0; i < keys.size(); i++) if (ids[i] >= 0) ids[found++] = ids[i];
+        return groups.fetch(ids, found);
     }
 
     /** Gives the window's rows once more, in any order. It has them until the next window's first rows come. */
     public void sendAgain(Sink sink) {
-        int size = groups.keys.size();
-        groups.send(Chunk.everyRow(size), size, sink);
+        groups.sendAll(sink);
     }
 
     @Override

@@ -40,10 +40,18 @@ public final class Groups {
         }
     }
 
+    /** Pushes every group, in the order of their numbers, which needs no scattered reads. */
+    public void sendAll(Sink sink) {
+        for (int from = 0; from < keys.size(); from += Chunk.ROWS) {
+            int count = Math.min(Chunk.ROWS, keys.size() - from);
+            sink.push(keys.fetchRange(from, count).with(states.fetchRange(from, count)));
+        }
+    }
+
     /** Every group's number, in the order of their keys. */
     public int[] sorted() {
         int size = keys.size();
-        return Sorter.sort(keys.fetch(Chunk.everyRow(size), size), Order.total(List.of(), keyCount), size);
+        return Sorter.sort(keys.fetchRange(0, size), Order.total(List.of(), keyCount), size);
     }
 
     public long weight() {

@@ -18,6 +18,7 @@ final class FrameOutput {
     private final Coding coding;
     private final @Nullable ResultLimitNode limit;
     private @Nullable Table kept;
+    private int lastKept;
 
     /** The limit is the one that these rows have passed, if they are a result's. */
     FrameOutput(Node rows, @Nullable ResultLimitNode limit, Coding coding) {
@@ -42,13 +43,14 @@ final class FrameOutput {
 
     /** Keeps the next frame's rows as well, so that they can be divided without decoding it. */
     void keepRows(Shape shape) {
-        kept = new Table(shape.blankColumns());
+        kept = new Table(shape.blankColumns()).reserve(lastKept + lastKept / 8);
     }
 
     /** For each number of slices, the parts that {@link Slicer} would make of the last frame. */
     List<List<byte[]>> divideKept(int[] keys, List<Integer> sliceCounts) {
         Chunk rows = Objects.requireNonNull(kept).rows();
         kept = null;
+        lastKept = rows.size();
         return sliceCounts.stream()
                 .map(slices -> Slicer.slice(rows, keys, slices, coding))
                 .toList();

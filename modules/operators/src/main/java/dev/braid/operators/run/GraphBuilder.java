@@ -10,6 +10,7 @@ import dev.braid.operators.history.LatestNode;
 import dev.braid.operators.history.RecentRowsNode;
 import dev.braid.operators.history.SlideNode;
 import dev.braid.operators.join.DeduplicatingLookup;
+import dev.braid.operators.join.GroupFetchNode;
 import dev.braid.operators.join.IndexNode;
 import dev.braid.operators.join.JoinAggregateNode;
 import dev.braid.operators.join.JoinNode;
@@ -222,6 +223,11 @@ final class GraphBuilder {
 
     private Node join(Operator.Join join, BitSet needed) {
         int[] keys = Matcher.columns(join.match(), false);
+        if (picksGroupsByKey(join)) {
+            var fetch = new GroupFetchNode((GroupNode) node(join.left()), index(join.right(), keys));
+            nodes.add(fetch);
+            return fetch;
+        }
         IndexNode whole = join.kind() == Operator.JoinKind.FULL ? index(join.right(), keys) : null;
         Keyed right = whole == null ? lookup(join.right(), keys) : new Keyed(whole, keys);
         Matcher matcher = matcher(
@@ -234,6 +240,18 @@ final class GraphBuilder {
         return add(
                 new JoinNode(join.kind(), shapes.get(join.left()), types(join.right()), matcher, needed, whole),
                 node(join.left()));
+    }
+
+    private boolean picksGroupsByKey(Operator.Join join) {
+        Match match = join.match();
+        return join.kind() == Operator.JoinKind.SEMI
+                && operators.get(join.left()) instanceof Operator.Merge
+                && match.condition() == null
+                && match.containment() == null
+                && match.keys().stream().allMatch(Match.Key::nullsEqual)
+                && Arrays.equals(
+                        Matcher.columns(match, true),
+                        Chunk.everyRow(types(join.left()).size()));
     }
 
     private Node joinAggregate(Operator.JoinAggregate join) {

@@ -4,12 +4,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers texts in the order of their first appearance. */
 public final class Dictionary {
     /** A string, its entry in the map, and its boxed number. */
     private static final int ENTRY_BYTES = 100;
 
+    private static final int RECENT = 64;
+
+    private final @Nullable String[] recent = new String[RECENT];
+    private final int[] recentIds = new int[RECENT];
     private final Map<String, Integer> ids = new HashMap<>();
     private final List<String> texts = new ArrayList<>();
     private long characters;
@@ -30,7 +35,18 @@ public final class Dictionary {
         return texts.get(id);
     }
 
+    /** A column's few texts are mostly the same objects again, and those need no look-up. */
+    @SuppressWarnings("ReferenceEquality")
     public int add(String text) {
+        int slot = text.hashCode() & (RECENT - 1);
+        if (recent[slot] != text) {
+            recentIds[slot] = lookUp(text);
+            recent[slot] = text;
+        }
+        return recentIds[slot];
+    }
+
+    private int lookUp(String text) {
         Integer known = ids.get(text);
         if (known != null) return known;
         ids.put(text, texts.size());

@@ -84,6 +84,17 @@ public final class KeyTable {
     public Chunk fetch(int[] ids, int count) {
         reserveWords(count);
         for (int w = 0; w < words.length; w++) Vector.gather(table.keys()[w], ids, count, words[w]);
+        return unpack(count);
+    }
+
+    /** The same for consecutive numbers. */
+    public Chunk fetchRange(int from, int count) {
+        reserveWords(count);
+        for (int w = 0; w < words.length; w++) System.arraycopy(table.keys()[w], from, words[w], 0, count);
+        return unpack(count);
+    }
+
+    private Chunk unpack(int count) {
         var columns = new Vector[fetched.length];
         for (int c = 0; c < columns.length; c++) columns[c] = unpack(c, count);
         return new Chunk(columns, count);

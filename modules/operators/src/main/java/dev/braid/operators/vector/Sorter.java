@@ -34,7 +34,7 @@ public final class Sorter {
     private int[] spareOrder = {};
     private long[] spareWords = {};
 
-    public Sorter(Chunk rows, List<SortKey> keys) {
+    private Sorter(Chunk rows, List<SortKey> keys) {
         order = Chunk.everyRow(rows.size());
         words = new long[rows.size()];
         for (SortKey key : keys) {
@@ -50,15 +50,6 @@ public final class Sorter {
         var sorter = new Sorter(rows, keys);
         sorter.sort(0, rows.size(), 0, needed);
         return sorter.order;
-    }
-
-    /** Sorts a range of {@link #order()} on its own. */
-    public void sort(int from, int to) {
-        sort(from, to, 0, to);
-    }
-
-    public int[] order() {
-        return order;
     }
 
     private static List<Part> parts(Type type) {

@@ -42,6 +42,12 @@ public final class Table {
         return weight + rows().textOverhead(size);
     }
 
+    /** Makes room for this many rows. */
+    public Table reserve(int rows) {
+        for (Vector column : columns) column.reserve(rows);
+        return this;
+    }
+
     /** Lets go of the memory too, so that one burst isn't paid for ever after. */
     public void clear() {
         for (int c = 0; c < columns.length; c++) columns[c] = columns[c].blank();

@@ -3,6 +3,7 @@ package dev.braid.operators.vector;
 import dev.braid.frame.Type;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,13 +28,14 @@ public final class Vector {
 
     private static final long[] NO_LONGS = {};
     private static final String[] NO_TEXTS = {};
+    private static final Supplier<Chunk> NO_ENTRIES = () -> Chunk.EMPTY;
 
     private final Type type;
     private final boolean tally;
     private final long[][] lanes;
     private String[] texts = NO_TEXTS;
     private long[] nulls = NO_LONGS;
-    private Chunk entries = Chunk.EMPTY;
+    private Supplier<Chunk> entries = NO_ENTRIES;
     private boolean hasNulls;
     private boolean constant;
     private int capacity;
@@ -118,11 +120,24 @@ public final class Vector {
 
     /** A tally's values and their weights. Each row's are in ascending order. */
     public Chunk entries() {
-        return entries;
+        return entries.get();
     }
 
-    public void setEntries(Chunk entries) {
-        this.entries = entries;
+    public void setEntries(Chunk given) {
+        entries = () -> given;
+    }
+
+    /** Lists the entries only if they are read, which a distinct count doesn't do. */
+    public void setEntriesLazily(Supplier<Chunk> lister) {
+        entries = new Supplier<>() {
+            private @Nullable Chunk listed;
+
+            @Override
+            public Chunk get() {
+                if (listed == null) listed = lister.get();
+                return listed;
+            }
+        };
     }
 
     /** False only if no row is null. */
@@ -217,14 +232,14 @@ public final class Vector {
         if (isText()) System.arraycopy(source.texts, 0, texts, size, count);
         if (source.hasNulls) System.arraycopy(source.nulls, 0, writableNulls(), size, count);
         else if (hasNulls) Arrays.fill(nulls, size, size + count, 0);
-        if (tally) appendEntries(size, source.entries, count);
+        if (tally) appendEntries(size, source.entries(), count);
     }
 
     private void appendEntries(int size, Chunk more, int count) {
-        int held = entries.size();
-        Vector[] kept = held > 0 ? entries.columns() : Chunk.blankColumns(List.of(type, Type.BIGINT));
+        int held = entries().size();
+        Vector[] kept = held > 0 ? entries().columns() : Chunk.blankColumns(List.of(type, Type.BIGINT));
         for (int c = 0; c < kept.length; c++) kept[c].append(held, more.column(c), more.size());
-        entries = new Chunk(kept, held + more.size());
+        setEntries(new Chunk(kept, held + more.size()));
         for (long[] lane : lanes) for (int i = size; i < size + count; i++) lane[i] += held;
     }
 
@@ -240,7 +255,8 @@ public final class Vector {
         long bytes = (long) Long.BYTES * Math.max(1, lanes.length) * (to - from);
         if (isText() && constant) bytes += (long) texts[0].length() * (to - from);
         else if (isText()) for (int i = from; i < to; i++) bytes += texts[i].length();
-        if (tally) for (int i = from; i < to; i++) bytes += entries.weight((int) lanes[START][i], (int) lanes[END][i]);
+        if (tally)
+            for (int i = from; i < to; i++) bytes += entries().weight((int) lanes[START][i], (int) lanes[END][i]);
         return bytes;
     }
 

@@ -98,12 +98,21 @@ final class WordTable {
             homes = new int[count];
             missed = new int[count];
         }
-        int[] first = homes;
-        int[] table = slots;
-        long[] known = keys[0];
-        int[] list = missed;
-        for (int i = 0; i < count; i++) first[i] = (int) (mix(words[i]) >>> shift);
-        for (int i = 0; i < count; i++) ids[i] = table[first[i]] - 1;
+        hash(words, count, shift, homes);
+        look(slots, homes, count, ids);
+        return listMisses(keys[0], words, ids, count, missed);
+    }
+
+    private static void hash(long[] words, int count, int shift, int[] homes) {
+        for (int i = 0; i < count; i++) homes[i] = (int) (mix(words[i]) >>> shift);
+    }
+
+    /** The mask changes nothing, but spares a range check. */
+    private static void look(int[] table, int[] homes, int count, int[] ids) {
+        for (int i = 0; i < count; i++) ids[i] = table[homes[i] & (table.length - 1)] - 1;
+    }
+
+    private static int listMisses(long[] known, long[] words, int[] ids, int count, int[] list) {
         int misses = 0;
         for (int i = 0; i < count; i++) {
             int empty = ids[i] >> 31;
@@ -133,11 +142,15 @@ final class WordTable {
 
     /** The slot that has this key, or the empty one where it belongs. */
     private int slotOf(long[][] words, int row) {
-        long hash = 0;
-        for (long[] word : words) hash = mix(hash ^ word[row]);
-        int slot = (int) (hash >>> shift);
+        int slot = homeOf(words, row);
         while (slots[slot] != 0 && !matches(slots[slot] - 1, words, row)) slot = (slot + 1) & (slots.length - 1);
         return slot;
+    }
+
+    private int homeOf(long[][] words, int row) {
+        long hash = 0;
+        for (long[] word : words) hash = mix(hash ^ word[row]);
+        return (int) (hash >>> shift);
     }
 
     private boolean matches(int id, long[][] words, int row) {
@@ -154,7 +167,11 @@ final class WordTable {
         int roomy = Math.min(SPARSE_SLOTS, 8 * Integer.highestOneBit(Math.min(most, SPARSE_SLOTS)));
         slots = new int[Math.max(roomy, 4 * Integer.highestOneBit(most))];
         shift = Long.numberOfLeadingZeros(slots.length - 1L);
-        for (int id = 0; id < size; id++) slots[slotOf(keys, id)] = id + 1;
+        for (int id = 0; id < size; id++) {
+            int slot = homeOf(keys, id);
+            while (slots[slot] != 0) slot = (slot + 1) & (slots.length - 1);
+            slots[slot] = id + 1;
+        }
     }
 
     private static long mix(long word) {

@@ -1,0 +1,25 @@
+package dev.braid.operators.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.frame.Type;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class FractionTest {
+    @Test
+    void theQuickRootIsTheExactOne() {
+        var random = new SplittableRandom(1);
+        int quick = 0;
+        for (int i = 0; i < 50_000; i++) {
+            long top = random.nextLong() >>> random.nextInt(2, 60);
+            long side = top >>> 31;
+            Fraction square = Fraction.of(i % 4 == 0 ? side * side + random.nextInt(2) : top)
+                    .over(1 + (random.nextLong() >>> random.nextInt(13, 64)));
+            if (!(square.quickSquareRoot() instanceof Double root)) continue;
+            assertThat(root).as("%s", square).isEqualTo(square.squareRoot().as(Type.DOUBLE));
+            quick++;
+        }
+        assertThat(quick).isGreaterThan(40_000);
+    }
+}
