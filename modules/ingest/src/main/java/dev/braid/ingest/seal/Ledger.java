@@ -36,6 +36,10 @@ public final class Ledger {
     private long syncingSealsBefore;
     private long syncingTicket;
 
+    // Every pass tries to advance, and nearly always nothing has changed since the last try.
+    private long soughtWindow;
+    private long soughtAmongSeals = -1;
+
     public Ledger(Store store, long firstWindow) {
         this.store = store;
         this.firstWindow = firstWindow;
@@ -157,6 +161,9 @@ public final class Ledger {
     /** Steps over the first unsealed window if its seal is stored, and returns that. */
     @Nullable
     Seal advance() {
+        if (soughtWindow == sealedBefore && soughtAmongSeals == store.sealsAdded()) return null;
+        soughtWindow = sealedBefore;
+        soughtAmongSeals = store.sealsAdded();
         Seal seal = seal(sealedBefore);
         if (seal != null) closedBefore = Math.max(closedBefore, ++sealedBefore);
         return seal;

@@ -70,7 +70,7 @@ public final class SealedWindows implements SealedLog {
         if (window >= ledger.sealedBefore()) throw new IllegalArgumentException("window " + window + " is not sealed");
         var read = new Read(window, stream, reply, gone);
         var entries = new ArrayList<Entry>();
-        if (!store.isLive(window))
+        if (!store.isAtHand(window))
             for (Entry entry : store.batchesIn(window))
                 if (entry.label().source().stream().equals(stream)) entries.add(entry);
         store.preload(entries, Long.MAX_VALUE, Loop.Priority.PROTECTED_QUERY, () -> {

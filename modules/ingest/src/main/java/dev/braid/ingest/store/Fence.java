@@ -4,7 +4,6 @@ import dev.braid.cluster.NodeId;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -30,10 +29,6 @@ public record Fence(long epoch, long attempt, List<NodeId> fencers, Phase phase)
     public static final Fence NONE = new Fence(0, 0, List.of(), Phase.LIFTED);
 
     private static final Phase[] PHASES = Phase.values();
-
-    private static final Comparator<Fence> ORDER = Comparator.comparingLong(Fence::epoch)
-            .thenComparingLong(Fence::attempt)
-            .thenComparing(Fence::phase);
 
     public static Fence read(WireReader in) {
         var fence = new Fence(in.varint(), in.i64(), in.list(name -> new NodeId(name.text())), in.oneOf(PHASES));
@@ -61,7 +56,8 @@ public record Fence(long epoch, long attempt, List<NodeId> fencers, Phase phase)
     }
 
     public boolean isAfter(Fence other) {
-        return ORDER.compare(this, other) > 0;
+        if (epoch != other.epoch) return epoch > other.epoch;
+        return attempt != other.attempt ? attempt > other.attempt : phase.compareTo(other.phase) > 0;
     }
 
     Fence max(Fence other) {

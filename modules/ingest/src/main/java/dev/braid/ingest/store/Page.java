@@ -4,7 +4,6 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -29,7 +28,7 @@ public final class Page {
         }
     }
 
-    final LinkedHashMap<Digest, Entry> entries = new LinkedHashMap<>();
+    final EntryTable entries;
     final List<Digest> endorsements = new ArrayList<>();
     final long[] sliceSums = new long[SLICES];
     long lastUse;
@@ -42,7 +41,8 @@ public final class Page {
     /** Whether any two records of one source overlap. */
     boolean hasOverlaps;
 
-    Page(long number) {
+    Page(long number, long salt) {
+        entries = new EntryTable(salt);
         firstWindow = number * WINDOWS;
         for (int i = 0; i < WINDOWS; i++) batchesByWindow.add(new ArrayList<>());
     }
@@ -63,7 +63,7 @@ public final class Page {
 
     void put(Entry entry) {
         Label label = entry.label();
-        Entry replaced = entries.put(label.key(), entry);
+        Entry replaced = entries.put(entry);
         if (replaced == null) sliceSums[slice(of(firstWindow), label)] += weight(label);
         if (replaced == null && Label.hasSource(label.kind()) && !label.source().isOneOff()) file(label);
         if (replaced == null && label.kind() == Label.Kind.ENDORSEMENT) endorsements.add(label.key());

@@ -53,6 +53,7 @@ final class Segment {
 
     final String name;
     final long number;
+    final long salt;
     final TreeMap<Long, Part> parts = new TreeMap<>();
     Progress progress = Progress.NONE;
     Fence fence = Fence.NONE;
@@ -65,7 +66,6 @@ final class Segment {
     boolean finished;
 
     private final Disk disk;
-    private final long salt;
     private @Nullable RecordFile records;
 
     private Segment(Disk disk, String name, long number, long salt) {

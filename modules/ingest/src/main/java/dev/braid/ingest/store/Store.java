@@ -54,7 +54,9 @@ public final class Store {
     private Fence fence = Fence.NONE;
     private long cachedBytes;
     private long liveFromWindow;
+    private long uncachedThroughWindow = Long.MIN_VALUE;
     private long uses;
+    private long sealsAdded;
     private long hotNumber;
     private @Nullable Page hot;
     private int unsyncedAtStart;
@@ -127,6 +129,7 @@ public final class Store {
             if (page != null) page.put(entry);
         }
         if (!isNew) damaged.remove(label.key());
+        if (label.kind() == Label.Kind.SEAL) sealsAdded++;
         if (label.kind() == Label.Kind.BATCH && label.lastWindow() >= liveFromWindow) {
             entry.cached = content;
             cached.add(entry);
@@ -134,6 +137,11 @@ public final class Store {
             while (cachedBytes > CACHED_CONTENT_BYTES) uncache();
         }
         return entry;
+    }
+
+    /** How many seals have been added in this run. */
+    public long sealsAdded() {
+        return sealsAdded;
     }
 
     /** The entry with this key among those that touch the window's page, even if it is damaged. */
@@ -259,15 +267,15 @@ public final class Store {
     }
 
     /**
-     * Runs {@code use} once {@link #read} can give these entries, up to so many bytes of them, without waiting for the disk: at once for those of live
-     * windows, and otherwise after reading them on another thread.
+     * Runs {@code use} once {@link #read} can give these entries, up to so many bytes of them, without holding up the loop:
+     * at once for those that are {@link #isAtHand at hand}, and otherwise after reading them on another thread.
      */
     public void preload(List<Entry> entries, long maxBytes, Loop.Priority priority, Runnable use) {
         var cold = new ArrayList<Entry>();
         var readers = new HashMap<Long, RecordFile>();
         for (Entry entry : entries) {
             Segment segment = entry.segment;
-            if (entry.cached != null || isLive(entry.label().lastWindow()) || log.pending(entry) != null) continue;
+            if (entry.cached != null || isAtHand(entry.label().lastWindow()) || log.pending(entry) != null) continue;
             if (!readers.containsKey(segment.number)) {
                 if (!segments.contains(segment)) continue;
                 readers.put(segment.number, segment.openAgain());
@@ -323,9 +331,9 @@ public final class Store {
                     read(entry);
     }
 
-    /** Whether a window is so recent that its records are in memory or the page cache. */
-    public boolean isLive(long window) {
-        return window >= liveFromWindow;
+    /** Whether a window is so recent, and so small, that reading its batches won't hold up the loop. */
+    public boolean isAtHand(long window) {
+        return window >= liveFromWindow && window > uncachedThroughWindow;
     }
 
     /** Lets go of what belongs to earlier windows. */
@@ -420,7 +428,7 @@ public final class Store {
     }
 
     private Page readPage(long number) {
-        var page = new Page(number);
+        var page = new Page(number, segments.getLast().salt);
         PageIndex index = indexes.get(number);
         if (index == null) return page;
         for (Segment.Part part : index.parts)
@@ -453,5 +461,6 @@ public final class Store {
         Entry entry = cached.remove();
         cachedBytes -= Objects.requireNonNull(entry.cached).length;
         entry.cached = null;
+        uncachedThroughWindow = Math.max(uncachedThroughWindow, entry.label().lastWindow());
     }
 }

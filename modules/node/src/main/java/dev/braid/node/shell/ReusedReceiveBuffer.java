@@ -7,22 +7,21 @@ import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
 
 /**
- * Reads all datagrams into the same memory. That is safe with epoll, which delivers each read before the next, but not
- * with NIO, which collects several first.
+ * Reads into the same memory every time, so its sockets' handlers must copy what they keep. That is safe where each read
+ * is delivered before the next, which is everywhere but for NIO's datagrams.
  */
 final class ReusedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
-    /** The kernel may put a whole run of datagrams into one slot. */
-    static final int SLOT_BYTES = 65_536;
+    private final ByteBuf buffer;
+    private final int slotBytes;
 
-    private static final int SLOTS_PER_READ = 8;
-
-    /** After so many, the other sockets and the timers get their turn. */
-    private static final int DATAGRAMS_PER_PASS = 1024;
-
-    private final ByteBuf buffer = Unpooled.directBuffer(SLOTS_PER_READ * SLOT_BYTES, SLOTS_PER_READ * SLOT_BYTES);
-
-    ReusedReceiveBuffer() {
-        super(DATAGRAMS_PER_PASS);
+    /**
+     * @param slotBytes the most that one message takes, or 1 for a stream
+     * @param messagesPerPass after so many, the other sockets and the timers get their turn
+     */
+    ReusedReceiveBuffer(int bytes, int slotBytes, int messagesPerPass) {
+        super(messagesPerPass);
+        buffer = Unpooled.directBuffer(bytes, bytes);
+        this.slotBytes = slotBytes;
     }
 
     @Override
@@ -41,7 +40,7 @@ final class ReusedReceiveBuffer extends DefaultMaxMessagesRecvByteBufAllocator {
             /** A read that left a slot free has emptied the socket, which saves asking again. */
             @Override
             public boolean continueReading(UncheckedBooleanSupplier moreData) {
-                return buffer.writableBytes() < SLOT_BYTES && super.continueReading(moreData);
+                return buffer.writableBytes() < slotBytes && super.continueReading(moreData);
             }
         };
     }

@@ -4,7 +4,8 @@ import dev.braid.platform.Connections;
 import dev.braid.wire.WireReader;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,9 +22,15 @@ import org.jspecify.annotations.Nullable;
 public final class TcpConnections implements Connections {
     private static final int LENGTH_BYTES = 4;
     private static final int MOST_READ_BYTES = 256 << 10;
+    private static final int READS_PER_PASS = 16;
+
+    /** A larger record gets a buffer of its own. */
+    private static final int MOST_REUSED_BYTES = 512 << 10;
 
     private final NettyLoop loop;
     private final WorkerPool resolver;
+    private final ReusedReceiveBuffer received = new ReusedReceiveBuffer(MOST_READ_BYTES, 1, READS_PER_PASS);
+    private final ByteBuf output = Unpooled.directBuffer();
     private @Nullable Function<Connection, Listener> acceptor;
 
     TcpConnections(NettyLoop loop, WorkerPool resolver) {
@@ -65,6 +72,12 @@ public final class TcpConnections implements Connections {
         return end;
     }
 
+    /** The kernel nearly always takes a record at once, so all connections share one buffer, which stays in the cache. */
+    private ByteBuf outputFor(int bytes) {
+        if (bytes > MOST_REUSED_BYTES || output.refCnt() > 1) return ByteBufAllocator.DEFAULT.directBuffer(bytes);
+        return output.clear().ensureWritable(bytes).retain();
+    }
+
     private final class End extends ChannelInboundHandlerAdapter implements Connection {
         private final Channel channel;
         private @Nullable Listener listener;
@@ -76,7 +89,7 @@ public final class TcpConnections implements Connections {
             channel.config().setOption(ChannelOption.TCP_NODELAY, true);
             // A stalled connection's data has gone another way, and must not linger.
             channel.config().setOption(ChannelOption.SO_LINGER, 0);
-            channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 16_384, MOST_READ_BYTES));
+            channel.config().setRecvByteBufAllocator(received);
             channel.config().setAutoRead(false);
             channel.pipeline().addLast(this);
             channel.closeFuture()
@@ -97,7 +110,7 @@ public final class TcpConnections implements Connections {
 
         @Override
         public void send(byte[] buffer, int offset, int length) {
-            ByteBuf out = channel.alloc().directBuffer(LENGTH_BYTES + length);
+            ByteBuf out = outputFor(LENGTH_BYTES + length);
             channel.write(out.writeIntLE(length).writeBytes(buffer, offset, length), channel.voidPromise());
             if (channel.isActive()) channel.flush();
         }

@@ -33,6 +33,10 @@ public final class UdpNetwork implements Network {
     private static final int SOCKET_BUFFER_BYTES = 8 << 20;
 
     private static final WriteBufferWaterMark UNSENT_BYTES = new WriteBufferWaterMark(1 << 20, 2 << 20);
+    /** The kernel may put a whole run of datagrams into one slot of a read. */
+    private static final int SLOT_BYTES = 65_536;
+
+    private static final int SLOTS_PER_READ = 8, DATAGRAMS_PER_PASS = 1024;
     private static final int MOST_RUN_DATAGRAMS = 44;
     private static final long RESOLVE_AGAIN_NANOS = 10_000_000_000L;
 
@@ -78,8 +82,10 @@ public final class UdpNetwork implements Network {
         config.setOption(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES);
         config.setOption(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES);
         config.setWriteBufferWaterMark(UNSENT_BYTES);
-        if (epoll) config.setRecvByteBufAllocator(new ReusedReceiveBuffer());
-        if (epoll) config.setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, ReusedReceiveBuffer.SLOT_BYTES);
+        if (epoll)
+            config.setRecvByteBufAllocator(
+                    new ReusedReceiveBuffer(SLOTS_PER_READ * SLOT_BYTES, SLOT_BYTES, DATAGRAMS_PER_PASS));
+        if (epoll) config.setOption(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, SLOT_BYTES);
         if (segmenting) receiveRunsWhole();
         channel.pipeline().addLast(new Inbound());
         loop.atEndOfPass(this::flush);

@@ -1,0 +1,33 @@
+package dev.braid.ingest.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.wire.Digest;
+import dev.braid.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class EntryTableTest {
+    @Test
+    void itBehavesLikeAMapThatKeepsTheOrderOfFirstArrival() {
+        var segments = new ArrayList<Segment>();
+        new World(1)
+                .add("a", "a:1", platform -> segments.add(Segment.create(platform.disk(), "log", 0, 0)))
+                .start();
+        Segment segment = segments.getFirst();
+        var random = new SplittableRandom(1);
+        var table = new EntryTable(random.nextLong());
+        var model = new LinkedHashMap<Digest, Entry>();
+        for (int position = 0; position < 20_000; position++) {
+            // Keys come again, and some differ only in the half that is not hashed.
+            var key = new Digest(random.nextInt(3), new SplittableRandom(random.nextInt(4000)).nextLong());
+            var label = new Label(Label.Kind.BATCH, key, SourceId.NONE, 0, 0, false, false, Marks.NONE);
+            var entry = new Entry(label, segment, position);
+            assertThat(table.get(key)).isSameAs(model.get(key));
+            assertThat(table.put(entry)).isSameAs(model.put(key, entry));
+        }
+        assertThat(table.values()).isEqualTo(new ArrayList<>(model.values()));
+    }
+}
