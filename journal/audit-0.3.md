@@ -148,3 +148,51 @@ Every change to an existing test, scenario or simulator check was read. These ar
 
 `NarrowCableTest`, `RescueTest` and the sliding state's limit in `LargeStateTest` became stricter. So did the simulator's `ResultCheck`, which now
 compares a regional feed's earlier runs with the reference. The others follow a rename or an intended change.
+
+## Nine scenarios at full size, beside the last release
+
+The small runs above could not judge delays. These compare 0f7268e with c73b1ab on a quiet machine with 32 cores (AMD EPYC), at each scenario's own size.
+The commits ran in turn, on the same fresh seed and the same cores, with up to three scenarios side by side on separate cores:
+`taskset -c CORES check SCENARIO --seed N`. There is one pair of runs for each scenario, so a small difference shows nothing.
+
+Delays are p99 / worst in ms, over all windows. The floor is 146 to 150, or 291 in `harsh`. **No run had a wrong, missing or repeated window, or a lost batch.**
+
+| Scenario, seed, cores | Commit | Verdict | `anomalies` | `region_health` | `worst_prefixes` | Nodes' cores | Mbit/s between regions |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `crash`, 274348347, 16 | c73b1ab | pass | 300 / 335 | 531 / 1530 | 479 / 973 | 3.40 | 4.46 |
+| | 0f7268e | pass | 375 / 408 | 442 / 1441 | 531 / 780 | 3.63 | 3.58 |
+| `pause`, 911952403, 16 | c73b1ab | pass | 2338 / 2415 | 925 / 1598 | 772 / 872 | 2.46 | 5.24 |
+| | 0f7268e | pass | 2149 / 2240 | 280 / 566 | 477 / 844 | 2.84 | 4.24 |
+| `ocean-cut`, 142441145, 11 | c73b1ab | pass | 947 / 1296 | 424 / 980 | 1388 / 1434 | 2.64 | 4.92 |
+| | 0f7268e | pass | 1389 / 1778 | 455 / 532 | 1166 / 1813 | 2.71 | 3.34 |
+| `dead-detour`, 431380498, 11 | c73b1ab | pass | 357 / 383 | 359 / 384 | 445 / 460 | 2.69 | 5.71 |
+| | 0f7268e | pass | 364 / 385 | 362 / 373 | 620 / 635 | 2.98 | 4.61 |
+| `flapping`, 512165455, 10 | c73b1ab | pass | 318 / 337 | 319 / 341 | 464 / 480 | 2.70 | 5.26 |
+| | 0f7268e | pass | 317 / 336 | 314 / 332 | 526 / 546 | 2.81 | 4.20 |
+| `lossy`, 801004652, 11 | c73b1ab | pass | 305 / 324 | 296 / 325 | 382 / 407 | 2.29 | 5.75 |
+| | 0f7268e | pass | 285 / 321 | 281 / 314 | 468 / 477 | 2.57 | 4.42 |
+| `harsh`, 386888504, 10 | c73b1ab | pass | 453 / 477 | 457 / 480 | 845 / 972 | 2.48 | 6.02 |
+| | 0f7268e | pass | 461 / 514 | 463 / 490 | 899 / 927 | 2.92 | 5.28 |
+| `busy-site`, 28051237, 11 | c73b1ab | **fail** (T1) | 11048 / 11126 | 10968 / 11073 | 11054 / 11135 | 2.85 | 1.73 |
+| | 0f7268e | pass | 743 / 781 | 745 / 782 | 850 / 877 | 2.76 | 1.12 |
+| `lanternet-faults`, 819686962, 32 | c73b1ab | **fail** (R7) | 18546 / 19458 | 17552 / 18532 | 18492 / 18931 | 12.80 | 15.46 |
+| | 0f7268e | pass | 16944 / 22288 | 16229 / 22156 | 16792 / 22217 | 12.95 | 10.92 |
+
+The checker's verdict demands less than the targets do. This is how 0f7268e stands against those. "Demanded" means the spans in which the scenario demands timing.
+
+| Target | Measured | Outcome |
+| --- | --- | --- |
+| `busy-site`: p99 1 s, every window within 2 s | 850; 877 | Met |
+| `crash`: every window within 2 s | 1,441 | Met |
+| `pause`: every window within 2 s | 2,240, in the one window that ends as a node at every site freezes | **Missed** |
+| `ocean-cut`'s tighter phase: every window within 2 s, `anomalies` within 1 s | 1,813; 1,778, about 15 s after the cut | Met; **missed** |
+| p99 within floor + 100 (246) in `lossy` | 285, 281 and 468 | **Missed** by all three queries |
+| p99 within floor + 150 (296) in `crash` and `pause` | Demanded: 243, 248 and 406; 276, 270 and 442 | **Missed** by `worst_prefixes`; over all windows, by all but `region_health` in `pause` |
+| p99 within floor + 350 (496) in `ocean-cut` | Demanded: 383, 378 and 639 | **Missed** by `worst_prefixes` |
+| The same in `dead-detour` and `flapping` | 364, 362 and 620; 317, 314 and 526 | **Missed** by `worst_prefixes`, which met both on c73b1ab |
+
+`lanternet-faults` has a p99 of 316, 312 and 491 ms through its single faults. Then 60 nodes restart at once at second 92, and the nodes take 26 of the 32 cores.
+Second 96's window arrived at 119.3 s, just after the next fault, a site's isolation from 108.5 to 118.5 s. So that fault probably added 10 s to a delay of at least 11 s.
+Separate machines would not share the restarts' CPU; this run can't say how much of the delay they would keep.
+
+Still without a quiet run at full size: `chaos`, `naive-probes`, `site-restart`, `site-isolated`, `probe-churn` and `wide-keys`.
