@@ -159,7 +159,12 @@ class BatchesTest {
         var asked = new AtomicInteger();
         node.member.exportOutcome = pages(100, asked, null);
         try (Wire wire = node.connect().request("GET", EXPORT, READ, "")) {
-            Thread.sleep(1000);
+            TestNode.await("the first page", () -> asked.get() > 0);
+            // An export that nothing held back would end before a later one of twice its length.
+            node.member.exportOutcome = pages(200, new AtomicInteger(), null);
+            try (Wire later = node.connect().request("GET", EXPORT, READ, "")) {
+                assertThat(later.reply().body().lines()).hasSize(200);
+            }
             assertThat(asked.get()).isLessThan(30);
             assertThat(wire.reply().body().lines()).hasSize(100);
         }

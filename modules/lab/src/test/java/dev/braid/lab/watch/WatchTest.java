@@ -13,11 +13,12 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class WatchTest {
-    /** Only the third node answers. The stream that finds it keeps it, and the other goes on trying the rest. */
     @Test
     @Timeout(300)
     void aWatchThatIsStoppedWhileFarBehindGivesItsRecordWithoutDraining() throws Exception {
@@ -39,12 +40,16 @@ class WatchTest {
         }
     }
 
+    /** Only the third node answers. The stream that finds it keeps it, and the other goes on trying the rest. */
     @Test
+    @Timeout(300)
     void aConsolesStreamsNeverResumeAtOneNode() throws Exception {
         Scenario scenario = ScenarioFile.parse(
-                "{warm_up: 0, duration: 1, drain: 2, cluster: {sites: 1}, consoles: {count: 1, queries_each: 1}}",
+                "{warm_up: 0, duration: 1, drain: 3600, cluster: {sites: 1}, consoles: {count: 1, queries_each: 1}}",
                 List.of());
         Clock clock = Clock.of(scenario, System.currentTimeMillis() / 1000);
+        var found = new AtomicBoolean();
+        var refusalsSince = new AtomicInteger();
         var servers = new ArrayList<HttpServer>();
         var nodes = new ArrayList<Plan.Node>();
         for (int i = 1; i <= 3; i++) {
@@ -53,6 +58,8 @@ class WatchTest {
                 exchange.sendResponseHeaders(up ? 200 : 503, 0);
                 if (up) exchange.getResponseBody().flush();
                 else exchange.close();
+                if (up) found.set(true);
+                else if (found.get()) refusalsSince.incrementAndGet();
             });
             server.start();
             servers.add(server);
@@ -70,7 +77,8 @@ class WatchTest {
         var plan = new Plan(Plan.FORMAT, scenario, List.of(site), Map.of(), Map.of(Hosts.LOOPBACK, List.of(0)));
 
         try (var watch = new Watch(plan, Hosts.LOOPBACK, clock, new RunTokens("", "", ""), _ -> {})) {
-            assertThat(watch.finish(clock.endMillis()).subscriptions())
+            assertThat(watch.finish(clock.endMillis(), () -> refusalsSince.get() >= 9)
+                            .subscriptions())
                     .filteredOn(stream -> !stream.connections().isEmpty())
                     .hasSize(1);
         } finally {
