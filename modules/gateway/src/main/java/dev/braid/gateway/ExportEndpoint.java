@@ -23,12 +23,13 @@ final class ExportEndpoint {
     private static final int GUESSED_JSON_BYTES_PER_ROW = 64;
     private static final long TURN_WAIT_NANOS = 50_000_000;
 
+    /** For the lines larger than a step that exports hold together. One line may take 100 MiB, and is then held alone. */
+    private static final long LARGE_LINES_BYTES = 16 << 20;
+
     private final Backend backend;
     private final Loop loop;
     private int running;
-
-    /** One batch's line may take 100 MiB, so only one export at a time may hold a line larger than a step. */
-    private @Nullable Export holdingLargeLine;
+    private long heldBytes;
 
     ExportEndpoint(Backend backend) {
         this.backend = backend;
@@ -56,6 +57,7 @@ final class ExportEndpoint {
         private final ReplyStream reply;
         private final Queue<ExportOutcome.SavedBatch> page = new ArrayDeque<>();
         private ExportOutcome.@Nullable Pages pages;
+        private long ownHeldBytes;
         private boolean working;
         private boolean closed;
 
@@ -89,17 +91,21 @@ final class ExportEndpoint {
 
         private void step() {
             if (working || !(closed || reply.ready())) return;
-            if (holdingLargeLine == this) holdingLargeLine = null;
+            heldBytes -= ownHeldBytes;
+            ownHeldBytes = 0;
             if (closed || pages == null) return;
             working = true;
             if (page.isEmpty()) pages.next(this::onPage, this::onFailure);
-            else if (guessJsonBytes(page.element()) <= STEP_BYTES || takeLargeTurn()) encodeSome();
+            else if (hold(guessJsonBytes(page.element()))) encodeSome();
             else loop.schedule(TURN_WAIT_NANOS, this::carryOn);
         }
 
-        private boolean takeLargeTurn() {
-            if (holdingLargeLine == null) holdingLargeLine = this;
-            return holdingLargeLine == this;
+        private boolean hold(long bytes) {
+            if (bytes <= STEP_BYTES) return true;
+            if (heldBytes > 0 && heldBytes + bytes > LARGE_LINES_BYTES) return false;
+            heldBytes += bytes;
+            ownHeldBytes = bytes;
+            return true;
         }
 
         private void onPage(List<ExportOutcome.SavedBatch> batches) {

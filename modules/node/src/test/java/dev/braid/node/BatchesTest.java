@@ -154,7 +154,7 @@ class BatchesTest {
     }
 
     @Test
-    void anExportIsReadOnlyAsFastAsTheClientTakesIt() throws Exception {
+    void anExportIsReadOnlyAsFastAsTheClientTakesItAndHoldsUpNoOther() throws Exception {
         post(batch(10_000));
         var asked = new AtomicInteger();
         node.member.exportOutcome = pages(100, asked, null);
