@@ -9,12 +9,15 @@ final class WordTable {
 
     private final long[][] keys;
 
-    /** A key's number plus one, or 0. */
+    /**
+     * 0, or a key's number plus one in the low {@link #slotBits}. Above that are more bits of its hash, so that passing
+     * another key's slot seldom needs a look at that key.
+     */
     private int[] slots = {};
 
-    private int[] homes = {};
+    private int[] hashes = {};
     private int[] missed = {};
-    private int shift;
+    private int slotBits;
     private int size;
 
     /** Takes over the first {@code size} of these keys, which are distinct. */
@@ -54,14 +57,15 @@ final class WordTable {
 
     /** Gives -1 for a key that is absent. */
     void find(long[][] words, int count, int[] ids) {
-        if (keys.length == 1) findNarrow(words[0], count, ids);
-        else for (int i = 0; i < count; i++) ids[i] = slots[slotOf(words, i)] - 1;
+        if (keys.length == 1) findNarrow(words, count, ids);
+        else for (int i = 0; i < count; i++) ids[i] = idIn(slotOf(words, i, hash(words, i)));
     }
 
     private void insertNarrow(long[] words, int count, int[] ids) {
         int misses = guess(words, count, ids);
         int[] table = slots;
         long[] known = keys[0];
+        int bits = slotBits;
         int last = table.length - 1;
         int used = size;
         for (int m = 0; m < misses; m++) {
@@ -69,24 +73,25 @@ final class WordTable {
             long word = words[row];
             // An empty slot stands for the next number, which has this key, so only a collision takes a branch.
             known[used] = word;
-            int slot = homes[row] - 1;
-            int id;
+            int tag = hashes[row] << bits;
+            int slot = (hashes[row] >>> -bits) - 1;
+            int entry;
             int empty;
             do {
                 slot = (slot + 1) & last;
-                empty = (table[slot] - 1) >> 31;
-                id = table[slot] - 1 + (empty & (used + 1));
-            } while (known[id] != word);
-            table[slot] = id + 1;
+                empty = ((table[slot] & last) - 1) >> 31;
+                entry = table[slot] | (empty & (tag | (used + 1)));
+            } while ((entry & ~last) != tag || known[(entry & last) - 1] != word);
+            table[slot] = entry;
             used -= empty;
-            ids[row] = id;
+            ids[row] = (entry & last) - 1;
         }
         size = used;
     }
 
-    private void findNarrow(long[] words, int count, int[] ids) {
-        int misses = guess(words, count, ids);
-        for (int m = 0; m < misses; m++) ids[missed[m]] = slots[narrowSlotOf(words[missed[m]], missed[m])] - 1;
+    private void findNarrow(long[][] words, int count, int[] ids) {
+        int misses = guess(words[0], count, ids);
+        for (int m = 0; m < misses; m++) ids[missed[m]] = idIn(slotOf(words, missed[m], hashes[missed[m]]));
     }
 
     /**
@@ -94,22 +99,31 @@ final class WordTable {
      * branch to mispredict, so their cache misses overlap.
      */
     private int guess(long[] words, int count, int[] ids) {
-        if (homes.length < count) {
-            homes = new int[count];
+        if (hashes.length < count) {
+            hashes = new int[count];
             missed = new int[count];
         }
-        hash(words, count, shift, homes);
-        look(slots, homes, count, ids);
+        hash(words, count, hashes);
+        look(slots, hashes, slotBits, count, ids);
+        checkTags(hashes, slotBits, count, ids);
         return listMisses(keys[0], words, ids, count, missed);
     }
 
-    private static void hash(long[] words, int count, int shift, int[] homes) {
-        for (int i = 0; i < count; i++) homes[i] = (int) (mix(words[i]) >>> shift);
+    private static void hash(long[] words, int count, int[] hashes) {
+        for (int i = 0; i < count; i++) hashes[i] = (int) (mix(words[i]) >>> Integer.SIZE);
     }
 
     /** The mask changes nothing, but spares a range check. */
-    private static void look(int[] table, int[] homes, int count, int[] ids) {
-        for (int i = 0; i < count; i++) ids[i] = table[homes[i] & (table.length - 1)] - 1;
+    private static void look(int[] table, int[] hashes, int bits, int count, int[] entries) {
+        for (int i = 0; i < count; i++) entries[i] = table[(hashes[i] >>> -bits) & (table.length - 1)];
+    }
+
+    /** Turns each entry into its number, or -1 if it is empty or another key's. */
+    private static void checkTags(int[] hashes, int bits, int count, int[] entries) {
+        for (int i = 0; i < count; i++) {
+            int untagged = entries[i] ^ hashes[i] << bits;
+            entries[i] = (untagged - 1) | -(untagged >>> bits) >> 31;
+        }
     }
 
     private static int listMisses(long[] known, long[] words, int[] ids, int count, int[] list) {
@@ -123,34 +137,35 @@ final class WordTable {
         return misses;
     }
 
-    private int narrowSlotOf(long word, int row) {
-        int slot = homes[row];
-        while (slots[slot] != 0 && keys[0][slots[slot] - 1] != word) slot = (slot + 1) & (slots.length - 1);
-        return slot;
-    }
-
     private void insertWide(long[][] words, int count, int[] ids) {
         for (int i = 0; i < count; i++) {
-            int slot = slotOf(words, i);
+            int hash = hash(words, i);
+            int slot = slotOf(words, i, hash);
             if (slots[slot] == 0) {
                 for (int w = 0; w < keys.length; w++) keys[w][size] = words[w][i];
-                slots[slot] = ++size;
+                slots[slot] = hash << slotBits | ++size;
             }
-            ids[i] = slots[slot] - 1;
+            ids[i] = idIn(slot);
         }
     }
 
+    private int idIn(int slot) {
+        return (slots[slot] & (slots.length - 1)) - 1;
+    }
+
     /** The slot that has this key, or the empty one where it belongs. */
-    private int slotOf(long[][] words, int row) {
-        int slot = homeOf(words, row);
-        while (slots[slot] != 0 && !matches(slots[slot] - 1, words, row)) slot = (slot + 1) & (slots.length - 1);
+    private int slotOf(long[][] words, int row, int hash) {
+        int slot = hash >>> -slotBits;
+        while (slots[slot] != 0
+                && ((slots[slot] ^ hash << slotBits) >>> slotBits != 0 || !matches(idIn(slot), words, row)))
+            slot = (slot + 1) & (slots.length - 1);
         return slot;
     }
 
-    private int homeOf(long[][] words, int row) {
+    private static int hash(long[][] words, int row) {
         long hash = 0;
         for (long[] word : words) hash = mix(hash ^ word[row]);
-        return (int) (hash >>> shift);
+        return (int) (hash >>> Integer.SIZE);
     }
 
     private boolean matches(int id, long[][] words, int row) {
@@ -166,11 +181,12 @@ final class WordTable {
         if (most * (slots.length < SPARSE_SLOTS ? 4L : 2L) <= slots.length) return;
         int roomy = Math.min(SPARSE_SLOTS, 8 * Integer.highestOneBit(Math.min(most, SPARSE_SLOTS)));
         slots = new int[Math.max(roomy, 4 * Integer.highestOneBit(most))];
-        shift = Long.numberOfLeadingZeros(slots.length - 1L);
+        slotBits = Integer.numberOfTrailingZeros(slots.length);
         for (int id = 0; id < size; id++) {
-            int slot = homeOf(keys, id);
+            int hash = hash(keys, id);
+            int slot = hash >>> -slotBits;
             while (slots[slot] != 0) slot = (slot + 1) & (slots.length - 1);
-            slots[slot] = id + 1;
+            slots[slot] = hash << slotBits | (id + 1);
         }
     }
 
