@@ -97,7 +97,7 @@ final class Stages {
             StageRunner first = runners.get(List.of(stage, 0));
             System.out.printf("stage %d: %.1f ns a row, %,d frame bytes a window", stage, stageNanos[stage] / (double) rows, frameBytes[stage] / windows);
             if (first != null)
-                System.out.printf("; slowest finish %.1f ms; one partition holds %,d bytes, snapshot %,d", slowestFinishNanos[stage] / 1e6, first.stateBytes(), first.snapshot().length);
+                System.out.printf("; slowest finish %.1f ms; one partition holds %,d bytes, snapshot %,d", slowestFinishNanos[stage] / 1e6, first.stateBytes(), first.freeze().encode(0, 1).length);
             System.out.println();
         }
     }

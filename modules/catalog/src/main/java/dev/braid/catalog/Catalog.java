@@ -4,6 +4,7 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,6 +108,26 @@ public record Catalog(
                 .filter(replica -> replica.partition().query() == query.id()
                         || replica.partition().query() == runner)
                 .toList();
+    }
+
+    /** Whether a version's tables are kept: it runs, or it has stopped and may yet be mended. */
+    public boolean keepsTables(Query query) {
+        if (query.isOpen() || !placement().ofQuery(query.id()).isEmpty()) return true;
+        return query.stoppedBecause() != null
+                && !StopReasons.isStateLost(query.stoppedBecause())
+                && queries.stream()
+                        .noneMatch(
+                                later -> later.id() > query.id() && later.name().equals(query.name()));
+    }
+
+    /** Those whose checkpoints must stay. One is of no more use once the input after it has surely expired. */
+    public List<TableOrigin> tableOrigins() {
+        var origins = new ArrayList<TableOrigin>();
+        for (Query query : queries)
+            for (TableOrigin origin : new TableOrigin[] {query.tableOrigin(), query.savedTables()})
+                if (origin != null && origin.inputFromWindow() >= safeBeforeWindow - keepWindows && keepsTables(query))
+                    origins.add(origin);
+        return origins;
     }
 
     /** The versions, and then the shared jobs' queries. */

@@ -6,4 +6,9 @@ public record Partition(long query, int stage, String zone, int slice, int slice
     public Partition of(long otherQuery) {
         return new Partition(otherQuery, stage, zone, slice, slices);
     }
+
+    /** Whether two slices of one zone have keys in common. Each is a range of the keys' hash. */
+    public boolean overlaps(Partition other) {
+        return slice * other.slices < (other.slice + 1) * slices && other.slice * slices < (slice + 1) * other.slices;
+    }
 }

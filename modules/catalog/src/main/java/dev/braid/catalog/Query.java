@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
  * @param inheritedTables the first window of each table that an earlier version began, by {@link LatestTable#id}
  * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
+ * @param tableOrigin where its stages with unbounded history find the rows of their tables, unless those start empty
+ * @param savedTables the same for the version that will mend it, once it has stopped
  */
 public record Query(
         long id,
@@ -36,7 +38,9 @@ public record Query(
         List<String> leftOutSites,
         Priority priority,
         SortedMap<String, Long> inheritedTables,
-        @Nullable String pausedBecause) {
+        @Nullable String pausedBecause,
+        @Nullable TableOrigin tableOrigin,
+        @Nullable TableOrigin savedTables) {
     /** Stands for a window that has not been set. */
     public static final long OPEN = Long.MAX_VALUE;
     /** Stands for the id of a version that is still to be made. */
@@ -71,6 +75,8 @@ public record Query(
                 leftOutSites,
                 Priority.NORMAL,
                 Collections.emptySortedMap(),
+                null,
+                null,
                 null);
     }
 
@@ -114,23 +120,26 @@ public record Query(
         return changed(copy -> copy.pausedBecause = reason);
     }
 
+    public Query withTables(@Nullable TableOrigin origin, @Nullable TableOrigin saved) {
+        return changed(copy -> {
+            copy.tableOrigin = origin;
+            copy.savedTables = saved;
+        });
+    }
+
     public Query with(Priority given) {
         return with(given, inheritedTables);
     }
 
-    /**
-     * This version with the priority of the one that it follows, and with the tables that both read, unless those were lost.
-     *
-     * @param oldestInput where the tables begin if the earlier version kept them only in its checkpoints
-     */
-    public Query following(Query earlier, long oldestInput) {
+    /** This version with the priority of the one that it follows, and with the trios' tables that both read, unless those were lost. */
+    public Query following(Query earlier) {
         if (StopReasons.isStateLost(earlier.stoppedBecause)) return with(earlier.priority);
         var known = new TreeMap<String, Long>();
         for (LatestTable table : LatestTable.of(earlier.plan)) known.put(table.id(), earlier.firstWindowOf(table));
-        long otherwise = earlier.hasUnboundedHistory() ? Math.max(earlier.inputFromWindow, oldestInput) : OPEN;
+
         var tables = new TreeMap<String, Long>();
         for (LatestTable table : LatestTable.of(plan))
-            tables.put(table.id(), Math.min(inputFromWindow, known.getOrDefault(table.id(), otherwise)));
+            tables.put(table.id(), Math.min(inputFromWindow, known.getOrDefault(table.id(), OPEN)));
         return with(earlier.priority, tables);
     }
 
@@ -195,6 +204,12 @@ public record Query(
         @Nullable
         String pausedBecause = pausedBecause();
 
+        @Nullable
+        TableOrigin tableOrigin = tableOrigin();
+
+        @Nullable
+        TableOrigin savedTables = savedTables();
+
         Query toQuery() {
             return new Query(
                     id,
@@ -210,7 +225,9 @@ public record Query(
                     leftOutSites,
                     priority,
                     inheritedTables,
-                    pausedBecause);
+                    pausedBecause,
+                    tableOrigin,
+                    savedTables);
         }
     }
 }

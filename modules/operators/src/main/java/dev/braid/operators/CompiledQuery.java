@@ -11,8 +11,14 @@ public interface CompiledQuery {
     /** A runner with no history, whose first window is {@code firstWindow}. Earlier input counts as empty. */
     StageRunner stageRunner(int stage, long firstWindow);
 
-    /** A runner in the state that {@link StageRunner#snapshot()} saw, for the same partition. */
-    StageRunner restore(int stage, byte[] snapshot);
+    /** A runner with the state of these snapshots of one window, each of which has other keys. */
+    StageRunner restore(int stage, List<byte[]> snapshots);
+
+    /** Whether a stage's state can be encoded for other slices than the one that holds it. */
+    boolean dividesState(int stage);
+
+    /** The part of some {@linkplain StageRunner#table rows of a table} that one slice of its stage holds. */
+    byte[] shareOfTable(int stage, int operator, byte[] rows, int slice, int slices);
 
     Compactor compactor(LatestTable table);
 

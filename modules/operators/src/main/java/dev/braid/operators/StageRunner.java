@@ -1,6 +1,5 @@
 package dev.braid.operators;
 
-import dev.braid.operators.plan.LatestTable;
 import java.util.function.LongConsumer;
 
 /**
@@ -11,8 +10,14 @@ public interface StageRunner {
     /** The window that it is gathering. */
     long window();
 
-    /** Before its first window, takes in some of the rows that a {@link Compactor} kept of the windows before that. */
-    void seed(LatestTable table, byte[] rows);
+    /** Before its first window, gives a LATEST some of its earlier rows, from a {@link Compactor} or from {@link #table}. */
+    void seed(int operator, byte[] rows);
+
+    /** Has a LATEST stay as it was seeded until this window. */
+    void startTable(int operator, long window);
+
+    /** The rows that a LATEST holds, right after {@link #advance()}. */
+    byte[] table(int operator);
 
     /** Takes in one producer's frame, in any order. A producer that is left out counts as empty. */
     void accept(int input, byte[] frame);
@@ -26,8 +31,8 @@ public interface StageRunner {
     /** Moves to the next window. Apart from {@link #finish()} so that upkeep can wait until the frame has left. */
     void advance();
 
-    /** The state, right after {@link #advance()}. */
-    byte[] snapshot();
+    /** The state, right after {@link #advance()}. It costs a copy of the keys, and the encoding is left for later. */
+    FrozenState freeze();
 
     long stateBytes();
 

@@ -7,6 +7,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.MalformedException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -30,9 +31,9 @@ class DamagedBytesTest {
             StageRunner healthy = query.stageRunner(stage, 0);
             healthy.accept(0, frame);
             healthy.advance();
-            byte[] snapshot = healthy.snapshot();
+            byte[] snapshot = healthy.freeze().encode(0, 1);
             refused += refusals(() -> runOn(healthy, mutate(frame, random)));
-            refused += refusals(() -> runOn(query.restore(stage, mutate(snapshot, random)), frame));
+            refused += refusals(() -> runOn(query.restore(stage, List.of(mutate(snapshot, random))), frame));
             refused += refusals(() -> query.slice(edge.from(), mutate(frame, random), 3));
             refused += refusals(() -> query.resultRows(mutate(run.finalFrame(2), random)));
         }

@@ -86,7 +86,8 @@ final class PlanRun {
     private void runStage(int stage, int slice, int windows) {
         StageRunner runner = query.stageRunner(stage, 0);
         for (int window = 0; window < windows; window++) {
-            if (twist == Twist.RESTORED && random.nextBoolean()) runner = query.restore(stage, runner.snapshot());
+            if (twist == Twist.RESTORED && random.nextBoolean())
+                runner = query.restore(stage, List.of(runner.freeze().encode(0, 1)));
             if (twist == Twist.REPLAYED && random.nextBoolean()) {
                 runner = query.stageRunner(
                         stage,

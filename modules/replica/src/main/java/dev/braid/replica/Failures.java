@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -123,15 +124,17 @@ final class Failures {
     }
 
     /** Adds a report for each failure, and for each replica that ran here once, given how far that had come. */
-    void addReports(Map<Partition, Long> retired, List<Replicas.Report> reports) {
+    void addReports(
+            Map<Partition, Long> retired, Function<Partition, List<Long>> checkpoints, List<Replicas.Report> reports) {
         var rest = new LinkedHashMap<>(retired);
         for (Entry entry : all()) {
             long next = Objects.requireNonNullElse(rest.remove(entry.partition()), 0L);
-            reports.add(Replicas.Report.ofIdle(entry.partition(), next, entry.heldBytes(), entry.failure()));
+            reports.add(Replicas.Report.ofIdle(
+                    entry.partition(), next, entry.heldBytes(), checkpoints.apply(entry.partition()), entry.failure()));
         }
         // The placer must not take a paused replica for one that lags.
-        rest.forEach((partition, next) -> reports.add(
-                Replicas.Report.ofIdle(partition, next, 0, shed.containsKey(partition.query()) ? BUSY : null)));
+        rest.forEach((partition, next) -> reports.add(Replicas.Report.ofIdle(
+                partition, next, 0, checkpoints.apply(partition), shed.containsKey(partition.query()) ? BUSY : null)));
     }
 
     int pausedQueries() {

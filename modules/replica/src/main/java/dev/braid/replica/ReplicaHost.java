@@ -4,6 +4,7 @@ import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
@@ -31,9 +32,12 @@ import dev.braid.replica.run.InputBudget;
 import dev.braid.replica.run.StageContext;
 import dev.braid.replica.site.SiteStages;
 import dev.braid.replica.stage.StageReplica;
+import dev.braid.replica.store.Checkpoints;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.replica.table.TableHost;
 import dev.braid.replica.table.TableName;
+import dev.braid.replica.transfer.SnapshotFetches;
+import dev.braid.replica.transfer.SnapshotShelf;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -116,6 +120,8 @@ public final class ReplicaHost implements Replicas {
                 messenger,
                 streams,
                 poller,
+                new SnapshotShelf(platform.loop(), messenger),
+                new SnapshotFetches(platform.loop(), messenger),
                 new WorkMeter(platform.loop(), memory::enforce),
                 new InputBudget(),
                 memory,
@@ -149,7 +155,7 @@ public final class ReplicaHost implements Replicas {
         if (before != null) failures.follow(before, dataflow);
         Dataflow flow = dataflow;
         streams.follow(flow);
-        code.keySet().removeIf(id -> !(flow.query(id) instanceof Query query && TableHost.keeps(flow, query)));
+        code.keySet().removeIf(id -> !(flow.query(id) instanceof Query query && catalog.keepsTables(query)));
         runningCode = catalog.queriesAndJobs().stream()
                 .filter(query -> running(query.id()))
                 .map(this::codeOf)
@@ -169,7 +175,12 @@ public final class ReplicaHost implements Replicas {
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
-        failures.addReports(retired, reports);
+        failures.addReports(
+                retired,
+                partition -> checkpointsOf(partition) instanceof Checkpoints files
+                        ? List.copyOf(files.windows())
+                        : List.of(),
+                reports);
 
         return reports;
     }
@@ -234,6 +245,10 @@ public final class ReplicaHost implements Replicas {
                 kept.add(StageReplica.directory(query, replica.partition()));
                 if (usable(replica.partition()) != null) assigned.put(replica.partition(), query);
             }
+        for (TableOrigin origin : flow.catalog().tableOrigins())
+            for (TableOrigin.Checkpoint checkpoint : origin.checkpoints())
+                if (checkpoint.holders().contains(self) && flow.query(origin.version()) instanceof Query former)
+                    kept.add(StageReplica.directory(former, checkpoint.partition()));
         for (Partition partition : List.copyOf(standIns)) {
             Query query = usable(partition);
             StageReplica replica = Objects.requireNonNull(replicas.get(partition));
@@ -268,6 +283,7 @@ public final class ReplicaHost implements Replicas {
 
     /** One wake-up a second serves all the replicas that are on time. */
     private void beat() {
+        context.shelf().tidy();
         boolean changed =
                 failures.retry(context.memory().limitBytes() - context.memory().heldBytes());
         if (shedder.review(context.meter().takeSample(), ingest.readLagNanos(), runningCode)) {
@@ -337,16 +353,38 @@ public final class ReplicaHost implements Replicas {
         ReplicaMessage message = ReplicaMessage.decode(bytes);
         if (message instanceof ReplicaMessage.Status status && !context.poller().receive(from, status)) return;
         StageReplica replica = replicas.get(message.partition());
-        if (replica != null) replica.receive(from, message);
+        if (message instanceof ReplicaMessage.AskPiece ask && ask.name().stored()) serveCheckpoint(from, ask);
+        else if (message instanceof ReplicaMessage.OfState answer && !(answer instanceof ReplicaMessage.AskPiece))
+            context.fetches().receive(from, answer);
+        else if (replica != null) replica.receive(from, message);
         else if (message instanceof ReplicaMessage.StandIn) standIn(message.partition());
         else if (message instanceof ReplicaMessage.Ask ask
                 && failures.of(ask.partition()) instanceof Failure failure
                 && failure.isPause()) {
             // Silence would have a stand-in called, which would only bring the same work to another node.
-            var status =
-                    new ReplicaMessage.Status(ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, List.of());
+            var status = new ReplicaMessage.Status(
+                    ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, false, List.of());
             context.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
         }
+    }
+
+    /** A node that has not heard of the checkpoint's version stays silent, since it may yet turn out to have it. */
+    private void serveCheckpoint(NodeId to, ReplicaMessage.AskPiece ask) {
+        if (dataflow == null || dataflow.query(ask.partition().query()) == null) return;
+        context.shelf().serve(to, ask, entry -> {
+            if (checkpointsOf(ask.partition()) instanceof Checkpoints files
+                    && files.read(ask.name().window()) instanceof byte[] state)
+                entry.fill(ask.name().window(), state);
+            else entry.refuse();
+        });
+    }
+
+    private @Nullable Checkpoints checkpointsOf(Partition partition) {
+        return dataflow != null
+                        && dataflow.query(partition.query()) instanceof Query query
+                        && query.hasUnboundedHistory()
+                ? new Checkpoints(platform, StageReplica.directory(query, partition))
+                : null;
     }
 
     private void stopReadersOfLostTables() {

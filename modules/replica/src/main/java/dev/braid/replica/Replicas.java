@@ -17,6 +17,7 @@ public interface Replicas {
      * @param caughtUp whether its output is right and it is waiting for input, not working through a backlog
      * @param digests of its last few frames, by window
      * @param safeBeforeWindow it could restart from its own disk without input from before this window
+     * @param checkpoints the windows of the states on its disk, in order
      * @param failure why it has given up or is paused, if so
      */
     record Report(
@@ -29,10 +30,17 @@ public interface Replicas {
             long outputBytesPerWindow,
             long stateBytes,
             long safeBeforeWindow,
+            List<Long> checkpoints,
             @Nullable Failure failure) {
         /** Of a partition that doesn't run here now. */
-        static Report ofIdle(Partition partition, long nextWindow, long stateBytes, @Nullable Failure failure) {
-            return new Report(partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, stateBytes, 0, failure);
+        static Report ofIdle(
+                Partition partition,
+                long nextWindow,
+                long stateBytes,
+                List<Long> checkpoints,
+                @Nullable Failure failure) {
+            return new Report(
+                    partition, nextWindow, false, new TreeMap<>(), 0, 0, 0, stateBytes, 0, checkpoints, failure);
         }
     }
 

@@ -61,6 +61,8 @@ class ChangeTest {
             rig.run(5.3);
         }
         assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(Windows.DEADLINE_MILLIS);
+        assertThat(rig.knobs.get("a2-1").restores).isEqualTo(3);
+        assertThat(rig.knobs.get("a2-2").restores).isEqualTo(2);
     }
 
     @Test

@@ -53,7 +53,7 @@ class RecoveryTest {
     }
 
     @Test
-    void aTwinOffersNoSnapshotThatWouldHoldUpItsOwnWindowsEvenIfTheReplayIsHeavier() {
+    void aTwinGivesALargeSnapshotIfTheReplayIsHeavierAndItsOwnWindowsStayOnTime() {
         rig.start(HISTORY).run(70);
         rig.knobs.values().forEach(knobs -> {
             knobs.stateBytes = 40 << 20;
@@ -62,9 +62,10 @@ class RecoveryTest {
         rig.run(10);
         rig.place(REGION_A, "a2-3", false);
         rig.publish();
-        assertThat(rig.world.runUntil(() -> rig.knobs.get("a2-3").freshStarts > 0, Duration.ofSeconds(3)))
+        assertThat(rig.world.runUntil(() -> rig.knobs.get("a2-3").restores > 0, Duration.ofSeconds(10)))
                 .isTrue();
-        assertThat(rig.knobs.get("a2-3").restores).isZero();
+        assertThat(rig.knobs.get("a2-3").freshStarts).isZero();
+        assertThat(rig.worstDelayFrom(Rig.FIRST + 70)).isLessThan(HEALTHY_MILLIS);
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
+import dev.braid.operators.FrozenState;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
@@ -121,12 +122,30 @@ final class ToyQuery implements CompiledQuery {
     }
 
     @Override
-    public StageRunner restore(int stage, byte[] snapshot) {
+    public StageRunner restore(int stage, List<byte[]> snapshots) {
         knobs.restores++;
-        var in = new WireReader(snapshot);
-        var runner = new Runner(stage, in.varint());
-        runner.past.addAll(in.list(item -> decode(item.bytes())));
+        var runner = new Runner(stage, new WireReader(snapshots.getFirst()).varint());
+        for (int i = 0; i < snapshots.size(); i++) {
+            boolean first = i == 0;
+            var in = new WireReader(snapshots.get(i));
+            if (in.varint() != runner.window) throw new AssertionError("snapshots of different windows");
+            for (long[] values : in.list(item -> decode(item.bytes()))) {
+                long[] sum = first ? new long[KEYS] : runner.past.removeFirst();
+                Arrays.setAll(sum, key -> sum[key] + values[key]);
+                runner.past.add(sum);
+            }
+        }
         return runner;
+    }
+
+    @Override
+    public boolean dividesState(int stage) {
+        return true;
+    }
+
+    @Override
+    public byte[] shareOfTable(int stage, int operator, byte[] rows, int slice, int slices) {
+        throw new AssertionError("it has no tables");
     }
 
     @Override
@@ -137,11 +156,7 @@ final class ToyQuery implements CompiledQuery {
     @Override
     public List<byte[]> slice(int stage, byte[] frame, int slices) {
         return IntStream.range(0, slices)
-                .mapToObj(slice -> {
-                    long[] values = decode(frame);
-                    Arrays.setAll(values, key -> key % slices == slice ? values[key] : 0);
-                    return encode(values, frame.length / slices);
-                })
+                .mapToObj(slice -> encode(share(decode(frame), slice, slices), frame.length / slices))
                 .toList();
     }
 
@@ -150,6 +165,12 @@ final class ToyQuery implements CompiledQuery {
         var rows = new Rows(OUTPUT);
         rows.longs(0).add(LongStream.of(decode(frame)).sum());
         return rows;
+    }
+
+    private static long[] share(long[] values, int slice, int slices) {
+        return IntStream.range(0, KEYS)
+                .mapToLong(key -> key * slices / KEYS == slice ? values[key] : 0)
+                .toArray();
     }
 
     private static byte[] encode(long[] values, int bytes) {
@@ -183,7 +204,17 @@ final class ToyQuery implements CompiledQuery {
         }
 
         @Override
-        public void seed(LatestTable table, byte[] rows) {
+        public void startTable(int operator, long first) {
+            throw new AssertionError("it has no tables");
+        }
+
+        @Override
+        public byte[] table(int operator) {
+            throw new AssertionError("it has no tables");
+        }
+
+        @Override
+        public void seed(int operator, byte[] rows) {
             throw new AssertionError("it has no tables");
         }
 
@@ -224,10 +255,16 @@ final class ToyQuery implements CompiledQuery {
         }
 
         @Override
-        public byte[] snapshot() {
+        public FrozenState freeze() {
             if (touched) throw new AssertionError("a snapshot in the middle of a window");
-            var out = new WireWriter().varint(window).list(past, (item, values) -> item.bytes(encode(values, 0)));
-            return Arrays.copyOf(out.toBytes(), Math.max(out.size(), (int) stateBytes()));
+            long frozenWindow = window;
+            List<long[]> frozen = List.copyOf(past);
+            return (slice, slices) -> {
+                var out = new WireWriter()
+                        .varint(frozenWindow)
+                        .list(frozen, (item, values) -> item.bytes(encode(share(values, slice, slices), 0)));
+                return Arrays.copyOf(out.toBytes(), Math.max(out.size(), (int) stateBytes() / slices));
+            };
         }
 
         @Override

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.Control;
 import dev.braid.control.Member;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
@@ -15,6 +16,7 @@ import dev.braid.frame.JsonRows;
 import dev.braid.frame.Schema;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
+import dev.braid.ingest.SealedLog;
 import dev.braid.operators.plan.Planner;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
@@ -31,10 +33,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +98,58 @@ class ReleasedDataTest {
         for (var declared : new SqlPlanner().plan(List.of(), Files.readString(directory.resolve("queries.sql"))))
             if (declared instanceof Planner.DeclaredQuery query)
                 assertEqualsReference(nodes.getLast(), query, batches, last + WINDOWS_AFTER);
+    }
+
+    @Test
+    void aTableOfTheLastReleaseOutlivesItsInputAndItsQuerysVersion() throws IOException {
+        Map<String, byte[]> files = unpack("c73b1ab");
+        long last = JSON.readTree(
+                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
+                .get("window")
+                .asLong();
+        NodeId node = start(files, Windows.endMillis(last)).getFirst();
+        request(node, "PUT", "retention", "{\"retention_s\": 60}");
+        long next = last + 1;
+        SealedLog log = cluster.running(node).member().ingest().sealedLog("ams");
+        while (log.oldestKept() <= last && next < last + 300) next = feed(node, next, 1);
+        assertThat(log.oldestKept()).isGreaterThan(last);
+
+        next = feed(node, next, 8);
+        Set<String> before = lossByOrigin(node, next);
+        assertThat(before.toString()).contains("origin_as");
+        String sql = cluster.catalog().queries().getLast().sql().replace("CREATE QUERY", "CREATE OR REPLACE QUERY");
+        for (String column : List.of("dropped", "missed")) {
+            request(node, "POST", "queries", sql.replace("loss_percent", column));
+            next = feed(node, next, 24);
+            assertThat(lossByOrigin(node, next).toString())
+                    .isEqualTo(before.toString().replace("loss_percent", column));
+        }
+    }
+
+    /** Returns the window after those that it has sent. */
+    private long feed(NodeId node, long first, int windows) {
+        for (long window = first; window < first + windows; window++) {
+            long end = Windows.endMillis(window);
+            world.runUntil(() -> world.millis() + clockOffsetMillis >= end, PATIENCE);
+            for (String stream : STREAMS) send(node, stream, window);
+        }
+        return first + windows;
+    }
+
+    /** The results of one round of pings, to routes that only the table knows of. */
+    private Set<String> lossByOrigin(NodeId node, long before) {
+        var all = new TreeSet<String>();
+        for (long window = before - 8; window < before; window++) all.add(rows(node, "loss_by_origin", window));
+        return all;
+    }
+
+    private void request(NodeId node, String method, String path, String body) {
+        var request = new Control.Request(method, List.of(path), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+        Control.Response response =
+                ask(node, (member, reply) -> member.control().handle(request, reply));
+        assertThat(response.status())
+                .as(() -> new String(response.json(), StandardCharsets.UTF_8))
+                .isEqualTo(200);
     }
 
     private Map<String, byte[]> unpack(String release) throws IOException {

@@ -12,13 +12,17 @@ import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
+import dev.braid.replica.CrashNote;
+import dev.braid.replica.flow.Dataflow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.client.SentBatch;
 import dev.braid.simulator.client.Source;
 import dev.braid.simulator.cluster.Geography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -28,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,9 +45,17 @@ CREATE STREAM measurements (ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us 
 CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR);
 CREATE VIEW seen AS SELECT ts, target FROM measurements;
 CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY target;
+            CREATE VIEW regional AS SELECT MAX(ts) AS ts, region, target FROM measurements GROUP BY region, target;
+            CREATE VIEW either AS SELECT ts, target FROM measurements WHERE rtt_us > 5 UNION ALL SELECT ts, target FROM measurements WHERE rtt_us IS NULL;
+            CREATE VIEW paired AS SELECT c.ts, c.target FROM counted c JOIN regional r ON c.target = r.target;
+            CREATE VIEW repeated AS SELECT c.ts, c.target FROM counted c LEFT JOIN LATEST(TABLE counted, DESCRIPTOR(ts), DESCRIPTOR(target)) l ON c.target = l.target WHERE l.ts IS NULL OR l.ts < c.ts;
 """;
     private static final String TABLE = "LATEST(TABLE seen, DESCRIPTOR(ts), DESCRIPTOR(target))";
     private static final String DERIVED_TABLE = "LATEST(TABLE counted, DESCRIPTOR(ts), DESCRIPTOR(target))";
+    private static final String REGIONAL_TABLE = "LATEST(TABLE regional, DESCRIPTOR(ts), DESCRIPTOR(region, target))";
+    private static final String UNION_TABLE = "LATEST(TABLE either, DESCRIPTOR(ts), DESCRIPTOR(target))";
+    private static final String JOIN_TABLE = "LATEST(TABLE paired, DESCRIPTOR(ts), DESCRIPTOR(target))";
+    private static final String NESTED_TABLE = "LATEST(TABLE repeated, DESCRIPTOR(ts), DESCRIPTOR(target))";
     private static final Planner PLANNER = new RememberingPlanner();
 
     private final World world = new World(1);
@@ -51,13 +64,14 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     private SimulatedCluster cluster;
     private Console console;
 
-    @Test
-    void aTableOutlivesItsQuerysVersionsItsInputAndEachDisk() {
-        start(TABLE);
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE, REGIONAL_TABLE, UNION_TABLE, JOIN_TABLE, NESTED_TABLE})
+    void aTableOutlivesItsQuerysVersionsItsInputAndEachDisk(String table) {
+        start(table);
         long keys = fillAndExpire();
         assertThat(send("POST sql", "ALTER STREAM measurements ADD COLUMN hops BIGINT"))
                 .isEqualTo(200);
-        assertThat(send("POST queries", query("m", TABLE))).isEqualTo(200);
+        assertThat(send("POST queries", query("m", table))).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
         assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
@@ -71,6 +85,77 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         assertThat(keysAfter(30)).isEqualTo(keys);
         assertThat(cluster.catalog().queries().getLast().leftOutSites()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DERIVED_TABLE, REGIONAL_TABLE})
+    void aCheckpointedTableGoesOnWithoutASiteThatIsCutOffAndThenCountsWhatThatSavedMeanwhile(String table) {
+        start(table);
+        feed("s2");
+        long keys = fillAndExpire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        Predicate<Machine> away = machine -> machine.name().startsWith("s2-");
+        Runnable heal = world.network().cut(away, away.negate());
+        feed("s2");
+        world.runFor(Duration.ofSeconds(8));
+        sources.forEach(Source::stop);
+        world.runFor(Duration.ofSeconds(130));
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        assertThat(keysAfter(15)).isBetween(50L, keys);
+        heal.run();
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        assertThat(keysAfter(40)).isEqualTo(keysFromAllInput()).isGreaterThan(keys);
+        assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())
+                .isEmpty();
+    }
+
+    @Test
+    void aCheckpointedTableNamesTheSiteWhoseRowsExpiredWhileItWasSuspended() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        keysAfter(10);
+        expire();
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        assertThat(keysAfter(20)).isEqualTo(keys);
+        assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())
+                .containsExactly("s2");
+    }
+
+    @Test
+    void aReplacementThatNeedsRowsWhichACheckpointedTableHasDroppedIsRefused() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        String filtered = DERIVED_TABLE + " WHERE ts > TIMESTAMP '2001-01-01 00:00:00'";
+        assertThat(send("POST queries", query("n", filtered))).isEqualTo(200);
+        assertThat(keysAfter(8)).isEqualTo(keys);
+        assertThat(send("POST queries", query("n", DERIVED_TABLE))).isEqualTo(409);
+        assertThat(keysAfter(8)).isEqualTo(keys);
+    }
+
+    @Test
+    void aCheckpointedTableIsSplitAndMendedAfterItsInputHasExpired() {
+        start(REGIONAL_TABLE);
+        long keys = fillAndExpire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 3}")).isEqualTo(200);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+        assertThat(cluster.catalog().replicas())
+                .anyMatch(replica -> replica.serving() && replica.partition().slices() == 3);
+
+        Query running = cluster.catalog().queries().getLast();
+        Machine crashed = cluster.machine(new NodeId("s0-1"));
+        crashed.losePower();
+        Map<String, byte[]> files = crashed.disk().copy();
+        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(running), "it ran a node out of memory").encode());
+        crashed.disk().restore(files);
+        crashed.start();
+        assertThat(world.runUntil(() -> cluster.catalog().replicas().isEmpty(), Duration.ofSeconds(60)))
+                .isTrue();
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(send("POST queries", query("m", REGIONAL_TABLE))).isEqualTo(200);
+        follow();
+        assertThat(keysAfter(20)).isEqualTo(keys);
     }
 
     @Test
@@ -107,6 +192,8 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     void aRealLossStopsTheQueryHoldsNoInputAndIsClearedByReplacingIt(String table) {
         start(table);
         fillAndExpire();
+        // A power cut would undo an expiry that is not on disk yet.
+        world.runFor(Duration.ofSeconds(3));
         world.machines().forEach(Machine::losePower);
         for (Machine machine : world.machines()) {
             Map<String, byte[]> files = machine.disk().copy();
@@ -221,6 +308,23 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         assertThat(send("PUT retention", "{\"retention_s\": 60}")).isEqualTo(200);
         assertThat(world.runUntil(() -> oldestKept() > now, Duration.ofSeconds(200)))
                 .isTrue();
+    }
+
+    /** What the query gives now if it has run without a break over every batch. */
+    private long keysFromAllInput() {
+        Query query = cluster.catalog().queries().getLast();
+        var inputs = new TreeMap<Long, List<ReferenceRun.Input>>();
+        for (Source source : sources)
+            for (SentBatch sent : source.batches)
+                for (long window = sent.firstWindow(); window <= sent.lastWindow(); window++)
+                    if (sent.receipt != null && !sent.receipt.lateWindows().contains(window))
+                        inputs.computeIfAbsent(window, _ -> new ArrayList<>())
+                                .add(new ReferenceRun.Input(
+                                        sent.site.name(), sent.site.region(), sent.stream, List.of(sent.batch)));
+        var reference = new ReferenceRun(query.plan(), cluster.topology.regions(), inputs.firstKey());
+        while (reference.window() <= inputs.lastKey())
+            reference.next(inputs.getOrDefault(reference.window(), List.of()));
+        return reference.next(List.of()).longs(0).get(0);
     }
 
     private long oldestKept() {

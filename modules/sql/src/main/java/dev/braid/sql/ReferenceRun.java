@@ -5,6 +5,7 @@ import dev.braid.frame.Rows;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.Engine;
+import dev.braid.operators.FrozenState;
 import dev.braid.operators.Result;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
@@ -35,7 +36,7 @@ public final class ReferenceRun {
     private final QueryPlan plan;
     private final CompiledQuery query;
     private final List<String> regions;
-    private final int slices;
+    private final int[] slices;
     private final Map<List<Object>, SiteRunner> siteRunners = new HashMap<>();
     private final Map<List<Object>, StageRunner> runners = new HashMap<>();
 
@@ -60,7 +61,9 @@ public final class ReferenceRun {
     ReferenceRun(QueryPlan plan, CompiledQuery query, Collection<String> regions, long firstWindow, int slices) {
         this.plan = plan;
         this.regions = List.copyOf(new TreeSet<>(regions));
-        this.slices = slices;
+        this.slices = plan.stages().stream()
+                .mapToInt(stage -> stage.splittable() ? slices : 1)
+                .toArray();
         this.query = query;
         window = firstWindow;
         longestLag = plan.stages().stream()
@@ -91,15 +94,33 @@ public final class ReferenceRun {
     private void seed(LatestTable table, String from, byte[] rows) {
         Stage stage = plan.stages().get(table.stage());
         Stage.Edge edge = stage.inputs().get(table.edge());
-        int count = stage.splittable() ? slices : 1;
+        int count = slices[table.stage()];
         for (String region : stage.scope() == Stage.Scope.REGION ? regions : List.of(""))
             for (int slice = 0; slice < count && (!edge.sameRegion() || region.equals(from)); slice++)
                 runner(table.stage(), region, slice)
                         .seed(
-                                table,
+                                table.operator(),
                                 edge.sliced()
                                         ? query.slice(edge.from(), rows, count).get(slice)
                                         : rows);
+    }
+
+    /** Between two windows, has new slices take over the state of each stage that can divide it. */
+    void reslice(int count) {
+        for (int stage = 0; stage < slices.length; stage++) {
+            if (!plan.stages().get(stage).splittable() || !query.dividesState(stage)) continue;
+            for (String region : plan.stages().get(stage).scope() == Stage.Scope.REGION ? regions : List.of("")) {
+                var states = new ArrayList<FrozenState>();
+                for (int old = 0; old < slices[stage]; old++)
+                    states.add(runner(stage, region, old).freeze());
+                for (int slice = 0; slice < count; slice++) {
+                    var parts = new ArrayList<byte[]>();
+                    for (FrozenState state : states) parts.add(state.encode(slice, count));
+                    runners.put(List.of(stage, region, slice), query.restore(stage, parts));
+                }
+            }
+            slices[stage] = count;
+        }
     }
 
     private StageRunner runner(int stage, String region, int slice) {
@@ -153,7 +174,7 @@ public final class ReferenceRun {
     private List<Output> runPartitions(int index) {
         Stage stage = plan.stages().get(index);
         List<String> wanted = stage.reach().regions();
-        int count = stage.splittable() ? slices : 1;
+        int count = slices[index];
         var made = new ArrayList<Output>();
         for (String region : stage.scope() == Stage.Scope.REGION ? regions : List.of("")) {
             if (wanted != null && !wanted.contains(region)) continue;

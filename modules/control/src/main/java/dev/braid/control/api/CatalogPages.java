@@ -3,6 +3,7 @@ package dev.braid.control.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
@@ -108,6 +109,14 @@ final class CatalogPages {
                 .mapToLong(query::firstWindowOf)
                 .max()
                 .ifPresent(window -> page.put("tables_from_window", window));
+        if (query.tableOrigin() instanceof TableOrigin origin) {
+            page.put(
+                    "tables_from_window",
+                    Math.max(
+                            origin.firstWindow(),
+                            page.path("tables_from_window").asLong()));
+            Json.putTexts(page, "tables_lack_sites", origin.lackingSites());
+        }
         Json.putTexts(page, "left_out_sites", query.leftOutSites());
         long leaveOutAfter = query.plan().options().leaveOutAfterMillis();
         Json.putOptional(

@@ -17,8 +17,11 @@ import dev.braid.control.health.NodeReport;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placer.Refusal;
 import dev.braid.control.placer.Sizing;
+import dev.braid.control.placer.TableSuccession;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryOptions;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -134,6 +137,11 @@ final class QueryChanges {
                                             + draft.topology.regions()
                                     : "none ingests it. Declare it in a script of its own, add it to a site's `streams`, and run `braid site add`"));
         }
+        if (query.hasUnboundedHistory() && query.plan().options().regionalFeeds() != QueryOptions.RegionalFeeds.OFF)
+            throw new Refusal(
+                    422,
+                    query.name()
+                            + " can't have regional feeds, since no feed could fill its LATEST table of an aggregate, a join or a union");
         if (draft.triosFor(query.plan()).isEmpty())
             throw new Refusal(422, "every site that " + query.name() + " reads is suspended");
     }
@@ -160,10 +168,19 @@ final class QueryChanges {
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (old != null && exists && old.endWindow() >= oldestStart()) first = old.endWindow();
         else if (old != null && from.isEmpty()) first = Math.max(first, old.endWindow() + 1);
-        Query created = draft.newVersion(name, declared.sql(), declared.plan(), first, first);
+        var start = new TableSuccession.Start(declared.plan(), first, null);
+        if (old != null && exists)
+            start = switch (new TableSuccession(context.view(), state, old)
+                    .to(declared.plan(), draft.triosFor(declared.plan()), first)) {
+                case TableSuccession.Start possible -> possible;
+                case TableSuccession.Obstacle(String reason) -> throw new Refusal(409, reason);
+            };
+        long inputFrom = Math.min(first, start.inputFromWindow());
+        Query created = draft.newVersion(name, declared.sql(), start.plan(), first, inputFrom)
+                .withTables(start.origin(), null);
         if (from.isPresent() && first < draft.safeBeforeWindow) checkInputStays(state, created);
-        draft.queries.add(old != null && exists ? created.following(old, oldestStart()) : created);
-        draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, first);
+        draft.queries.add(old != null && exists ? created.following(old) : created);
+        draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, inputFrom);
     }
 
     /** A site that doesn't hear of the query would let its first windows expire, and its tables could never be filled. */
@@ -182,7 +199,17 @@ final class QueryChanges {
     }
 
     private static boolean isSame(Query query, Planner.DeclaredQuery declared) {
-        return query.sql().equals(declared.sql()) && QueryCodec.isSamePlan(query.plan(), declared.plan());
+        return query.sql().equals(declared.sql())
+                && QueryCodec.isSamePlan(unbounded(query.plan()), unbounded(declared.plan()));
+    }
+
+    /** A stage that has taken over a checkpointed table has a longer history than was planned. */
+    private static QueryPlan unbounded(QueryPlan plan) {
+        return new QueryPlan(
+                plan.encodingVersion(),
+                plan.output(),
+                plan.stages().stream().map(Stage::withUnboundedHistory).toList(),
+                plan.options());
     }
 
     /** One query always gets its chance, since nodes pause what turns out to cost too much. */
@@ -239,13 +266,13 @@ final class QueryChanges {
                     List<Stage> stages = query.plan().stages();
                     if (stage < 0
                             || stage >= stages.size()
-                            || !stages.get(stage).canBeResliced())
+                            || !stages.get(stage).splittable())
                         throw new Refusal(
                                 422,
                                 "the stages of " + query.name() + " that can be sliced are "
                                         + IntStream.range(0, stages.size())
                                                 .filter(index ->
-                                                        stages.get(index).canBeResliced())
+                                                        stages.get(index).splittable())
                                                 .boxed()
                                                 .toList());
                     List<String> zones = Zones.of(draft.topology, query, stage);

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.Names;
 import dev.braid.cluster.Node;
@@ -13,7 +15,9 @@ import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.placer.Refusal;
+import dev.braid.control.placer.TableSuccession;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +64,6 @@ final class SiteChanges {
                         isNew
                                 ? "Added " + site.name()
                                         + "; start its nodes. Its rows count from a few seconds after that, plus as long as the queries look back"
-                                        + forgetting()
                                 : "Updated " + site.name() + comingStreams(site.name())));
     }
 
@@ -113,7 +116,7 @@ final class SiteChanges {
                 result.append(".\n" + name + " leaves it out from window " + query.firstWindow());
             }
         }
-        call.answer(page.put("result", result + forgetting()));
+        call.answer(page.put("result", result.toString()));
     }
 
     private String comingStreams(String name) {
@@ -133,18 +136,25 @@ final class SiteChanges {
                 draft -> draft.suspendedSites.removeAll(sites),
                 () -> call.confirm("Resumed " + String.join(", ", sites)
                         + "; each query counts it again once it seals on time and the query has gathered its history"
-                        + forgetting()));
+                        + lacking(sites)));
     }
 
-    private String forgetting() {
-        List<String> unbounded = context.state().catalog().queries().stream()
-                .filter(query -> query.isOpen() && query.hasUnboundedHistory())
+    /** Such a query begins again where it began at the suspension, and can't once that input has expired. */
+    private String lacking(List<String> sites) {
+        ClusterState state = context.state();
+        List<String> names = state.catalog().queries().stream()
+                .filter(query -> query.isOpen() && !Collections.disjoint(query.leftOutSites(), sites))
+                .filter(query -> new TableSuccession(context.view(), state, query)
+                                        .to(query.plan(), Zones.trios(state.topology(), query.plan()), context.window())
+                                instanceof TableSuccession.Start start
+                        && start.origin() instanceof TableOrigin origin
+                        && !Collections.disjoint(origin.lackingSites(), sites))
                 .map(Query::name)
                 .toList();
-        return unbounded.isEmpty()
+        return names.isEmpty()
                 ? ""
-                : ". The tables of " + String.join(", ", unbounded)
-                        + " are built again from the input that is still kept, and lose older rows";
+                : ". The tables of " + String.join(", ", names)
+                        + " will lack that site's rows up to now, since the input can't be replayed from the suspension on; send them again";
     }
 
     private List<String> sites(Call call) {

@@ -144,7 +144,8 @@ public record ClusterState(
 
     /** The regions that a query gives a feed for, sorted. */
     public List<String> feedRegions(Query query) {
-        if (query.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.OFF) return List.of();
+        if (query.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.OFF || query.hasUnboundedHistory())
+            return List.of();
         return Zones.trios(topology(), query.plan()).stream()
                 .map(trio -> topology().site(topology().trio(trio).site()).region())
                 .distinct()

@@ -56,6 +56,8 @@ public final class QueryCodec {
                 List.copyOf(query.inheritedTables().entrySet()),
                 (_, table) -> out.text(table.getKey()).varint(table.getValue()));
         Fields.writeOptional(out, query.pausedBecause(), WireWriter::text);
+        Fields.writeOptional(out, query.tableOrigin(), TableOriginCodec::write);
+        Fields.writeOptional(out, query.savedTables(), TableOriginCodec::write);
     }
 
     /** The reader must end where the query does. Fields added since 0.2 follow the base, while bytes remain. */
@@ -66,7 +68,11 @@ public final class QueryCodec {
         Priority priority = in.oneOf(Priority.values());
         var tables = new TreeMap<String, Long>();
         for (int left = in.bounded(in.remaining()); left > 0; left--) tables.put(in.text(), in.varint());
-        return base.with(priority, tables).pausedBecause(Fields.readOptional(in, WireReader::text));
+        return base.with(priority, tables)
+                .pausedBecause(Fields.readOptional(in, WireReader::text))
+                .withTables(
+                        Fields.readOptional(in, TableOriginCodec::read),
+                        Fields.readOptional(in, TableOriginCodec::read));
     }
 
     /** The fields that 0.2 wrote. */

@@ -169,6 +169,7 @@ public final class ReportBuilder {
                 report.outputBytesPerWindow(),
                 report.stateBytes(),
                 report.safeBeforeWindow(),
+                report.checkpoints(),
                 report.failure());
     }
 }

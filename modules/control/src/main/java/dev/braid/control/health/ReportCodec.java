@@ -81,7 +81,9 @@ final class ReportCodec {
         out.varint(report.workNanosPerWindow())
                 .varint(report.inputBytesPerWindow())
                 .varint(report.outputBytesPerWindow());
-        out.varint(report.stateBytes()).varint(report.safeBeforeWindow());
+        out.varint(report.stateBytes())
+                .varint(report.safeBeforeWindow())
+                .list(report.checkpoints(), WireWriter::varint);
         Fields.writeOptional(
                 out,
                 report.failure(),
@@ -99,6 +101,7 @@ final class ReportCodec {
                 in.varint(),
                 in.varint(),
                 in.varint(),
+                in.list(WireReader::varint),
                 Fields.readOptional(in, _ -> new Failure(in.oneOf(Failure.Kind.values()), in.text())));
     }
 

@@ -3,6 +3,7 @@ package dev.braid.control.placer;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -78,6 +79,8 @@ public final class Handovers {
         long from = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow());
         Query successor =
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
+        if (tables(state, draft, successor, from) instanceof TableSuccession.Obstacle(String reason))
+            throw new Refusal(409, reason);
         // A paused version may never reach an end that lies ahead.
         var atOnce = Handover.urgent(state.chain(old.name()).getFirst(), successor, null, draft.version);
         if (old.pausedBecause() != null && obstacle(state, old.name(), atOnce.silentSites(), false) == null)
@@ -135,7 +138,8 @@ public final class Handovers {
         groups.forEach((version, group) -> {
             long since = heldSinceNanos.computeIfAbsent(version, _ -> loop.nanos());
             long[] ends = group.stream()
-                    .flatMapToLong(handover -> agreedEnd(state, handover).stream())
+                    .flatMapToLong(handover ->
+                            agreedEnd(state, handover).stream().filter(end -> keepsTables(state, draft, handover, end)))
                     .toArray();
             if (ends.length == group.size()
                     && admit(draft, group, Arrays.stream(ends).max().orElseThrow())) {
@@ -143,9 +147,12 @@ public final class Handovers {
             } else if (loop.nanos() - since > PATIENCE_NANOS) {
                 for (Handover handover : group)
                     if (!handover.urgent()
-                            || (handover.successor() != null
-                                    && obstacle(state, handover.name(), handover.silentSites(), isForced(handover))
-                                            != null)) abandon(state, draft, handover);
+                            || (handover.successor() instanceof Query successor
+                                    && (obstacle(state, handover.name(), handover.silentSites(), isForced(handover))
+                                                    != null
+                                            || tables(state, draft, successor, cut(state, handover.name()))
+                                                    instanceof TableSuccession.Obstacle)))
+                        abandon(state, draft, handover);
             }
         });
     }
@@ -175,6 +182,9 @@ public final class Handovers {
         if (!silent.isEmpty())
             return "the consoles at " + String.join(", ", silent) + " can't be reached either, and may have windows of "
                     + name + " that the others lack; wait, or suspend them too";
+        Query going = state.chain(name).getLast();
+        if (tables(state, new Draft(state), going, leaving, cut(state, name))
+                instanceof TableSuccession.Obstacle(String reason)) return reason;
         String doubt = forced ? null : doubt(state, name, true);
         return doubt == null
                 ? null
@@ -245,9 +255,37 @@ public final class Handovers {
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
     private @Nullable String doubt(ClusterState state, String name, boolean byTestimony) {
+        return cutovers.doubt(state, state.chain(name), cut(state, name), byTestimony);
+    }
+
+    /** The first window that a query has not given. */
+    private long cut(ClusterState state, String name) {
         List<Query> chain = state.chain(name);
-        return cutovers.doubt(
-                state, chain, cutovers.end(state, chain, chain.getFirst().firstWindow(), false), byTestimony);
+        return cutovers.end(state, chain, chain.getFirst().firstWindow(), false);
+    }
+
+    private boolean keepsTables(ClusterState state, Draft draft, Handover handover, long end) {
+        return !(handover.successor() instanceof Query successor)
+                || tables(state, draft, successor, end) instanceof TableSuccession.Start;
+    }
+
+    private TableSuccession.Outcome tables(ClusterState state, Draft draft, Query successor, long end) {
+        List<String> silent = successor.plan().options().leavesSitesOut() ? successor.leftOutSites() : List.of();
+        return tables(state, draft, successor, silent, end);
+    }
+
+    private TableSuccession.Outcome tables(
+            ClusterState state, Draft draft, Query successor, List<String> leaving, long end) {
+        return new TableSuccession(view, state, lastBefore(state.chain(successor.name()), end))
+                .to(successor.plan(), draft.triosFor(successor.plan(), leaving), end);
+    }
+
+    /** The version that stays the last if the chain ends at a window. */
+    private static Query lastBefore(List<Query> chain, long end) {
+        return chain.reversed().stream()
+                .filter(query -> query.firstWindow() < end)
+                .findFirst()
+                .orElse(chain.getFirst());
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long agreedEnd) {
@@ -267,30 +305,40 @@ public final class Handovers {
             else draft.queries.set(index, query.holdingAt(Query.OPEN));
         }
         Query successor = handover.successor();
-        if (successor != null) {
-            Query earlier = chain.getLast();
-            long oldestInput = state.oldestInput(Windows.of(view.millis()));
-            boolean rebuilt = successor.hasUnboundedHistory() && earlier.hasUnboundedHistory();
-            long inputFrom = Math.min(end, (rebuilt ? earlier : successor).inputFromWindow());
-            long needsFrom = Math.max(inputFrom, end - Horizons.lookBack(successor.plan()));
-            // State with no bound on its history is built again from the input, so it can reach back only as far as
-            // that is kept.
-            if (successor.hasUnboundedHistory()) {
-                long kept = Math.min(draft.safeBeforeWindow, oldestInput);
-                inputFrom = Math.min(end, Math.max(inputFrom, kept));
-                needsFrom = inputFrom;
-            }
-            List<String> silent =
-                    draft.triosFor(successor.plan(), handover.silentSites()).isEmpty()
-                            ? List.of()
-                            : handover.silentSites();
-            draft.queries.add(
-                    draft.newVersion(handover.name(), successor.sql(), successor.plan(), end, inputFrom, silent)
-                            .following(earlier, oldestInput));
-            draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, needsFrom);
-        }
+        if (successor != null) begin(state, draft, handover, successor, end);
+        else if (handover.stoppedBecause() != null) saveTables(state, draft, lastBefore(chain, end), end);
         concludedNanos = loop.nanos();
         LOG.info("The present version of {} ends before window {}", handover.name(), end);
+    }
+
+    private void begin(ClusterState state, Draft draft, Handover handover, Query successor, long end) {
+        var start = (TableSuccession.Start) tables(state, draft, successor, end);
+        QueryPlan plan = start.plan();
+        long inputFrom = Math.min(
+                end, start.inputFromWindow() != Query.OPEN ? start.inputFromWindow() : successor.inputFromWindow());
+        List<String> silent =
+                draft.triosFor(plan, handover.silentSites()).isEmpty() ? List.of() : handover.silentSites();
+        Query next = draft.newVersion(handover.name(), successor.sql(), plan, end, inputFrom, silent)
+                .following(state.chain(handover.name()).getLast())
+                .withTables(start.origin(), null);
+        draft.queries.add(next);
+        boolean replays = next.hasUnboundedHistory() || start.inputFromWindow() != Query.OPEN;
+        draft.safeBeforeWindow = Math.min(
+                draft.safeBeforeWindow, replays ? inputFrom : Math.max(inputFrom, end - Horizons.lookBack(plan)));
+        if (start.origin() instanceof TableOrigin origin
+                && !origin.lackingSites().isEmpty())
+            LOG.warn(
+                    "The tables of {} lack what {} saved while left out, since that input has expired or the checkpoints from before are lost",
+                    handover.name(),
+                    origin.lackingSites());
+    }
+
+    /** A stopped version's replicas go, so it notes the checkpoints from which it can be mended. */
+    private void saveTables(ClusterState state, Draft draft, Query stopped, long end) {
+        if (new TableSuccession(view, state, stopped).to(stopped.plan(), stopped.trios(), end)
+                instanceof TableSuccession.Start start)
+            draft.queries.replaceAll(query ->
+                    query.id() == stopped.id() ? query.withTables(query.tableOrigin(), start.origin()) : query);
     }
 
     private void abandon(ClusterState state, Draft draft, Handover handover) {

@@ -85,7 +85,9 @@ final class Maintenance {
         for (Query query : state.catalog().queries()) {
             if (query.isOpen() || state.findHandover(query.name()) != null || !draft.queries.contains(query)) continue;
             if (!running.contains(query)) {
-                if (query.endWindow() < now - draft.keepWindows) draft.queries.remove(query);
+                if (query.endWindow() < now - draft.keepWindows
+                        && state.catalog().tableOrigins().stream().noneMatch(origin -> origin.version() == query.id()))
+                    draft.queries.remove(query);
             } else if (query.holdWindow() == Query.OPEN && draft.handovers.isEmpty() && isDelivered(state, query))
                 draft.removeReplicas(query.id());
         }
@@ -141,6 +143,10 @@ final class Maintenance {
                     && query.hasUnboundedHistory()) return;
             if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
         }
+        long reached = safe;
+        for (Query query : running)
+            if (query.hasUnboundedHistory() && query.endWindow() >= reached)
+                safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(reached));
         long lookBack = 0;
         for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));
         if (safe - lookBack >= draft.safeBeforeWindow + keepWindows / 4) draft.safeBeforeWindow = safe - lookBack;

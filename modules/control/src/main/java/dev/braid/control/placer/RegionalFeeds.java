@@ -103,11 +103,9 @@ final class RegionalFeeds {
     private void start(ClusterState state, Draft draft, Query parent, String name, QueryPlan plan) {
         long now = Windows.of(view.millis());
         long first = Math.max(now, parent.firstWindow());
-        long inputFrom = parent.hasUnboundedHistory()
-                ? Math.clamp(draft.safeBeforeWindow, parent.inputFromWindow(), first)
-                : parent.inputFromWindow();
+        long inputFrom = parent.inputFromWindow();
         Query feed =
-                draft.newVersion(name, parent.sql(), plan, first, inputFrom).following(parent, state.oldestInput(now));
+                draft.newVersion(name, parent.sql(), plan, first, inputFrom).following(parent);
         // Earlier runs of the feed can't be read once its name is used again.
         List<Query> running = state.running();
         draft.queries.removeIf(earlier -> earlier.name().equals(name) && !running.contains(earlier));

@@ -180,7 +180,7 @@ public final class Sizing {
         return least > zone.slices()
                         && state.findQuery(zone.query()) instanceof Query query
                         && query.isOpen()
-                        && query.plan().stages().get(zone.stage()).canBeResliced()
+                        && query.plan().stages().get(zone.stage()).splittable()
                 ? new Resize(query, zone, least, Motive.ORDERED, 0, "an operator asked for " + least + " slices")
                 : null;
     }

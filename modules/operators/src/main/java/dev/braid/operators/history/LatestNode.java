@@ -1,11 +1,14 @@
 package dev.braid.operators.history;
 
 import dev.braid.frame.Type;
+import dev.braid.operators.codec.Coding;
+import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.join.Lookup;
-import dev.braid.operators.node.CanonicalFrames;
 import dev.braid.operators.node.Node;
 import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.StateReader;
+import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.SortKey;
@@ -15,11 +18,11 @@ import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Order;
 import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
+import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Keeps each key's newest row, unless that row deletes it. */
@@ -35,13 +38,16 @@ public final class LatestNode extends Node implements Lookup {
     private final int[] ids = new int[Chunk.ROWS];
     private final BitSet live = new BitSet();
     private final BitSet seenThisWindow = new BitSet();
+    private final LongSupplier window;
     private KeyTable keys;
     private Chunk held;
     private long liveWeight;
     private long inputWeight;
+    private long firstWindow = Long.MIN_VALUE;
 
     public LatestNode(Shape shape, Operator.Latest latest, LongSupplier window) {
         this.shape = shape;
+        this.window = window;
         keyTypes = Shape.pick(shape.types(), latest.keys());
         keyColumns = Shape.array(latest.keys());
         order = Order.total(latest.order(), shape.types().size());
@@ -52,9 +58,15 @@ public final class LatestNode extends Node implements Lookup {
 
     @Override
     public void push(Chunk chunk) {
+        if (window.getAsLong() < firstWindow) return;
         inputWeight += chunk.weight(0, chunk.size());
         Limits.checkTable(inputWeight, "one window's changes to a table");
         store(chunk, deleted.test(chunk));
+    }
+
+    /** Ignores what it is pushed before this window, since its seeds have that. */
+    public void startAt(long first) {
+        firstWindow = first;
     }
 
     /** Takes rows of earlier windows. Their order is by time first, so they can compete as if they were this window's. */
@@ -101,13 +113,23 @@ public final class LatestNode extends Node implements Lookup {
     }
 
     @Override
-    public void save(WireWriter out) {
-        out.bytes(CanonicalFrames.canonical(shape, this::sendLive));
+    public Consumer<StateWriter> freeze() {
+        var rows = new Table(shape.blankColumns());
+        sendLive(rows::append);
+        return out -> out.sorted(
+                shape, sink -> new Selector().send(rows.rows(), Chunk.everyRow(rows.size()), rows.size(), sink));
+    }
+
+    /** Its rows as a frame, for {@link #seed}. */
+    public byte[] rows() {
+        var writer = new FrameWriter(Coding.QUICK);
+        sendLive(writer);
+        return writer.take();
     }
 
     @Override
-    public void load(WireReader in) {
-        shape.newReader().read(in.bytes(), chunk -> {
+    public void load(StateReader in) {
+        in.rows(shape.newReader(), chunk -> {
             store(chunk, Vector.ZEROS);
             Limits.checkTable(liveWeight, "a table of latest rows");
         });

@@ -2,9 +2,10 @@ package dev.braid.operators.history;
 
 import dev.braid.operators.node.Node;
 import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.StateReader;
+import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.vector.Chunk;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
+import java.util.function.Consumer;
 
 /** Emits the input's rows of windows W - {@code oldest} to W - {@code newest}. */
 public final class RecentRowsNode extends Node {
@@ -15,7 +16,7 @@ public final class RecentRowsNode extends Node {
     public RecentRowsNode(Shape shape, int oldest, int newest) {
         this.oldest = oldest;
         this.newest = newest;
-        buffer = new WindowBuffer(shape.blankColumns());
+        buffer = new WindowBuffer(shape);
     }
 
     @Override
@@ -35,12 +36,12 @@ public final class RecentRowsNode extends Node {
     }
 
     @Override
-    public void save(WireWriter out) {
-        buffer.save(out);
+    public Consumer<StateWriter> freeze() {
+        return buffer.freeze();
     }
 
     @Override
-    public void load(WireReader in) {
+    public void load(StateReader in) {
         buffer.load(in, oldest);
     }
 

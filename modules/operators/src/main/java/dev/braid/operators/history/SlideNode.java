@@ -4,10 +4,11 @@ import dev.braid.operators.join.Lookup;
 import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.Node;
 import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.StateReader;
+import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a partial relation, with unique keys, over windows W - {@code oldest} to W - {@code newest}. */
@@ -27,7 +28,7 @@ public final class SlideNode extends Node implements Lookup {
         this.oldest = oldest;
         this.newest = newest;
         merged = new SlidingGroups(shape);
-        waiting = new WindowBuffer(shape.blankColumns());
+        waiting = new WindowBuffer(shape);
     }
 
     @Override
@@ -75,13 +76,12 @@ public final class SlideNode extends Node implements Lookup {
     }
 
     @Override
-    public void save(WireWriter out) {
-        merged.save(out);
-        waiting.save(out);
+    public Consumer<StateWriter> freeze() {
+        return merged.freeze().andThen(waiting.freeze());
     }
 
     @Override
-    public void load(WireReader in) {
+    public void load(StateReader in) {
         merged.load(in, newest == 0 ? oldest : oldest - newest + 1);
         waiting.load(in, Math.max(0, newest - 1));
     }

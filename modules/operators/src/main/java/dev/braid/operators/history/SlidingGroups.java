@@ -2,19 +2,21 @@ package dev.braid.operators.history;
 
 import dev.braid.frame.Type;
 import dev.braid.operators.codec.FrameReader;
-import dev.braid.operators.node.CanonicalFrames;
 import dev.braid.operators.node.Groups;
 import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.StateReader;
+import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Prefetch;
+import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Sink;
+import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The merge of some consecutive windows of a partial relation. Each window has a key at most once. */
 final class SlidingGroups implements Sink {
@@ -106,13 +108,13 @@ final class SlidingGroups implements Sink {
     void removeOldest() {
         if (weightWhenFull == 0) weightWhenFull = groups.weight() + SLACK_BYTES;
         history.read(history.removeOldest(), stored -> {
-            groups.states.subtract(readIds(stored), stored, 1);
+            groups.states.subtract(readIds(stored, ids), stored, 1);
             for (int i = 0; i < stored.size(); i++) liveGroups -= (--windowCounts[ids[i]] - 1) >>> 31;
         });
         if (hasMuchGarbage()) rebuild();
         else if (groups.states.forget())
             for (byte[] frame : history.oldest(windows()))
-                history.read(frame, stored -> groups.states.remerge(readIds(stored), stored, 1));
+                history.read(frame, stored -> groups.states.remerge(readIds(stored, ids), stored, 1));
     }
 
     void sendAll(Sink sink) {
@@ -121,16 +123,31 @@ final class SlidingGroups implements Sink {
         groups.send(live, live.length, sink);
     }
 
-    void save(WireWriter out) {
-        out.varint(windows());
-        for (byte[] frame : history.oldest(windows()))
-            out.bytes(CanonicalFrames.canonical(shape, sink -> replay(history, groups.keys, frame, sink)));
+    /** Closed windows never change, so only the keys are copied. */
+    Consumer<StateWriter> freeze() {
+        var keys = new Table(shape.types());
+        for (int from = 0; from < groups.keys.size(); from += Chunk.ROWS) {
+            int count = Math.min(Chunk.ROWS, groups.keys.size() - from);
+            for (int i = 0; i < count; i++) ids[i] = from + i;
+            keys.append(groups.keys.fetch(ids, count));
+        }
+        List<Consumer<Sink>> frozen = history.frozenWindows();
+        return out -> {
+            var selector = new Selector();
+            var numbers = new int[Chunk.ROWS];
+            out.count(frozen.size());
+            for (Consumer<Sink> window : frozen)
+                out.sorted(
+                        shape,
+                        sink -> window.accept(stored -> sink.push(withStates(
+                                selector.select(keys.rows(), readIds(stored, numbers), stored.size()), stored))));
+        };
     }
 
-    void load(WireReader in, int mostWindows) {
+    void load(StateReader in, int mostWindows) {
         FrameReader reader = shape.newReader();
-        for (int count = in.bounded(mostWindows); count > 0; count--) {
-            reader.read(in.bytes(), this);
+        for (int count = in.count(mostWindows); count > 0; count--) {
+            in.rows(reader, this);
             closeWindow();
         }
     }
@@ -145,27 +162,26 @@ final class SlidingGroups implements Sink {
         KeyTable oldKeys = groups.keys;
         empty();
         while (old.size() > 0) {
-            replay(old, oldKeys, old.removeOldest(), this);
+            old.read(
+                    old.removeOldest(),
+                    stored -> push(withStates(oldKeys.fetch(readIds(stored, ids), stored.size()), stored)));
             closeWindow();
         }
     }
 
     private void empty() {
         groups = new Groups(shape);
-        history = new WindowBuffer(new Shape(List.of(Type.BIGINT), shape.partial()).blankColumns());
+        history = new WindowBuffer(new Shape(List.of(Type.BIGINT), shape.partial()));
         windowCounts = new int[0];
         liveGroups = 0;
         weightWhenFull = 0;
     }
 
-    private void replay(WindowBuffer from, KeyTable keys, byte[] frame, Sink sink) {
-        from.read(
-                frame,
-                stored -> sink.push(keys.fetch(readIds(stored), stored.size())
-                        .with(stored.range(1, stored.width()).columns())));
+    private static Chunk withStates(Chunk keys, Chunk stored) {
+        return keys.with(stored.range(1, stored.width()).columns());
     }
 
-    private int[] readIds(Chunk stored) {
+    private static int[] readIds(Chunk stored, int[] ids) {
         long[] numbers = stored.column(0).values();
         for (int i = 0; i < stored.size(); i++) ids[i] = (int) numbers[i];
         return ids;

@@ -3,16 +3,17 @@ package dev.braid.operators.history;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.codec.FrameWriter;
+import dev.braid.operators.node.Shape;
+import dev.braid.operators.node.StateReader;
+import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Sink;
-import dev.braid.operators.vector.Vector;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A relation's latest windows, packed, oldest first, and the one being gathered. */
 final class WindowBuffer implements Sink {
@@ -22,13 +23,15 @@ final class WindowBuffer implements Sink {
 
     private final ArrayDeque<Packed> windows = new ArrayDeque<>();
     private final FrameWriter writer = new FrameWriter(Coding.QUICK);
+    private final Shape shape;
     private final FrameReader reader;
     private long openWeight;
     private long weight;
     private long bytes;
 
-    WindowBuffer(Vector[] blankColumns) {
-        reader = new FrameReader(blankColumns);
+    WindowBuffer(Shape shape) {
+        this.shape = shape;
+        reader = shape.newReader();
     }
 
     @Override
@@ -84,19 +87,25 @@ final class WindowBuffer implements Sink {
         reader.read(frame, sink);
     }
 
-    /** Writes each window as it is, in the coding for the network. */
-    void save(WireWriter out) {
-        var dense = new FrameWriter(Coding.DENSE);
-        out.varint(size());
-        for (Packed window : windows) {
-            read(window.frame(), dense);
-            out.bytes(dense.take());
-        }
+    /** Each window's rows, oldest first, for any one thread to read. */
+    List<Consumer<Sink>> frozenWindows() {
+        FrameReader own = shape.newReader();
+        return oldest(size()).stream()
+                .<Consumer<Sink>>map(frame -> sink -> own.read(frame, sink))
+                .toList();
     }
 
-    void load(WireReader in, int mostWindows) {
-        for (int count = in.bounded(mostWindows); count > 0; count--) {
-            read(in.bytes(), this);
+    Consumer<StateWriter> freeze() {
+        List<Consumer<Sink>> frozen = frozenWindows();
+        return out -> {
+            out.count(frozen.size());
+            frozen.forEach(out::unsorted);
+        };
+    }
+
+    void load(StateReader in, int mostWindows) {
+        for (int count = in.count(mostWindows); count > 0; count--) {
+            in.rows(reader, this);
             close();
         }
     }

@@ -2,9 +2,8 @@ package dev.braid.operators.node;
 
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Sink;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** A running operator. Its inputs push rows into it as they get them, and it pushes to its consumers in turn. */
@@ -55,10 +54,12 @@ public abstract class Node implements Sink {
     /** Gets ready for the next window. */
     public void advance() {}
 
-    /** Writes what it keeps between windows. */
-    public void save(WireWriter out) {}
+    /** What it keeps between windows, to be written later on any thread. */
+    public Consumer<StateWriter> freeze() {
+        return _ -> {};
+    }
 
-    public void load(WireReader in) {}
+    public void load(StateReader in) {}
 
     public long stateBytes() {
         return 0;

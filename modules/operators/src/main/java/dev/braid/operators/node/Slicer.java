@@ -5,6 +5,7 @@ import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Selector;
+import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Table;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
@@ -25,14 +26,9 @@ public final class Slicer {
 
     /** The same for a frame's rows, in its order. */
     public static List<byte[]> slice(Chunk all, int[] keys, int slices, Coding coding) {
-        var hashes = new long[all.size()];
-        for (int key : keys) addColumn(all.column(key), hashes);
-        var sliceOf = new int[all.size()];
+        int[] sliceOf = sliceOfEachRow(all, keys, slices);
         var sizes = new int[slices];
-        for (int row = 0; row < sliceOf.length; row++) {
-            sliceOf[row] = (int) (((hashes[row] >>> 32) * slices) >>> 32);
-            sizes[sliceOf[row]]++;
-        }
+        for (int slice : sliceOf) sizes[slice]++;
         var rows = new int[slices][];
         for (int slice = 0; slice < slices; slice++) rows[slice] = new int[sizes[slice]];
         for (int row = sliceOf.length - 1; row >= 0; row--) rows[sliceOf[row]][--sizes[sliceOf[row]]] = row;
@@ -44,6 +40,26 @@ public final class Slicer {
             frames.add(writer.take());
         }
         return frames;
+    }
+
+    /** Passes on the rows of one slice. */
+    public static Sink keeping(int[] keys, int slice, int slices, Sink sink) {
+        var selector = new Selector();
+        return chunk -> {
+            int[] rows = sliceOfEachRow(chunk, keys, slices);
+            int count = 0;
+            for (int row = 0; row < rows.length; row++) if (rows[row] == slice) rows[count++] = row;
+            selector.send(chunk, rows, count, sink);
+        };
+    }
+
+    /** A slice is a range of the hash, so it shares keys only with its neighbours in any other slicing. */
+    private static int[] sliceOfEachRow(Chunk rows, int[] keys, int slices) {
+        var hashes = new long[rows.size()];
+        for (int key : keys) addColumn(rows.column(key), hashes);
+        var sliceOf = new int[rows.size()];
+        for (int row = 0; row < sliceOf.length; row++) sliceOf[row] = (int) (((hashes[row] >>> 32) * slices) >>> 32);
+        return sliceOf;
     }
 
     /** A null hashes as the zero that stands in for it. */

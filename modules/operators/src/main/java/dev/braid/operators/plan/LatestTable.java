@@ -1,12 +1,9 @@
 package dev.braid.operators.plan;
 
-import dev.braid.frame.Field;
 import dev.braid.wire.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +32,7 @@ public record LatestTable(
     }
 
     /** Nodes ask on their loop, so most programs must not be decoded. */
-    private static boolean mentionsLatest(Stage stage) {
+    public static boolean mentionsLatest(Stage stage) {
         return new String(stage.program(), StandardCharsets.ISO_8859_1).contains(Operator.Latest.class.getSimpleName());
     }
 
@@ -46,91 +43,11 @@ public record LatestTable(
         if (!(below instanceof Operator.Input(int edge))) return null;
         int siteStage = plan.stages().get(stage).inputs().get(edge).from();
         Stage source = plan.stages().get(siteStage);
-        List<Operator> changes = Program.decode(source.program()).operators();
+
         List<Integer> order = latest.order().stream().map(SortKey::column).toList();
-        String id = Digest.of(source.stream() + " " + Lineage.of(changes, changes.size() - 1) + " " + latest.keys()
-                        + " " + order)
+        String id = Digest.of(
+                        source.stream() + " " + Lineage.ofOutput(plan, siteStage) + " " + latest.keys() + " " + order)
                 .toString();
         return new LatestTable(id, stage, operator, edge, siteStage, latest.keys(), latest.order());
-    }
-
-    /**
-     * What a site stage's rows are, in terms of the names of its stream's columns, so that a table keeps its id when the stream
-     * gains one. Ids name files, so this text must stay the same in later releases.
-     */
-    private record Lineage(List<String> steps, List<String> columns) {
-        static Lineage of(List<Operator> operators, int index) {
-            return switch (operators.get(index)) {
-                case Operator.Scan scan -> {
-                    var names = new ArrayList<>(
-                            scan.schema().fields().stream().map(Field::name).toList());
-                    names.addAll(List.of("source", "site", "region"));
-                    yield new Lineage(List.of(), names);
-                }
-                case Operator.Values values ->
-                    new Lineage(
-                            List.of(values.rows().toString()),
-                            numbered("value", values.types().size()));
-                case Operator.Filter filter -> {
-                    Lineage input = of(operators, filter.input());
-                    yield input.then(input.text(filter.condition()));
-                }
-                case Operator.Project project -> {
-                    Lineage input = of(operators, project.input());
-                    yield new Lineage(
-                            input.steps,
-                            project.columns().stream().map(input::text).toList());
-                }
-                case Operator.Join join ->
-                    paired(operators, join.left(), join.right()).then(join.kind() + " " + join.match());
-                case Operator.JoinAggregate join -> {
-                    Lineage left = of(operators, join.left());
-                    var columns = new ArrayList<>(left.columns);
-                    columns.addAll(numbered("aggregate", join.calls().size()));
-                    yield new Lineage(paired(operators, join.left(), join.right()).steps, columns)
-                            .then(join.match() + " " + join.calls());
-                }
-                // The rest can only make a fixed table.
-                case Operator _ ->
-                    new Lineage(List.of(operators.subList(0, index + 1).toString()), List.of());
-            };
-        }
-
-        private static Lineage paired(List<Operator> operators, int left, int right) {
-            Lineage one = of(operators, left);
-            Lineage other = of(operators, right);
-            return new Lineage(
-                    Stream.concat(one.steps.stream(), other.steps.stream()).toList(),
-                    Stream.concat(one.columns.stream(), other.columns.stream()).toList());
-        }
-
-        private static List<String> numbered(String kind, int count) {
-            return IntStream.range(0, count).mapToObj(number -> kind + number).toList();
-        }
-
-        private Lineage then(String step) {
-            return new Lineage(Stream.concat(steps.stream(), Stream.of(step)).toList(), columns);
-        }
-
-        private String text(Expr expr) {
-            return switch (expr) {
-                        case Expr.Ref ref ->
-                            ref.column() < columns.size() ? columns.get(ref.column()) : "#" + ref.column();
-                        case Expr.Literal literal ->
-                            literal.text() == null ? "NULL" : literal.text().length() + "'" + literal.text();
-                        case Expr.Call call -> call.op() + texts(call.args());
-                        case Expr.UserCall call -> call.className() + "." + call.method() + texts(call.args());
-                    }
-                    + ":" + expr.type().kind() + expr.type().scale();
-        }
-
-        private String texts(List<Expr> args) {
-            return args.stream().map(this::text).toList().toString();
-        }
-
-        @Override
-        public String toString() {
-            return steps + " " + columns;
-        }
     }
 }

@@ -44,6 +44,10 @@ public record Stage(
         return new Stage(scope, stream, changed, inputs, historyWindows, splittable, program);
     }
 
+    public Stage withUnboundedHistory() {
+        return new Stage(scope, stream, reach, inputs, UNBOUNDED, splittable, program);
+    }
+
     /** The regions and sites whose rows can matter: those listed, or all if the list is null, less the exceptions. */
     public record Reach(
             @Nullable List<String> regions,

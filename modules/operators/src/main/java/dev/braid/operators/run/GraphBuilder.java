@@ -32,6 +32,7 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator;
+import dev.braid.operators.plan.Partitioning;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
@@ -54,7 +55,11 @@ final class GraphBuilder {
     /** By the index of their operators. */
     final Map<Integer, LatestNode> tables = new HashMap<>();
 
+    /** The columns by which the rows of an operator's node are divided among slices, if they are. */
+    final Map<Node, int[]> sliceKeys = new HashMap<>();
+
     private final List<Operator> operators;
+    private final List<Partitioning> partitionings;
     private final List<Shape> shapes;
     private final NeededColumns neededColumns;
     private final WindowContext context;
@@ -63,7 +68,9 @@ final class GraphBuilder {
     /** A lookup, and for each of its keys the column that holds it. */
     private record Keyed(Lookup lookup, int[] keyColumns) {}
 
-    GraphBuilder(List<Operator> operators, List<Shape> shapes, WindowContext context) {
+    GraphBuilder(
+            List<Operator> operators, List<Shape> shapes, List<Partitioning> partitionings, WindowContext context) {
+        this.partitionings = partitionings;
         this.operators = operators;
         this.shapes = shapes;
         this.context = context;
@@ -96,6 +103,8 @@ final class GraphBuilder {
     private Node node(int index) {
         Node node = built[index];
         if (node == null) built[index] = node = build(index);
+        if (partitionings.get(index) instanceof Partitioning.ByKeys(List<Integer> columns))
+            sliceKeys.put(node, Shape.array(columns));
         return node;
     }
 

@@ -8,11 +8,13 @@ import dev.braid.frame.Rows;
 import dev.braid.frame.TextColumn;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.CompiledQuery;
+import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.SiteRunner;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
+import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.history.LatestCompactor;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
@@ -20,6 +22,7 @@ import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Outputs;
+import dev.braid.operators.plan.Partitioning;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a plan's stages as pipelines of shared, precompiled loops. No code is generated. */
 public final class InterpretedQuery implements CompiledQuery {
-    private record Prepared(Program program, List<Shape> shapes) {
+    private record Prepared(Program program, List<Shape> shapes, List<Partitioning> partitionings) {
         Shape output() {
             return shapes.getLast();
         }
@@ -145,10 +148,38 @@ public final class InterpretedQuery implements CompiledQuery {
     }
 
     @Override
-    public StageRunner restore(int stage, byte[] snapshot) {
+    public StageRunner restore(int stage, List<byte[]> snapshots) {
         Pipeline pipeline = pipeline(stage, new WindowContext("", ""));
-        pipeline.load(snapshot);
+        pipeline.load(snapshots);
         return pipeline;
+    }
+
+    @Override
+    public boolean dividesState(int stage) {
+        Prepared it = prepare(stage);
+        List<Operator> operators = it.program().operators();
+        return IntStream.range(0, operators.size())
+                .filter(index -> operators.get(index) instanceof Operator.Slide
+                        || operators.get(index) instanceof Operator.Latest)
+                .noneMatch(index -> it.partitionings().get(index) instanceof Partitioning.Unknown);
+    }
+
+    @Override
+    public byte[] shareOfTable(int stage, int operator, byte[] rows, int slice, int slices) {
+        if (slices == 1) return rows;
+        Prepared it = prepare(stage);
+        return switch (it.partitionings().get(operator)) {
+            case Partitioning.Whole _ -> rows;
+            case Partitioning.ByKeys(List<Integer> columns) -> {
+                var writer = new FrameWriter(Coding.QUICK);
+                it.shapes()
+                        .get(operator)
+                        .newReader()
+                        .read(rows, Slicer.keeping(Shape.array(columns), slice, slices, writer));
+                yield writer.take();
+            }
+            case Partitioning.Unknown _ -> throw new QueryLimitException("its table can't be divided among slices");
+        };
     }
 
     @Override
@@ -197,7 +228,7 @@ public final class InterpretedQuery implements CompiledQuery {
 
     private Pipeline pipeline(int stage, WindowContext context) {
         Prepared it = prepare(stage);
-        var builder = new GraphBuilder(it.program().operators(), it.shapes(), context);
+        var builder = new GraphBuilder(it.program().operators(), it.shapes(), it.partitionings(), context);
         List<Operator> operators = it.program().operators();
         if (operators.getLast() instanceof Operator.Bundle(List<Operator.Output> sections))
             return new Pipeline(context, builder, outputs(builder, sections, stage), true, coding);
@@ -237,7 +268,13 @@ public final class InterpretedQuery implements CompiledQuery {
         List<Shape> shapes = TypeChecker.of(
                 program.operators(),
                 edge -> prepare(planned.inputs().get(edge).from()).output());
-        prepared[stage] = known = new Prepared(program, shapes);
+        prepared[stage] = known = new Prepared(
+                program,
+                shapes,
+                Partitioning.of(
+                        plan,
+                        stage,
+                        other -> other == stage ? program : prepare(other).program()));
         return known;
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.operators.run;
 
+import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
 import dev.braid.operators.codec.Bundles;
 import dev.braid.operators.codec.Coding;
@@ -7,8 +8,9 @@ import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.history.LatestNode;
 import dev.braid.operators.node.InputNode;
 import dev.braid.operators.node.Node;
+import dev.braid.operators.node.StateReader;
+import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.node.WindowContext;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
@@ -17,6 +19,9 @@ import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +33,7 @@ final class Pipeline implements StageRunner {
     private final List<Node> nodes;
     private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
+    private final Map<Node, int[]> sliceKeys;
     private final boolean bundled;
     private final boolean replicated;
     private byte @Nullable [] frame;
@@ -41,6 +47,7 @@ final class Pipeline implements StageRunner {
         nodes = builder.nodes;
         inputs = builder.inputs;
         tables = builder.tables;
+        sliceKeys = builder.sliceKeys;
 
         replicated = coding == Coding.DENSE;
 
@@ -53,10 +60,19 @@ final class Pipeline implements StageRunner {
     }
 
     @Override
-    public void seed(LatestTable table, byte[] rows) {
-        LatestNode node = tables.get(table.operator());
-        if (node != null) node.seed(rows);
+    public void seed(int operator, byte[] rows) {
+        if (tables.get(operator) instanceof LatestNode node) node.seed(rows);
         measure();
+    }
+
+    @Override
+    public void startTable(int operator, long window) {
+        if (tables.get(operator) instanceof LatestNode node) node.startAt(window);
+    }
+
+    @Override
+    public byte[] table(int operator) {
+        return Objects.requireNonNull(tables.get(operator)).rows();
     }
 
     @Override
@@ -111,10 +127,16 @@ final class Pipeline implements StageRunner {
     }
 
     @Override
-    public byte[] snapshot() {
-        WireWriter out = new WireWriter().u8(Program.ENCODING_VERSION).signedVarint(context.window);
-        for (Node node : nodes) node.save(out);
-        return out.toBytes();
+    public FrozenState freeze() {
+        long window = context.window;
+        List<Consumer<StateWriter>> states = nodes.stream().map(Node::freeze).toList();
+        List<int @Nullable []> keys = nodes.stream().map(sliceKeys::get).toList();
+        return (slice, slices) -> {
+            WireWriter out = new WireWriter().u8(Program.ENCODING_VERSION).signedVarint(window);
+            for (int i = 0; i < states.size(); i++)
+                states.get(i).accept(new StateWriter(out, keys.get(i), slice, slices));
+            return out.toBytes();
+        };
     }
 
     @Override
@@ -132,13 +154,19 @@ final class Pipeline implements StageRunner {
     }
 
     /** Only for a new pipeline. */
-    void load(byte[] snapshot) {
-        var in = new WireReader(snapshot);
-        int version = in.u8();
-        if (version != Program.ENCODING_VERSION) throw new MalformedException("unknown snapshot format " + version);
-        context.window = in.signedVarint();
-        for (Node node : nodes) node.load(in);
-        if (in.remaining() > 0) throw new MalformedException("the snapshot is of another stage");
+    void load(List<byte[]> snapshots) {
+        List<WireReader> readers = snapshots.stream().map(WireReader::new).toList();
+        var windows = new TreeSet<Long>();
+        for (WireReader in : readers) {
+            int version = in.u8();
+            if (version != Program.ENCODING_VERSION) throw new MalformedException("unknown snapshot format " + version);
+            windows.add(in.signedVarint());
+        }
+        if (windows.size() != 1) throw new MalformedException("the snapshots are of the windows " + windows);
+        context.window = windows.first();
+        for (Node node : nodes) node.load(new StateReader(readers, sliceKeys.containsKey(node)));
+        for (WireReader in : readers)
+            if (in.remaining() > 0) throw new MalformedException("the snapshot is of another stage");
     }
 
     private static void drain(Node node) {

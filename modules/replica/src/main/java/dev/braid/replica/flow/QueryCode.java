@@ -39,6 +39,11 @@ public final class QueryCode {
         return query;
     }
 
+    /** The code of another version. */
+    public QueryCode of(Query other) {
+        return new QueryCode(other, compiler);
+    }
+
     public void follow(Query newer) {
         query = newer;
     }

@@ -22,20 +22,50 @@ public sealed interface ReplicaMessage {
      * @param next the first window that it has not finished, or 0 while it is still building its history
      * @param holds whether it has the frame of the window that was asked about
      * @param snapshotWindows how many windows of input weigh as much as its snapshot
+     * @param divides whether it can give a snapshot to the replicas of other slices
      * @param waitingFor the sites that hold it up
      */
-    record Status(Partition partition, long next, boolean holds, int snapshotWindows, List<String> waitingFor)
+    record Status(
+            Partition partition,
+            long next,
+            boolean holds,
+            int snapshotWindows,
+            boolean divides,
+            List<String> waitingFor)
             implements ReplicaMessage {
         /** It can't give a snapshot soon. */
         public static final int NO_SNAPSHOT = Integer.MAX_VALUE;
+
+        private static final int HOLDS = 1;
+        private static final int DIVIDES = 2;
     }
 
-    /** Asks for a piece of a snapshot. The id 0 asks for the first piece of a fresh one. */
-    record AskPiece(Partition partition, long snapshotId, int offset, boolean hurried) implements ReplicaMessage {}
+    /**
+     * Names some of a partition's state: the keys of one of {@code slices} slices, as of {@code window} or as soon after as can be.
+     *
+     * @param stored whether it is the checkpoint of that very window, which outlasts the replica
+     */
+    record StateName(Partition partition, long window, boolean stored, int slice, int slices) {}
+
+    /** A message about some state. */
+    sealed interface OfState extends ReplicaMessage {
+        StateName name();
+
+        @Override
+        default Partition partition() {
+            return name().partition();
+        }
+    }
+
+    /** Asking for the first piece has the snapshot made. */
+    record AskPiece(StateName name, int offset, boolean hurried) implements OfState {}
 
     /** Part of a runner's state as it was before {@code window}. */
-    record Piece(Partition partition, long snapshotId, long window, int totalBytes, int offset, byte[] bytes)
-            implements ReplicaMessage {}
+    record Piece(StateName name, long snapshotId, long window, int totalBytes, int offset, byte[] bytes)
+            implements OfState {}
+
+    /** The node doesn't have the snapshot. It is {@code coming} if it is being encoded. */
+    record NoPiece(StateName name, boolean coming) implements OfState {}
 
     /** Asks a node to run a replica for a few seconds more, because those in the catalog are silent. */
     record StandIn(Partition partition) implements ReplicaMessage {}
@@ -53,18 +83,19 @@ public sealed interface ReplicaMessage {
             case Status status ->
                 out.u8(1)
                         .varint(status.next())
-                        .bool(status.holds())
+                        .u8((status.holds() ? Status.HOLDS : 0) | (status.divides() ? Status.DIVIDES : 0))
                         .varint(status.snapshotWindows())
                         .list(status.waitingFor(), WireWriter::text);
             case AskPiece ask ->
-                out.u8(2).i64(ask.snapshotId()).varint(ask.offset()).bool(ask.hurried());
+                write(out.u8(2), ask.name()).varint(ask.offset()).bool(ask.hurried());
             case Piece piece ->
-                out.u8(3)
+                write(out.u8(3), piece.name())
                         .i64(piece.snapshotId())
                         .varint(piece.window())
                         .varint(piece.totalBytes())
                         .varint(piece.offset())
                         .bytes(piece.bytes());
+            case NoPiece none -> write(out.u8(6), none.name()).bool(none.coming());
             case StandIn _ -> out.u8(4);
             case Dispute dispute -> out.u8(5).text(dispute.reason());
         }
@@ -79,13 +110,35 @@ public sealed interface ReplicaMessage {
         int kind = in.u8();
         return switch (kind) {
             case 0 -> new Ask(partition, in.varint(), in.oneOf(Messenger.Channel.values()));
-            case 1 -> new Status(partition, in.varint(), in.bool(), count(in), in.list(WireReader::text));
-            case 2 -> new AskPiece(partition, in.i64(), count(in), in.bool());
-            case 3 -> new Piece(partition, in.i64(), in.varint(), count(in), count(in), in.bytes());
+            case 1 -> {
+                long next = in.varint();
+                int flags = in.u8();
+                yield new Status(
+                        partition,
+                        next,
+                        (flags & Status.HOLDS) != 0,
+                        count(in),
+                        (flags & Status.DIVIDES) != 0,
+                        in.list(WireReader::text));
+            }
+            case 2 -> new AskPiece(name(partition, in), count(in), in.bool());
+            case 3 -> new Piece(name(partition, in), in.i64(), in.varint(), count(in), count(in), in.bytes());
             case 4 -> new StandIn(partition);
             case 5 -> new Dispute(partition, in.text());
+            case 6 -> new NoPiece(name(partition, in), in.bool());
             default -> throw new MalformedException("unknown replica message " + kind);
         };
+    }
+
+    private static WireWriter write(WireWriter out, StateName name) {
+        return out.varint(name.window())
+                .bool(name.stored())
+                .varint(name.slice())
+                .varint(name.slices());
+    }
+
+    private static StateName name(Partition partition, WireReader in) {
+        return new StateName(partition, in.varint(), in.bool(), count(in), count(in));
     }
 
     private static int count(WireReader in) {

@@ -1,12 +1,10 @@
 package dev.braid.replica.recovery;
 
 import dev.braid.catalog.SharedJob;
-import dev.braid.cluster.NodeId;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.output.Outlets;
-import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.run.Assignment;
 import dev.braid.replica.run.Pace;
 import dev.braid.replica.run.RestartPoints;
@@ -14,6 +12,7 @@ import dev.braid.replica.run.Snapshot;
 import dev.braid.replica.run.StageRun;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.wire.Windows;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,7 @@ public final class RecoveryController {
     private final Metrics.Counter replays;
     private final Metrics.Counter snapshots;
     private @Nullable StageRun live;
-    private @Nullable SnapshotFetch fetch;
+    private @Nullable StateCopy fetch;
     private long snapshotsFromNanos;
     private long reached;
 
@@ -95,7 +94,7 @@ public final class RecoveryController {
     public void steer(TwinStatus twins) {
         progress.observe(lag(twins), loop.nanos());
         if (fetch != null) {
-            if (twins.answering().contains(fetch.donor) ? fetch.persist() : !twins.settled()) return;
+            if (fetch.persist(twins)) return;
             endFetch();
         }
         long wanted = frontWant(live == null ? 0 : live.gives());
@@ -105,7 +104,11 @@ public final class RecoveryController {
             long target = twins.next() > 0 ? twins.next() : wanted;
             if (target == Outlets.NONE) target = Math.max(reached, spool.end());
             if (target == 0 && isUnreadJob()) target = assignment.context.liveEdge();
-            if (target > 0 && policy.decided(twins))
+            // Nobody reads a joiner yet, so it can wait until every donor has answered.
+            boolean mayWait = twins.donors().isEmpty()
+                    && !twins.settled()
+                    && !assignment.dataflow().isServed(assignment.partition);
+            if (target > 0 && policy.decided(twins) && !(mayWait && twins.next() > 0))
                 moveTo(Math.max(target, restartPoints.checkpointWindow()), Long.MAX_VALUE, twins);
             return;
         }
@@ -125,12 +128,17 @@ public final class RecoveryController {
         return true;
     }
 
-    public void receive(NodeId from, ReplicaMessage.Piece piece) {
-        Snapshot snapshot = fetch == null ? null : fetch.receive(from, piece);
+    public void close() {
+        drop();
+        endFetch();
+    }
+
+    private void partFetched() {
+        Snapshot snapshot = fetch == null ? null : fetch.snapshot();
         if (snapshot == null) return;
         endFetch();
         snapshots.add(1);
-        LOG.info("{} goes on from its twin's snapshot of window {}", assignment, snapshot.window());
+        LOG.info("{} goes on from a snapshot of window {}", assignment, snapshot.window());
         live = new StageRun(
                 assignment, snapshot, snapshot.window(), progress.adjust(Pace.BACKGROUND_CATCH_UP), listener);
     }
@@ -151,7 +159,8 @@ public final class RecoveryController {
 
     /** A slow fetch ends behind the front. Another at once would end there too, for ever. */
     private void endFetch() {
-        if (fetch != null && fetch.hurried()) progress.starve();
+        if (fetch != null && fetch.isHurried()) progress.starve();
+        if (fetch != null) fetch.close();
         fetch = null;
         snapshotsFromNanos = loop.nanos() + SNAPSHOT_BAR_NANOS;
     }
@@ -181,14 +190,22 @@ public final class RecoveryController {
         long replayCost = restartPoints.reaches(target)
                 ? target - restartPoints.startFor(target) + (assignment.tables.isEmpty() ? 0 : SEED_WINDOWS)
                 : Long.MAX_VALUE;
-        TwinStatus.Donor donor = loop.nanos() - snapshotsFromNanos >= 0 ? twins.donor() : null;
+        List<TwinStatus.Donor> donors = loop.nanos() - snapshotsFromNanos >= 0 ? twins.donors() : List.of();
         // Waiting for the twin's next window and then fetching takes about as long as replaying a few.
-        long snapshotCost =
-                donor == null ? Long.MAX_VALUE : SLACK_WINDOWS + donor.cost() + Math.max(0, target - donor.next());
-        if (donor != null && snapshotCost < replayCost && snapshotCost <= budget) {
+        long snapshotCost = donors.stream()
+                .mapToLong(donor -> SLACK_WINDOWS + donor.cost() + Math.max(0, target - donor.next()))
+                .max()
+                .orElse(Long.MAX_VALUE);
+        // The trios would have to divide every frame that a new slice replays, and their load is what caused the split.
+        boolean sparesTrios = replayCost > 2 * SLACK_WINDOWS
+                && donors.stream().anyMatch(donor -> !donor.partition().equals(assignment.partition));
+        if ((snapshotCost < replayCost || sparesTrios) && snapshotCost <= budget) {
             drop();
-            LOG.info("{} fetches a snapshot from {}", assignment, donor.node());
-            fetch = new SnapshotFetch(assignment, donor.node());
+            LOG.info(
+                    "{} fetches a snapshot from {}",
+                    assignment,
+                    donors.stream().map(TwinStatus.Donor::node).toList());
+            fetch = new StateCopy(assignment, donors, this::partFetched);
         } else if (replayCost != Long.MAX_VALUE && replayCost <= budget && (live == null || !live.seeding())) {
             if (live != null) progress.jump();
             replayTo(target, progress.adjust(policy.pace(restartPoints.startFor(target), target, twins, false)));

@@ -7,8 +7,10 @@ import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.protocol.StatusPoller;
 import dev.braid.replica.run.Assignment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param next how far the furthest has come, or 0
  * @param servingNext the same among those that consumers read
  * @param holder a twin that has the frame that was asked about
- * @param donor the twin whose snapshot is the shortest way to the front
+ * @param donors those whose snapshots together are the shortest way to the front: a twin, some other slices, or none
  * @param answering those that answer at all
  */
 public record TwinStatus(
@@ -27,12 +29,12 @@ public record TwinStatus(
         long next,
         long servingNext,
         @Nullable NodeId holder,
-        @Nullable Donor donor,
+        List<Donor> donors,
         List<NodeId> answering) {
     private static final int MOST_ASKED = 3;
 
-    /** A replica of the very same partition, whose snapshot weighs as much as {@code cost} windows of input. */
-    record Donor(NodeId node, long next, int cost) {}
+    /** A replica whose snapshot weighs as much as {@code cost} windows of input. */
+    record Donor(NodeId node, Partition partition, long next, int cost) {}
 
     public static TwinStatus ask(Assignment assignment, long window) {
         StatusPoller poller = assignment.context.poller();
@@ -40,7 +42,7 @@ public record TwinStatus(
         NodeId holder = null;
         long next = 0;
         long servingNext = 0;
-        Donor donor = null;
+        var best = new HashMap<Partition, Donor>();
         var answering = new ArrayList<NodeId>();
         List<Replica> asked = nearest(assignment);
         for (Replica twin : asked) {
@@ -50,35 +52,56 @@ public record TwinStatus(
             answering.add(twin.node());
             next = Math.max(next, status.next());
             if (twin.serving()) servingNext = Math.max(servingNext, status.next());
-            if (!twin.partition().equals(assignment.partition)) continue;
-            if (holder == null && status.holds()) holder = twin.node();
-            boolean gives = status.snapshotWindows() != ReplicaMessage.Status.NO_SNAPSHOT;
-            if (gives && (donor == null || status.next() > donor.next() + 1))
-                donor = new Donor(twin.node(), status.next(), status.snapshotWindows());
+            boolean same = twin.partition().equals(assignment.partition);
+            if (same && holder == null && status.holds()) holder = twin.node();
+            if (status.snapshotWindows() != ReplicaMessage.Status.NO_SNAPSHOT && (same || status.divides()))
+                best.merge(
+                        twin.partition(),
+                        new Donor(twin.node(), twin.partition(), status.next(), status.snapshotWindows()),
+                        (nearer, other) -> other.next() > nearer.next() + 1 ? other : nearer);
         }
-        return new TwinStatus(settled, answering.size() == asked.size(), next, servingNext, holder, donor, answering);
+        return new TwinStatus(
+                settled,
+                answering.size() == asked.size(),
+                next,
+                servingNext,
+                holder,
+                donors(assignment.partition, asked, best),
+                answering);
     }
 
     /** The same, for a replica that knows that the silent ones are gone. */
     public TwinStatus withoutTheSilent() {
-        return new TwinStatus(true, true, next, servingNext, holder, donor, answering);
+        return new TwinStatus(true, true, next, servingNext, holder, donors, answering);
     }
 
-    /** While a zone is being sliced anew, the first of the serving slices tells the new ones where the front is. */
+    private static List<Donor> donors(Partition own, List<Replica> asked, Map<Partition, Donor> best) {
+        if (best.containsKey(own)) return List.of(best.get(own));
+        List<Partition> others = asked.stream()
+                .map(Replica::partition)
+                .filter(other -> !other.equals(own))
+                .distinct()
+                .toList();
+        return best.keySet().containsAll(others)
+                ? others.stream().map(best::get).toList()
+                : List.of();
+    }
+
+    /** The nearest twins and, while a zone is being sliced anew, the nearest replicas of each serving slice that has some of its keys. */
     private static List<Replica> nearest(Assignment assignment) {
         Partition own = assignment.partition;
-        var twins = new LinkedHashMap<NodeId, Replica>();
+        var nodes = new LinkedHashMap<Partition, Map<NodeId, Replica>>();
         for (Replica replica : assignment.dataflow().replicas(own.query(), own.stage(), own.zone())) {
             Partition other = replica.partition();
-            if (other.equals(own)) {
-                if (!replica.node().equals(assignment.context.self())) twins.put(replica.node(), replica);
-            } else if (replica.serving() && other.slices() != own.slices() && other.slice() == 0) {
-                twins.putIfAbsent(replica.node(), replica);
-            }
+            if (other.equals(own)
+                    ? !replica.node().equals(assignment.context.self())
+                    : replica.serving() && other.overlaps(own))
+                nodes.computeIfAbsent(other, _ -> new LinkedHashMap<>()).put(replica.node(), replica);
         }
-        return assignment.dataflow().nearestFirst(List.copyOf(twins.keySet())).stream()
-                .limit(assignment.unbounded() ? twins.size() : MOST_ASKED)
-                .map(twins::get)
+        return nodes.values().stream()
+                .flatMap(twins -> assignment.dataflow().nearestFirst(List.copyOf(twins.keySet())).stream()
+                        .limit(assignment.unbounded() ? twins.size() : MOST_ASKED)
+                        .map(twins::get))
                 .toList();
     }
 }

@@ -2,7 +2,9 @@ package dev.braid.replica.run;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
+import dev.braid.operators.FrozenState;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.Failure;
@@ -28,6 +30,7 @@ public final class Assignment {
     public final Outlets outlets;
     public final MovingAverage inputBytes = new MovingAverage();
     long stateBytes;
+    boolean dividesState;
 
     private Dataflow dataflow;
     private Query query;
@@ -74,6 +77,25 @@ public final class Assignment {
     public String toString() {
         String slice = partition.slices() == 1 ? "" : " slice " + partition.slice() + "/" + partition.slices();
         return (query.name() + " stage " + partition.stage() + " " + partition.zone()).strip() + slice;
+    }
+
+    /** Encodes a slice of some state beside the live work. The time doesn't count as a window's, and a failure costs only this. */
+    public void encode(FrozenState state, int slice, int slices, Runnable failed, Consumer<byte[]> done) {
+        new Worker(context.meter(), code, _ -> failed.run()).run(false, () -> state.encode(slice, slices), done);
+    }
+
+    /** The tables of its stage that go on from an earlier version's checkpoints. */
+    List<TableOrigin.Table> inheritedTables() {
+        return query.tableOrigin() instanceof TableOrigin origin
+                ? origin.tables().stream()
+                        .filter(table -> table.stage() == partition.stage())
+                        .toList()
+                : List.of();
+    }
+
+    /** Whether its state can be divided among other slices. Known once it has run. */
+    public boolean dividesState() {
+        return dividesState;
     }
 
     /** The first window that it may not compute. */

@@ -1,8 +1,9 @@
 package dev.braid.replica.run;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.TableOrigin;
+import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.Envelope;
 import dev.braid.replica.flow.QueryCode;
@@ -10,6 +11,7 @@ import dev.braid.replica.output.Frame;
 import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a run that lives on worker threads: the runner, and the coverage of the window that it is gathering. */
@@ -17,8 +19,8 @@ final class Computation {
     /** One zone's frames for the window, which may be the last over their edge. */
     record Delivery(int edgeIndex, boolean lagged, List<byte[]> frames, boolean last) {}
 
-    /** A part of one trio's share of a table. If it is {@code sliced}, a slice takes only its own keys. */
-    record Seed(LatestTable table, boolean sliced, byte[] part) {}
+    /** Some of a table's rows, which are worked out on the worker thread. A slice takes only its own keys. */
+    record Seed(int operator, Supplier<byte[]> rows) {}
 
     /** What a step does with the window once it has fed it. */
     enum Ending {
@@ -31,7 +33,7 @@ final class Computation {
     /** One hand-off's work, in the order in which it is done. */
     record Step(
             boolean advance,
-            boolean snapshot,
+            boolean freeze,
             List<Seed> seeds,
             List<Delivery> deliveries,
             Ending ending,
@@ -39,23 +41,27 @@ final class Computation {
 
     /** What came of it. The digest is the whole frame's. */
     record Result(
-            @Nullable Snapshot snapshot,
+            @Nullable FrozenState frozen,
             @Nullable Frame frame,
             @Nullable Digest digest,
-            long stateBytes) {}
+            long stateBytes,
+            boolean dividesState) {}
 
     private final QueryCode code;
     private final Partition partition;
     private final int stage;
     private final LongConsumer meter;
+    private final List<TableOrigin.Table> inherited;
     private Snapshot origin;
+    private boolean dividesState;
     private @Nullable StageRunner runner;
     private Coverage coverage = Coverage.COMPLETE;
 
-    Computation(QueryCode code, Partition partition, Snapshot origin, LongConsumer meter) {
+    Computation(Assignment assignment, Snapshot origin, LongConsumer meter) {
         this.meter = meter;
-        this.code = code;
-        this.partition = partition;
+        code = assignment.code;
+        partition = assignment.partition;
+        inherited = assignment.inheritedTables();
         stage = partition.stage();
         this.origin = origin;
     }
@@ -63,8 +69,13 @@ final class Computation {
     Result perform(Step step) {
         StageRunner running = runner();
         if (step.advance()) running.advance();
-        Snapshot snapshot = step.snapshot() ? new Snapshot(running.window(), running.snapshot()) : null;
-        for (Seed seed : step.seeds()) running.seed(seed.table(), rowsOf(seed));
+        FrozenState frozen = step.freeze() ? running.freeze() : null;
+        for (Seed seed : step.seeds())
+            running.seed(
+                    seed.operator(),
+                    code.get()
+                            .shareOfTable(
+                                    stage, seed.operator(), seed.rows().get(), partition.slice(), partition.slices()));
         for (Delivery delivery : step.deliveries()) {
             for (byte[] frame : delivery.frames()) {
                 Envelope envelope = Envelope.decode(frame);
@@ -75,26 +86,19 @@ final class Computation {
         }
         Coverage covered = coverage;
         if (step.ending() != Ending.STAY_OPEN) coverage = Coverage.COMPLETE;
-        if (step.ending() != Ending.FINISH) return new Result(snapshot, null, null, running.stateBytes());
+        if (step.ending() != Ending.FINISH) return new Result(frozen, null, null, running.stateBytes(), dividesState);
         long window = running.window();
         Frame frame = Frame.divided(window, new Envelope(covered, running.finish()), code, stage, step.partCounts());
-        return new Result(snapshot, frame, Digest.of(frame.whole()), running.stateBytes());
-    }
-
-    private byte[] rowsOf(Seed seed) {
-        byte[] rows = Envelope.decode(seed.part()).payload();
-        if (!seed.sliced()) return rows;
-        return code.get()
-                .slice(seed.table().siteStage(), rows, partition.slices())
-                .get(partition.slice());
+        return new Result(frozen, frame, Digest.of(frame.whole()), running.stateBytes(), dividesState);
     }
 
     private StageRunner runner() {
         if (runner == null) {
-            byte[] state = origin.bytes();
-            runner = state == null
+            runner = origin.isEmpty()
                     ? code.get().stageRunner(stage, origin.window())
-                    : code.get().restore(stage, state);
+                    : code.get().restore(stage, origin.parts());
+            for (TableOrigin.Table table : inherited) runner.startTable(table.operator(), table.startWindow());
+            dividesState = code.get().dividesState(stage);
             origin = Snapshot.empty(origin.window());
             runner.meter(meter);
         }

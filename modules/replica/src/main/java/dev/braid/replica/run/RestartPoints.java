@@ -1,24 +1,28 @@
 package dev.braid.replica.run;
 
+import dev.braid.catalog.Query;
+import dev.braid.operators.FrozenState;
 import dev.braid.platform.Loop;
-import dev.braid.replica.store.CheckpointFile;
+import dev.braid.replica.flow.Horizons;
+import dev.braid.replica.store.Checkpoints;
 import dev.braid.replica.store.WindowStore;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
-/** The states from which a run can start without a twin: empty, or for unbounded history the checkpoint on disk. */
+/** The states from which a run can start without a twin: empty, or for unbounded history the checkpoints on disk. */
 public final class RestartPoints {
     private static final int CHECKPOINT_EVERY_WINDOWS = 60;
+    private static final int NEWEST_CHECKPOINTS = 2;
 
     /** Word that input is gone is checked again after this long, in case a disk has come back. */
     private static final long GONE_NANOS = 60_000_000_000L;
 
     private final Assignment assignment;
     private final Loop loop;
-    private final CheckpointFile file;
+    private final Checkpoints checkpoints;
+    private final long warmUp;
     private final WindowStore spool;
-    private long checkpointWindow;
     private long attemptWindow;
+    private boolean encoding;
     private long goneWindow;
     private long goneNanos;
 
@@ -26,24 +30,28 @@ public final class RestartPoints {
         this.assignment = assignment;
         this.spool = spool;
         loop = assignment.context.loop();
-        file = new CheckpointFile(assignment.context.platform(), directory);
-        if (assignment.unbounded()) readCheckpoint();
-        attemptWindow = Math.max(checkpointWindow, assignment.query().inputFromWindow());
+        checkpoints = new Checkpoints(assignment.context.platform(), directory);
+        warmUp = assignment.unbounded() ? Horizons.warmUp(assignment.query().plan()) : 0;
     }
 
-    /** The window of the state on disk, or 0. */
+    public List<Long> checkpointWindows() {
+        return List.copyOf(checkpoints.windows());
+    }
+
+    /** The window of the newest state on disk, or 0. */
     public long checkpointWindow() {
-        return checkpointWindow;
+        return checkpoints.windows().isEmpty() ? 0 : checkpoints.windows().last();
     }
 
     /** Where a run would start in order to be right at {@code target}. */
     public long startFor(long target) {
-        return checkpointWindow > 0 && checkpointWindow <= target ? checkpointWindow : assignment.replayStart(target);
+        return checkpoints.windows().floor(target) instanceof Long window ? window : assignment.replayStart(target);
     }
 
     Snapshot originFor(long target) {
-        Snapshot saved = startFor(target) == checkpointWindow ? readCheckpoint() : null;
-        return saved != null && saved.window() <= target ? saved : Snapshot.empty(assignment.replayStart(target));
+        while (checkpoints.windows().floor(target) instanceof Long window)
+            if (checkpoints.read(window) instanceof byte[] state) return new Snapshot(window, List.of(state));
+        return Snapshot.empty(assignment.replayStart(target));
     }
 
     /** Whether all the input that {@code target} needs is still kept, as far as is known. */
@@ -61,25 +69,48 @@ public final class RestartPoints {
         goneNanos = loop.nanos();
     }
 
+    /** Twins checkpoint at the same windows, so that the next version has two copies to go on from. A new replica does at once too. */
     public void checkpointIfDue(StageRun live) {
-        if (!assignment.unbounded() || live.next() < attemptWindow + CHECKPOINT_EVERY_WINDOWS) return;
-        attemptWindow = live.next();
-        // The frames before a checkpoint can't be computed from it, so they must be on disk first.
-        live.snapshot(snapshot -> spool.sync(() -> write(snapshot)));
+        long next = live.next();
+        if (!assignment.unbounded() || next <= attemptWindow || !live.right()) return;
+        boolean overdue = next
+                > Math.max(
+                                Math.max(checkpointWindow(), attemptWindow),
+                                assignment.query().inputFromWindow())
+                        + CHECKPOINT_EVERY_WINDOWS;
+        if (next % CHECKPOINT_EVERY_WINDOWS != 0 && !overdue) return;
+        attemptWindow = next;
+        live.freeze(next, this::write);
     }
 
     public void close() {
-        file.close();
+        checkpoints.close();
     }
 
-    private void write(Snapshot snapshot) {
-        var checkpoint = new CheckpointFile.Checkpoint(snapshot.window(), Objects.requireNonNull(snapshot.bytes()));
-        file.write(checkpoint, () -> checkpointWindow = snapshot.window());
+    private void write(long window, FrozenState state) {
+        if (encoding) return;
+        encoding = true;
+        assignment.encode(state, 0, 1, () -> encoding = false, bytes -> {
+            encoding = false;
+            // The frames before a checkpoint can't be computed from it, so they must be on disk first.
+            spool.sync(() -> checkpoints.write(new Checkpoints.Checkpoint(window, bytes), this::thin));
+        });
     }
 
-    private @Nullable Snapshot readCheckpoint() {
-        CheckpointFile.Checkpoint checkpoint = file.read();
-        checkpointWindow = checkpoint == null ? 0 : checkpoint.window();
-        return checkpoint == null ? null : new Snapshot(checkpoint.window(), checkpoint.state());
+    /**
+     * The next version may begin in the past, at a window that consoles have not reached. So the oldest checkpoint whose input is
+     * sure to be kept stays, and those after it are further apart the older they are.
+     */
+    private void thin() {
+        if (Horizons.limit(assignment.query()) != Query.OPEN) return;
+        List<Long> windows = checkpointWindows();
+        long useful = assignment.dataflow().catalog().safeBeforeWindow() + warmUp;
+        long kept = 0;
+        for (int i = 0; i < windows.size() - NEWEST_CHECKPOINTS; i++) {
+            long window = windows.get(i);
+            long after = windows.get(i + 1);
+            if (window < useful || after - kept <= windows.getLast() - after) checkpoints.delete(window);
+            else kept = window;
+        }
     }
 }

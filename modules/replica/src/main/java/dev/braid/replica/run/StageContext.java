@@ -10,6 +10,8 @@ import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.protocol.StatusPoller;
 import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.WorkMeter;
+import dev.braid.replica.transfer.SnapshotFetches;
+import dev.braid.replica.transfer.SnapshotShelf;
 import dev.braid.wire.Windows;
 
 /** What a node gives every stage that it runs. */
@@ -19,6 +21,8 @@ public record StageContext(
         Messenger messenger,
         FrameStreams streams,
         StatusPoller poller,
+        SnapshotShelf shelf,
+        SnapshotFetches fetches,
         WorkMeter meter,
         InputBudget budget,
         MemoryBudget memory,

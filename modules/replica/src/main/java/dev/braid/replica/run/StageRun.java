@@ -1,6 +1,7 @@
 package dev.braid.replica.run;
 
 import dev.braid.catalog.Priority;
+import dev.braid.operators.FrozenState;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.output.Frame;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of a partition over consecutive windows. It gives a frame only when it has every input and all history. */
@@ -33,6 +33,13 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         void disputed(String reason);
     }
 
+    /** Takes the state before a window. */
+    public interface StateTaker {
+        void take(long window, FrozenState state);
+    }
+
+    private record Freeze(long fromWindow, StateTaker taker) {}
+
     /** How far a hand-off takes the window, after any upkeep that is owed. */
     private enum Goal {
         UPKEEP,
@@ -49,7 +56,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private final long rightFrom;
     private final TableSeeds seeds;
     private final List<ZoneInput> inputs = new ArrayList<>();
-    private List<Consumer<Snapshot>> snapshotTakers = new ArrayList<>();
+    private final List<Freeze> freezes = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private Pace pace = Pace.LIVE;
     private long next;
@@ -69,7 +76,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
             long target, Assignment assignment, RestartPoints restartPoints, Pace pace, Listener listener) {
         Snapshot origin = restartPoints.originFor(target);
         boolean whole =
-                origin.bytes() != null || origin.window() == assignment.query().inputFromWindow();
+                !origin.isEmpty() || origin.window() == assignment.query().inputFromWindow();
         return new StageRun(assignment, origin, whole ? origin.window() : target, pace, listener);
     }
 
@@ -81,7 +88,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         this.listener = listener;
         loop = assignment.context.loop();
         memory = assignment.context.memory().open(assignment.partition, assignment.code);
-        computation = new Computation(assignment.code, assignment.partition, origin, memory);
+        computation = new Computation(assignment, origin, memory);
         first = next = origin.window();
         memory.reached(gives());
         finishedNanos = loop.nanos();
@@ -102,7 +109,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
                         this));
             }
         }
-        seeds = origin.bytes() == null ? new TableSeeds(assignment, first, this) : new TableSeeds(assignment);
+        seeds = origin.isEmpty() ? new TableSeeds(assignment, first, this) : new TableSeeds(assignment);
         pace(pace);
         connect();
         perform(Goal.UPKEEP);
@@ -166,6 +173,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
     /** Moves the last window into the history. That waits for a quiet time, since stages downstream may share the threads. */
     public void upkeep() {
+        seeds.persist();
         if (!busy && awaitsUpkeep()) perform(next < limit() ? Goal.FEED : Goal.UPKEEP);
     }
 
@@ -190,9 +198,9 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         if (window != end) stopBefore(window);
     }
 
-    /** Calls back at the next boundary between windows, if the run gets there. */
-    public void snapshot(Consumer<Snapshot> taker) {
-        snapshotTakers.add(taker);
+    /** Calls back at the next boundary between windows, though not before {@code fromWindow}, if the run gets there. */
+    public void freeze(long fromWindow, StateTaker taker) {
+        freezes.add(new Freeze(fromWindow, taker));
     }
 
     public List<String> holdUps() {
@@ -300,12 +308,12 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private void perform(Goal goal) {
         boolean finish = goal == Goal.FINISH;
         cancelTimer();
-        boolean snapshot = advanceOwed && right() && !snapshotTakers.isEmpty();
+        boolean freeze = advanceOwed && right() && freezes.stream().anyMatch(asked -> asked.fromWindow() <= next);
         Computation.Ending ending =
                 !finish ? Computation.Ending.STAY_OPEN : right() ? Computation.Ending.FINISH : Computation.Ending.PASS;
         var step = new Computation.Step(
                 advanceOwed,
-                snapshot,
+                freeze,
                 List.of(),
                 goal == Goal.UPKEEP ? List.of() : takeReady(),
                 ending,
@@ -342,13 +350,14 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private void performed(Computation.Result result, boolean finished) {
         if (closed) return;
         assignment.stateBytes = result.stateBytes();
-        if (finished) finished(result);
-        Snapshot snapshot = result.snapshot();
-        if (snapshot != null) {
-            List<Consumer<Snapshot>> takers = snapshotTakers;
-            snapshotTakers = new ArrayList<>();
-            for (Consumer<Snapshot> taker : takers) taker.accept(snapshot);
+        assignment.dividesState = result.dividesState();
+        if (result.frozen() instanceof FrozenState state) {
+            List<Freeze> due =
+                    freezes.stream().filter(asked -> asked.fromWindow() <= next).toList();
+            freezes.removeAll(due);
+            for (Freeze asked : due) asked.taker().take(next, state);
         }
+        if (finished) finished(result);
         busy = false;
         pump();
     }

@@ -2,19 +2,22 @@ package dev.braid.replica.run;
 
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
+import dev.braid.replica.flow.Envelope;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.table.TableFetch;
 import dev.braid.replica.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Fetches the tables that a run must be filled with before its first window, from every trio that feeds them. */
+/** Fetches the tables that a run must be filled with before its first window, from the trios that feed them or from an earlier version. */
 final class TableSeeds {
     private record Share(LatestTable table, String trio, TableFetch fetch) {}
 
     private final Assignment assignment;
     private final List<Share> shares = new ArrayList<>();
+    private @Nullable InheritedSeeds inherited;
 
     /** None, for a run whose state has its tables. */
     TableSeeds(Assignment assignment) {
@@ -23,6 +26,7 @@ final class TableSeeds {
 
     TableSeeds(Assignment assignment, long window, TableFetch.Listener listener) {
         this(assignment);
+        if (!assignment.inheritedTables().isEmpty()) inherited = new InheritedSeeds(assignment, listener);
         for (LatestTable table : assignment.tables)
             for (String trio : assignment.zonesFeeding(edge(table))) {
                 var name = TableName.of(assignment.query(), table, trio);
@@ -38,7 +42,12 @@ final class TableSeeds {
     }
 
     boolean isDone() {
-        return shares.isEmpty();
+        return shares.isEmpty() && (inherited == null || inherited.isDone());
+    }
+
+    /** Call now and then. */
+    void persist() {
+        if (inherited != null) inherited.persist();
     }
 
     /** Follows the catalog. */
@@ -53,12 +62,11 @@ final class TableSeeds {
 
     List<Computation.Seed> takeArrived() {
         var seeds = new ArrayList<Computation.Seed>();
+        if (inherited != null && inherited.poll() instanceof Computation.Seed seed) seeds.add(seed);
         for (Share share : List.copyOf(shares)) {
             for (byte[] part = share.fetch().poll();
                     part != null;
-                    part = share.fetch().poll())
-                seeds.add(
-                        new Computation.Seed(share.table(), edge(share.table()).sliced(), part));
+                    part = share.fetch().poll()) seeds.add(seed(share.table(), part));
             if (!share.fetch().isDone()) continue;
             share.fetch().close();
             shares.remove(share);
@@ -67,13 +75,20 @@ final class TableSeeds {
     }
 
     void addHoldUps(Set<String> sites) {
+        if (inherited != null) inherited.addHoldUps(sites);
         for (Share share : shares)
             sites.addAll(producer(share.table(), share.trio()).sites());
     }
 
     void close() {
+        if (inherited != null) inherited.close();
         for (Share share : shares) share.fetch().close();
         shares.clear();
+    }
+
+    private static Computation.Seed seed(LatestTable table, byte[] part) {
+        return new Computation.Seed(
+                table.operator(), () -> Envelope.decode(part).payload());
     }
 
     private Stage.Edge edge(LatestTable table) {

@@ -20,7 +20,7 @@ import dev.braid.replica.output.Outlets;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.recovery.Backfill;
 import dev.braid.replica.recovery.RecoveryController;
-import dev.braid.replica.recovery.SnapshotServer;
+import dev.braid.replica.recovery.SnapshotDonor;
 import dev.braid.replica.recovery.TwinStatus;
 import dev.braid.replica.run.Assignment;
 import dev.braid.replica.run.MovingAverage;
@@ -68,7 +68,7 @@ public final class StageReplica {
     private final RestartPoints restartPoints;
     private final RecoveryController recovery;
     private final Backfill backfill;
-    private final SnapshotServer snapshotServer;
+    private final SnapshotDonor donor;
     private final TreeMap<Long, Digest> digests = new TreeMap<>();
     private final MovingAverage outputBytes = new MovingAverage();
     private final long startNanos;
@@ -94,7 +94,7 @@ public final class StageReplica {
         restartPoints = new RestartPoints(assignment, directory, spool);
         recovery = new RecoveryController(assignment, restartPoints, spool, outcomes);
         backfill = new Backfill(assignment, restartPoints, spool, recovery, outcomes);
-        snapshotServer = new SnapshotServer(assignment);
+        donor = new SnapshotDonor(assignment);
         startNanos = hopeNanos = loop.nanos();
         stalls = new StallClock(loop, PAUSE_NANOS);
         reviewIn(0);
@@ -149,9 +149,9 @@ public final class StageReplica {
             }
             case ReplicaMessage.AskPiece ask -> {
                 StageRun live = recovery.live();
-                if (live != null) snapshotServer.serve(from, ask, live);
+                if (live != null) donor.serve(from, ask, live);
             }
-            case ReplicaMessage.Piece piece -> recovery.receive(from, piece);
+            case ReplicaMessage.Piece _, ReplicaMessage.NoPiece _ -> {}
         }
     }
 
@@ -173,6 +173,7 @@ public final class StageReplica {
                 outputBytes.mean(),
                 assignment.stateBytes(),
                 needsFrom,
+                restartPoints.checkpointWindows(),
                 null);
     }
 
@@ -189,7 +190,7 @@ public final class StageReplica {
     public void close() {
         closed = true;
         if (timer != null) timer.cancel();
-        recovery.drop();
+        recovery.close();
         backfill.drop();
         assignment.worker.stop();
         assignment.outlets.close();
@@ -241,7 +242,7 @@ public final class StageReplica {
                     || loop.wallMillis() < Windows.endMillis(live.next()) + EXPECTED_MILLIS;
         }
         spool.flush();
-        snapshotServer.tidy();
+
         if (!calm) reviewIn(isOnCall() ? StandIn.REVIEW_NANOS : TROUBLED_REVIEW_NANOS);
     }
 
@@ -296,7 +297,8 @@ public final class StageReplica {
                 assignment.partition,
                 live != null && right ? live.next() : 0,
                 spool.has(window),
-                moving ? snapshotServer.costInWindows(asker) : ReplicaMessage.Status.NO_SNAPSHOT,
+                moving ? donor.costInWindows(asker) : ReplicaMessage.Status.NO_SNAPSHOT,
+                assignment.dividesState(),
                 responsible == null || window == Outlets.NONE ? List.of() : responsible.holdUps());
     }
 

@@ -2,7 +2,6 @@ package dev.braid.replica.table;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -53,16 +52,6 @@ public final class TableHost {
         this.lost = lost;
     }
 
-    /** Whether a version's tables are kept. */
-    public static boolean keeps(Dataflow flow, Query query) {
-        if (query.isOpen() || flow.isPlaced(query.id())) return true;
-        return query.stoppedBecause() != null
-                && !StopReasons.isStateLost(query.stoppedBecause())
-                && flow.catalog().queries().stream()
-                        .noneMatch(
-                                later -> later.id() > query.id() && later.name().equals(query.name()));
-    }
-
     public void follow(Dataflow flow, Function<Query, QueryCode> code) {
         Catalog catalog = flow.catalog();
         var wanted = new HashSet<TableName>();
@@ -75,7 +64,8 @@ public final class TableHost {
                     .filter(member -> !member.equals(self))
                     .toList();
             for (Query query : catalog.queries())
-                for (LatestTable table : keeps(flow, query) ? code.apply(query).tables() : List.<LatestTable>of()) {
+                for (LatestTable table :
+                        catalog.keepsTables(query) ? code.apply(query).tables() : List.<LatestTable>of()) {
                     Stage stage = query.plan().stages().get(table.siteStage());
                     // A site that doesn't ingest the stream keeps an empty share, which it needs if it ever does.
                     if (!stage.reach().includes(site.region(), site.name())) continue;

@@ -12,11 +12,13 @@ import org.junit.jupiter.api.Test;
 
 class ReplicaMessageTest {
     private static final Partition PARTITION = new Partition(7, 2, "europe", 1, 3);
+    private static final ReplicaMessage.StateName NAME = new ReplicaMessage.StateName(PARTITION, 98, true, 3, 6);
     private static final List<ReplicaMessage> SAMPLES = List.of(
             new ReplicaMessage.Ask(PARTITION, Long.MAX_VALUE, Messenger.Channel.RESULTS),
-            new ReplicaMessage.Status(PARTITION, 99, true, ReplicaMessage.Status.NO_SNAPSHOT, List.of("syd")),
-            new ReplicaMessage.AskPiece(PARTITION, -5, 4096, true),
-            new ReplicaMessage.Piece(PARTITION, -5, 99, 5000, 4096, new byte[] {1, 2}));
+            new ReplicaMessage.Status(PARTITION, 99, true, ReplicaMessage.Status.NO_SNAPSHOT, true, List.of("syd")),
+            new ReplicaMessage.AskPiece(NAME, 4096, true),
+            new ReplicaMessage.NoPiece(NAME, true),
+            new ReplicaMessage.Piece(NAME, -5, 99, 5000, 4096, new byte[] {1, 2}));
 
     @Test
     void messagesComeBackUnchanged() {

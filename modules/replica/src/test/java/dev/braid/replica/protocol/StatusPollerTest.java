@@ -3,6 +3,7 @@ package dev.braid.replica.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Priority;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Messenger;
 import dev.braid.replica.flow.Producer;
@@ -54,7 +55,7 @@ class StatusPollerTest {
     @Test
     void aReplicaThatIsAskedNowAndThenGetsTimeToAnswerEachTime() {
         assertThat(poller.allSilent(PRODUCER, 5)).isFalse();
-        poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, List.of()));
+        poller.receive(REPLICA, new ReplicaMessage.Status(PARTITION, 5, false, 0, false, List.of()));
         world.runFor(Duration.ofSeconds(2));
         assertThat(poller.allSilent(PRODUCER, 7)).isFalse();
         world.runFor(Duration.ofMillis(600));

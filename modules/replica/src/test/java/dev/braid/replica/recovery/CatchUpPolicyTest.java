@@ -23,8 +23,8 @@ class CatchUpPolicyTest {
         world.add(
                         "one",
                         "one:1",
-                        platform ->
-                                context = new StageContext(platform, self, null, null, null, null, null, null, null))
+                        platform -> context =
+                                new StageContext(platform, self, null, null, null, null, null, null, null, null, null))
                 .start();
         policy = new CatchUpPolicy(context);
         world.runFor(Duration.ofSeconds(10));

@@ -2,6 +2,7 @@ package dev.braid.simulator.check;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.Site;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
@@ -93,7 +94,8 @@ public final class ResultCheck {
         SortedMap<Long, ResultWindow> delivered = deliveries
                 .of(query.name())
                 .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
-        var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), query.inputFromWindow());
+        long first = query.tableOrigin() instanceof TableOrigin origin ? origin.firstWindow() : query.inputFromWindow();
+        var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), first);
         reference.seed(query::firstWindowOf, window -> inputs(query, window));
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));
@@ -120,7 +122,12 @@ public final class ResultCheck {
         }
     }
 
+    /** A table that goes on from checkpoints has the earlier rows of those sites that the earlier version counted. */
     private List<ReferenceRun.Input> inputs(Query query, long window) {
+        if (query.tableOrigin() instanceof TableOrigin origin
+                && window < origin.tables().getFirst().startWindow() - 1)
+            for (Query earlier : catalog.queries())
+                if (earlier.id() == origin.version()) return inputs(earlier, window);
         return counted.getOrDefault(window, Map.of()).entrySet().stream()
                 .filter(input ->
                         !query.leftOutSites().contains(input.getKey().site().name()))

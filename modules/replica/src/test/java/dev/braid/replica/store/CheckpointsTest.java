@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.AtomicFile;
 import dev.braid.platform.Platform;
-import dev.braid.replica.store.CheckpointFile.Checkpoint;
+import dev.braid.replica.store.Checkpoints.Checkpoint;
 import dev.braid.wire.WireWriter;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class CheckpointFileTest {
+class CheckpointsTest {
     private final World world = new World(1);
     private final List<Long> durable = new ArrayList<>();
     private Platform platform;
@@ -22,14 +22,16 @@ class CheckpointFileTest {
             world.add("one", "one:1", given -> platform = given).start();
 
     @Test
-    void theFormerReleasesCheckpointServesUntilANewOneIsDurable() {
+    void theFormerReleasesCheckpointServesBesideNewOnesUntilItIsDeleted() {
         byte[] former = new WireWriter().u8(1).varint(7).raw(state(7, 100)).toBytes();
         new AtomicFile(platform.disk(), "a/checkpoint").write(former, _ -> {});
         world.runFor(Duration.ofSeconds(1));
-        assertThat(file().read().state()).isEqualTo(state(7, 100));
+        assertThat(file().read(7)).isEqualTo(state(7, 100));
         write(8, AtomicFile.MAX_BYTES + 1);
         world.runFor(Duration.ofSeconds(1));
-        assertThat(file().read().state().length).isEqualTo(AtomicFile.MAX_BYTES + 1);
+        assertThat(file().read(8).length).isEqualTo(AtomicFile.MAX_BYTES + 1);
+        assertThat(file().windows()).containsExactly(7L, 8L);
+        file().delete(7);
         assertThat(platform.disk().list("a")).hasSize(1);
     }
 
@@ -42,17 +44,18 @@ class CheckpointFileTest {
             world.runFor(Duration.ofNanos(window * window * 2000));
             machine.losePower();
             machine.start();
-            Checkpoint found = file().read();
-            assertThat(found.window()).isGreaterThanOrEqualTo(durable.getLast());
-            assertThat(found.state()).isEqualTo(state(found.window(), 600_000));
+            long found = file().windows().last();
+            assertThat(found).isGreaterThanOrEqualTo(durable.getLast());
+            assertThat(file().read(found)).isEqualTo(state(found, 600_000));
         }
         assertThat(durable.size()).isBetween(2, 59);
-        machine.disk().flipBit("a/checkpoint-2");
-        assertThat(file().read()).isNull();
+        machine.disk().flipBit("a/checkpoint.0");
+        assertThat(file().read(0)).isNull();
+        assertThat(file().windows()).doesNotContain(0L);
     }
 
-    private CheckpointFile file() {
-        return new CheckpointFile(platform, "a");
+    private Checkpoints file() {
+        return new Checkpoints(platform, "a");
     }
 
     private void write(long window, int bytes) {

@@ -8,11 +8,14 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.Collections;
+import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A runner's newest state on disk, of any size. It is written a piece at a time, so the loop never waits long for it. */
-public final class CheckpointFile {
+/** A partition's states on disk, of any size. Each is written a piece at a time, so the loop never waits long for it. */
+public final class Checkpoints {
     private static final int PIECE_BYTES = 256 << 10;
 
     /** The window, the state's length, and a checksum of both and the state. */
@@ -23,39 +26,49 @@ public final class CheckpointFile {
 
     private final Loop loop;
     private final Disk disk;
-    private final String name;
+    private final String prefix;
     private final String draft;
     private final String formerName;
+
+    /** The name of each window's file. */
+    private final TreeMap<Long, String> files = new TreeMap<>();
+
     private boolean writing;
     private boolean closed;
 
-    public CheckpointFile(Platform platform, String directory) {
+    public Checkpoints(Platform platform, String directory) {
         loop = platform.loop();
         disk = platform.disk();
-        name = directory + "/checkpoint-2";
-        draft = name + ".new";
         formerName = directory + "/checkpoint";
+        prefix = formerName + ".";
+        draft = formerName + "-draft";
+        for (String name : disk.list(directory))
+            if (name.startsWith(prefix) && name.substring(prefix.length()).matches("[0-9]{1,15}"))
+                files.put(Long.parseLong(name.substring(prefix.length())), name);
+        if (readFormer() instanceof Checkpoint former) files.putIfAbsent(former.window(), formerName);
     }
 
-    /** Null if there is none, or it is damaged. */
-    public @Nullable Checkpoint read() {
-        if (!disk.exists(name)) return readFormer();
-        DiskFile file = disk.open(name);
-        var header = new byte[HEADER_BYTES];
-        file.read(0, header, 0, HEADER_BYTES);
-        var in = new WireReader(header);
-        long window = in.i64();
-        var state = new byte[Math.clamp(in.i32(), 0, Math.clamp(file.size() - HEADER_BYTES, 0, Integer.MAX_VALUE))];
-        file.read(HEADER_BYTES, state, 0, state.length);
-        file.close();
-        CRC32C checksum = startChecksum(window, state.length);
-        checksum.update(state);
-        return in.i32() == (int) checksum.getValue() ? new Checkpoint(window, state) : null;
+    public NavigableSet<Long> windows() {
+        return Collections.unmodifiableNavigableSet(files.navigableKeySet());
+    }
+
+    public void delete(long window) {
+        if (files.remove(window) instanceof String name) disk.delete(name);
+    }
+
+    /** Null if there is none, or it is damaged, and then it is deleted. */
+    public byte @Nullable [] read(long window) {
+        String name = files.get(window);
+        Checkpoint found =
+                name == null || !disk.exists(name) ? null : name.equals(formerName) ? readFormer() : read(name);
+        if (found != null && found.window() == window) return found.state();
+        delete(window);
+        return null;
     }
 
     /** Calls back once it is durable. It is skipped if the disk is full, or the last one is still being written. */
     public void write(Checkpoint checkpoint, Runnable durable) {
-        if (writing || closed) return;
+        if (writing || closed || files.containsKey(checkpoint.window())) return;
         disk.delete(draft);
         try {
             var write = new Write(disk.open(draft), checkpoint, durable);
@@ -69,6 +82,20 @@ public final class CheckpointFile {
     /** Gives up what is being written. */
     public void close() {
         closed = true;
+    }
+
+    private @Nullable Checkpoint read(String name) {
+        DiskFile file = disk.open(name);
+        var header = new byte[HEADER_BYTES];
+        file.read(0, header, 0, HEADER_BYTES);
+        var in = new WireReader(header);
+        long window = in.i64();
+        var state = new byte[Math.clamp(in.i32(), 0, Math.clamp(file.size() - HEADER_BYTES, 0, Integer.MAX_VALUE))];
+        file.read(HEADER_BYTES, state, 0, state.length);
+        file.close();
+        CRC32C checksum = startChecksum(window, state.length);
+        checksum.update(state);
+        return in.i32() == (int) checksum.getValue() ? new Checkpoint(window, state) : null;
     }
 
     /** As 0.2 wrote it: a version, the window and the state. */
@@ -115,13 +142,14 @@ public final class CheckpointFile {
         }
 
         private void publish() {
+            String name = prefix + checkpoint.window();
             disk.rename(draft, name);
             file.close();
             DiskFile renamed = disk.open(name);
             renamed.sync(() -> {
                 writing = false;
                 if (closed) return;
-                disk.delete(formerName);
+                files.put(checkpoint.window(), name);
                 durable.run();
             });
             renamed.close();

@@ -1,0 +1,48 @@
+package dev.braid.catalog;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.operators.plan.StageTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a version finds the rows of those tables that only checkpoints hold. It fills each from an earlier version's checkpoints,
+ * and applies the changes since the oldest of them. Applying a change again does no harm, so they need not be of one window.
+ *
+ * @param version the one that wrote the checkpoints
+ * @param firstWindow the first whose changes the tables hold
+ * @param inputFromWindow where a run must start in order to compute the changes since
+ * @param lackingSites those whose rows of some time never reached the tables, sorted
+ */
+public record TableOrigin(
+        long version, long firstWindow, long inputFromWindow, List<Table> tables, List<String> lackingSites) {
+    /**
+     * A LATEST of the new plan, and the operator of the old one that has its rows.
+     *
+     * @param regional whether a partition takes only the checkpoints of its own region
+     */
+    public record Table(int stage, int operator, int formerOperator, boolean regional, List<Checkpoint> checkpoints) {
+        /** The first window in which it takes changes. */
+        public long startWindow() {
+            return checkpoints.stream().mapToLong(Checkpoint::window).min().orElseThrow();
+        }
+
+        /** The first window in which all its rows are right. */
+        public long endWindow() {
+            return checkpoints.stream().mapToLong(Checkpoint::window).max().orElseThrow();
+        }
+    }
+
+    /** A partition's state before a window, and the nodes that have it on disk. */
+    public record Checkpoint(Partition partition, long window, List<NodeId> holders) {}
+
+    public @Nullable Table find(StageTable wanted) {
+        for (Table table : tables)
+            if (table.stage() == wanted.stage() && table.operator() == wanted.operator()) return table;
+        return null;
+    }
+
+    public List<Checkpoint> checkpoints() {
+        return tables.stream().flatMap(table -> table.checkpoints().stream()).toList();
+    }
+}

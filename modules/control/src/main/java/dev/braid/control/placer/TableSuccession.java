@@ -1,0 +1,206 @@
+package dev.braid.control.placer;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.health.ClusterView;
+import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.StageTable;
+import dev.braid.replica.flow.Horizons;
+import dev.braid.wire.Windows;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how the next version of a query gets the rows of the tables that no trio keeps. It goes on from the last version's
+ * checkpoints. If that version left sites out, it rather begins where that one began, so as to count what they saved meanwhile.
+ */
+public final class TableSuccession {
+    /** How a version can begin, or why it can't. */
+    public sealed interface Outcome {}
+
+    /**
+     * @param plan in which a stage has unbounded history if it takes over a checkpointed table
+     * @param inputFromWindow the latest from which it may read its input
+     */
+    public record Start(
+            QueryPlan plan, long inputFromWindow, @Nullable TableOrigin origin) implements Outcome {}
+
+    /** Beginning there would lose rows. */
+    public record Obstacle(String reason) implements Outcome {}
+
+    /** A table of the new plan, and the one that has its rows. */
+    private record Pair(StageTable table, StageTable former) {}
+
+    private final ClusterView view;
+    private final ClusterState state;
+    private final Query earlier;
+    private final List<StageTable> formers;
+    private final long keptFrom;
+
+    public TableSuccession(ClusterView view, ClusterState state, Query earlier) {
+        this.view = view;
+        this.state = state;
+        this.earlier = earlier;
+        formers = StopReasons.isStateLost(earlier.stoppedBecause()) ? List.of() : StageTable.all(earlier.plan());
+        keptFrom = Math.min(state.catalog().safeBeforeWindow(), state.oldestInput(Windows.of(view.millis())));
+    }
+
+    /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. */
+    public Outcome to(QueryPlan plan, List<String> trios, long firstWindow) {
+        List<StageTable> carried = carried(plan);
+        if (carried.isEmpty()) return new Start(plan, Query.OPEN, null);
+        long first = firstWindowOfTables();
+        Start rebuilt = first >= keptFrom ? new Start(plan, first, null) : null;
+        // Only a table that is rebuilt from its input can move to the trios, as those of a plan made by 0.2 would like
+        // to.
+        if (rebuilt != null && !carried.stream().allMatch(table -> table.isCheckpointed(plan))) return rebuilt;
+        QueryPlan keeping = checkpointing(plan, carried);
+        List<Pair> pairs = pairs(carried(keeping));
+        if (pairs.isEmpty())
+            return rebuilt != null
+                    ? rebuilt
+                    : new Obstacle("a LATEST table of " + earlier.name()
+                            + " would lose the rows whose input has expired, since the new text filters it or places it differently;"
+                            + " keep the table as it was, or drop the query first and send its rows again");
+        Set<String> regions = regionsOf(trios);
+        Start again = start(keeping, beginningAgain(pairs, regions));
+        Start onward = start(keeping, goingOn(pairs, regions, firstWindow));
+        return (earlier.leftOutSites().isEmpty()
+                        ? Stream.of(onward, again, rebuilt)
+                        : Stream.of(again, rebuilt, onward))
+                .filter(Objects::nonNull)
+                .map(Outcome.class::cast)
+                .findFirst()
+                .orElse(
+                        new Obstacle(
+                                "no checkpoint of the LATEST tables of " + earlier.name() + " from before window "
+                                        + firstWindow
+                                        + " can be reached with the input since, so they would lose rows; wait for their replicas, or drop the query first"));
+    }
+
+    /** The input that a version with the same plan would need, in order to begin at a window. */
+    long inputNeededFor(long firstWindow) {
+        List<Pair> pairs = pairs(carried(earlier.plan()));
+        if (pairs.isEmpty()) return firstWindow;
+        TableOrigin origin = goingOn(pairs, regionsOf(earlier.trios()), firstWindow);
+        return origin == null ? earlier.inputFromWindow() : origin.inputFromWindow();
+    }
+
+    /** The plan's tables that the earlier version has too, unless the trios keep them for both. */
+    private List<StageTable> carried(QueryPlan plan) {
+        if (formers.isEmpty()) return List.of();
+        return StageTable.all(plan).stream()
+                .filter(table -> formers.stream()
+                        .anyMatch(former -> former.id().equals(table.id())
+                                && (former.isCheckpointed(earlier.plan()) || table.isCheckpointed(plan))))
+                .toList();
+    }
+
+    private static QueryPlan checkpointing(QueryPlan plan, List<StageTable> tables) {
+        var stages = new ArrayList<>(plan.stages());
+        for (StageTable table : tables)
+            stages.set(table.stage(), stages.get(table.stage()).withUnboundedHistory());
+        return new QueryPlan(plan.encodingVersion(), plan.output(), List.copyOf(stages), plan.options());
+    }
+
+    /** Those that read other tables come first. Empty unless checkpoints can fill every one. */
+    private List<Pair> pairs(List<StageTable> tables) {
+        List<Pair> pairs = tables.stream()
+                .flatMap(table -> formers.stream()
+                        .filter(former -> former.isCheckpointed(earlier.plan()) && former.canFill(table))
+                        .limit(1)
+                        .map(former -> new Pair(table, former)))
+                .sorted(Comparator.comparingInt(pair -> -pair.table().depth()))
+                .toList();
+        return pairs.size() == tables.size() ? pairs : List.of();
+    }
+
+    private long firstWindowOfTables() {
+        long first =
+                earlier.tableOrigin() instanceof TableOrigin origin ? origin.firstWindow() : earlier.inputFromWindow();
+        for (LatestTable table : LatestTable.of(earlier.plan())) first = Math.min(first, earlier.firstWindowOf(table));
+        return first;
+    }
+
+    private @Nullable Start start(QueryPlan plan, @Nullable TableOrigin origin) {
+        return origin == null || origin.inputFromWindow() < keptFrom
+                ? null
+                : new Start(plan, origin.inputFromWindow(), origin);
+    }
+
+    /** From the checkpoints that the earlier version began with, or that were set aside when it stopped. */
+    private @Nullable TableOrigin beginningAgain(List<Pair> pairs, Set<String> regions) {
+        TableOrigin former = earlier.savedTables() != null ? earlier.savedTables() : earlier.tableOrigin();
+        if (former == null) return null;
+        var tables = new ArrayList<TableOrigin.Table>();
+        for (Pair pair : pairs) {
+            StageTable table = pair.table();
+            if (!(former.find(pair.former()) instanceof TableOrigin.Table source)) continue;
+            for (TableOrigin.Checkpoint checkpoint : source.checkpoints())
+                if ((!table.regional()
+                                || regions.contains(checkpoint.partition().zone()))
+                        && checkpoint.holders().stream().noneMatch(view::isUp)) return null;
+            tables.add(new TableOrigin.Table(
+                    table.stage(), table.operator(), source.formerOperator(), table.regional(), source.checkpoints()));
+        }
+        return new TableOrigin(
+                former.version(), former.firstWindow(), former.inputFromWindow(), tables, former.lackingSites());
+    }
+
+    /** From the earlier version's own checkpoints. Whatever reads a table needs it right for as long as it looks back. */
+    private @Nullable TableOrigin goingOn(List<Pair> pairs, Set<String> regions, long firstWindow) {
+        if (earlier.stoppedBecause() != null) return null;
+        var chooser = new CheckpointChooser(view, state, earlier, regions);
+        long warmUp = Horizons.warmUp(earlier.plan());
+        var tables = new ArrayList<TableOrigin.Table>();
+        var lacking = new TreeSet<>(earlier.leftOutSites());
+        if (earlier.tableOrigin() instanceof TableOrigin former) lacking.addAll(former.lackingSites());
+        long readFrom = firstWindow;
+        long oldest = firstWindow;
+        int depth = Integer.MAX_VALUE;
+        for (Pair pair : pairs) {
+            StageTable table = pair.table();
+            if (table.depth() < depth) readFrom = oldest;
+            depth = table.depth();
+            List<TableOrigin.Checkpoint> checkpoints = chooser.of(pair.former(), readFrom - warmUp);
+            if (checkpoints.isEmpty()) return null;
+            tables.add(new TableOrigin.Table(
+                    table.stage(), table.operator(), pair.former().operator(), table.regional(), checkpoints));
+            oldest = Math.min(oldest, tables.getLast().startWindow());
+            if (table.regional()) lacking.addAll(sitesWithout(pair.former(), checkpoints));
+        }
+        long inputFrom = Math.max(earlier.inputFromWindow(), oldest - warmUp);
+        return new TableOrigin(earlier.id(), firstWindowOfTables(), inputFrom, tables, List.copyOf(lacking));
+    }
+
+    private List<String> sitesWithout(StageTable table, List<TableOrigin.Checkpoint> checkpoints) {
+        var missed = new HashSet<>(Zones.of(state.topology(), earlier, table.stage()));
+        for (TableOrigin.Checkpoint checkpoint : checkpoints)
+            missed.remove(checkpoint.partition().zone());
+        return state.triosOf(earlier).stream()
+                .map(Trio::site)
+                .filter(site -> missed.contains(state.topology().site(site).region()))
+                .toList();
+    }
+
+    private Set<String> regionsOf(List<String> trios) {
+        Topology topology = state.topology();
+        return trios.stream()
+                .map(trio -> topology.site(topology.trio(trio).site()).region())
+                .collect(Collectors.toSet());
+    }
+}

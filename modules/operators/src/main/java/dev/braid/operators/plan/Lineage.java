@@ -1,0 +1,189 @@
+package dev.braid.operators.plan;
+
+import dev.braid.frame.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an operator's rows are, in terms of the names of its streams' columns and with the stages left out. So a table keeps its
+ * id when a stream gains a column, or the plan is cut elsewhere. Ids name files, so this text must stay the same in later releases.
+ *
+ * @param lag by how many windows an edge has delayed the rows, which counts as part of the next slide
+ * @param tableDepth the most LATESTs that its rows have passed through
+ */
+record Lineage(List<String> steps, List<String> columns, int lag, int tableDepth) {
+    static Lineage ofOutput(QueryPlan plan, int stage) {
+        return ofEach(plan, stage).getLast();
+    }
+
+    static List<Lineage> ofEach(QueryPlan plan, int stage) {
+        var all = new ArrayList<Lineage>();
+        for (Operator operator :
+                Program.decode(plan.stages().get(stage).program()).operators())
+            all.add(
+                    switch (operator) {
+                        case Operator.Scan scan -> {
+                            var names = new ArrayList<>(scan.schema().fields().stream()
+                                    .map(Field::name)
+                                    .toList());
+                            names.addAll(List.of("source", "site", "region"));
+                            yield new Lineage(List.of(), names, 0, 0);
+                        }
+                        case Operator.Input(int edge) ->
+                            ofEdge(plan, plan.stages().get(stage).inputs().get(edge));
+                        case Operator.Values values ->
+                            new Lineage(
+                                    List.of(values.rows().toString()),
+                                    numbered("value", values.types().size()),
+                                    0,
+                                    0);
+                        case Operator.Filter filter -> {
+                            Lineage input = all.get(filter.input());
+                            yield input.then(input.text(filter.condition()));
+                        }
+                        case Operator.Project project -> {
+                            Lineage input = all.get(project.input());
+                            yield input.with(input.texts(project.columns()));
+                        }
+                        case Operator.Aggregate aggregate -> {
+                            Lineage input = all.get(aggregate.input());
+                            List<String> keys = input.texts(aggregate.keys());
+                            yield input.then("group " + keys)
+                                    .with(concat(
+                                            keys,
+                                            aggregate.calls().stream()
+                                                    .map(input::text)
+                                                    .toList()));
+                        }
+                        // The planner merges by all keys, wherever rows meet.
+                        case Operator.Merge merge -> all.get(merge.input());
+                        case Operator.Finish finish -> all.get(finish.input());
+                        case Operator.Slide slide -> all.get(slide.input()).slid(slide.oldest(), slide.newest());
+                        case Operator.Join join -> {
+                            Lineage left = all.get(join.left());
+                            Lineage pairs = left.beside(all.get(join.right()));
+                            boolean leftOnly =
+                                    join.kind() == Operator.JoinKind.SEMI || join.kind() == Operator.JoinKind.ANTI;
+                            yield pairs.then(join.kind() + " " + pairs.text(join.match(), left.columns.size()))
+                                    .with(leftOnly ? left.columns : pairs.columns);
+                        }
+                        case Operator.JoinAggregate join -> {
+                            Lineage left = all.get(join.left());
+                            Lineage pairs = left.beside(all.get(join.right()));
+                            yield pairs.then(pairs.text(join.match(), left.columns.size()))
+                                    .with(concat(
+                                            left.columns,
+                                            join.calls().stream()
+                                                    .map(pairs::text)
+                                                    .toList()));
+                        }
+                        case Operator.Latest latest -> {
+                            Lineage input = all.get(latest.input());
+                            String step = "latest " + latest.keys() + " " + latest.order() + " "
+                                    + input.text(latest.deleted());
+                            yield new Lineage(input.then(step).steps, input.columns, 0, input.tableDepth + 1);
+                        }
+                        case Operator.TopN top ->
+                            all.get(top.input()).then(top.withInputs(_ -> 0).toString());
+                        case Operator.Union(List<Integer> inputs) -> {
+                            Lineage each = inputs.stream()
+                                    .map(all::get)
+                                    .reduce(Lineage::beside)
+                                    .orElseThrow();
+                            yield each.then("union " + each.columns)
+                                    .with(numbered(
+                                            "union",
+                                            all.get(inputs.getFirst()).columns.size()));
+                        }
+                        case Operator.Narrow narrow -> {
+                            Lineage input = all.get(narrow.input());
+                            yield input.then("narrow " + narrow.sources() + " " + input.columns)
+                                    .with(List.of());
+                        }
+                        case Operator.Section _, Operator.Bundle _ ->
+                            throw new IllegalArgumentException("a shared stage has no tables");
+                    });
+        return all;
+    }
+
+    private static Lineage ofEdge(QueryPlan plan, Stage.Edge edge) {
+        Lineage rows = ofOutput(plan, edge.from());
+        if (plan.stages().get(edge.from()).stream() instanceof String stream) rows = rows.then("of " + stream);
+        return new Lineage(rows.steps, rows.columns, rows.lag + edge.lagWindows(), rows.tableDepth);
+    }
+
+    private Lineage slid(int oldest, int newest) {
+        String step = "slide " + (oldest + lag) + " " + (newest + lag);
+        return new Lineage(concat(steps, List.of(step)), columns, 0, tableDepth);
+    }
+
+    private Lineage settled() {
+        return lag == 0 ? this : slid(0, 0);
+    }
+
+    private Lineage beside(Lineage other) {
+        return new Lineage(
+                List.of(settled().steps.toString(), other.settled().steps.toString()),
+                concat(columns, other.columns),
+                0,
+                Math.max(tableDepth, other.tableDepth));
+    }
+
+    private Lineage then(String step) {
+        return new Lineage(concat(settled().steps, List.of(step)), columns, 0, tableDepth);
+    }
+
+    private Lineage with(List<String> changed) {
+        return new Lineage(settled().steps, changed, 0, tableDepth);
+    }
+
+    String text(@Nullable Expr expr) {
+        if (expr == null) return "";
+        return switch (expr) {
+                    case Expr.Ref ref -> column(ref.column());
+                    case Expr.Literal literal ->
+                        literal.text() == null ? "NULL" : literal.text().length() + "'" + literal.text();
+                    case Expr.Call call -> call.op().toString() + texts(call.args());
+                    case Expr.UserCall call -> call.className() + "." + call.method() + texts(call.args());
+                }
+                + ":" + expr.type().kind() + expr.type().scale();
+    }
+
+    private String text(AggregateCall call) {
+        return call.kind() + " " + call.distinct() + " " + call.fraction() + " " + texts(call.args()) + " "
+                + text(call.filter());
+    }
+
+    private String text(Match match, int leftWidth) {
+        var terms = new ArrayList<String>();
+        for (Match.Key key : match.keys())
+            terms.add(column(key.left()) + " = " + column(leftWidth + key.right()) + " " + key.nullsEqual());
+        if (match.containment() instanceof Match.Containment(int left, int right, boolean longestOnly))
+            terms.add(column(left) + " in " + column(leftWidth + right) + " " + longestOnly);
+        return terms + " " + text(match.condition());
+    }
+
+    private String column(int index) {
+        return index < columns.size() ? columns.get(index) : "#" + index;
+    }
+
+    private List<String> texts(List<Expr> exprs) {
+        return exprs.stream().map(this::text).toList();
+    }
+
+    private static List<String> concat(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    private static List<String> numbered(String kind, int count) {
+        return IntStream.range(0, count).mapToObj(number -> kind + number).toList();
+    }
+
+    @Override
+    public String toString() {
+        return settled().steps + " " + columns;
+    }
+}

@@ -1,0 +1,61 @@
+package dev.braid.operators.plan;
+
+import dev.braid.wire.Digest;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A LATEST as its stage holds it. If the stage has unbounded history, its replicas' checkpoints are the table's only copies, and
+ * the next version of the query takes the rows from there.
+ *
+ * @param id names the rows, the key and the order, whatever query reads them
+ * @param deleted names the condition under which it drops a key, and is empty if it drops none
+ * @param regional whether each region has just the keys of its own sites
+ * @param depth how many other tables its rows have passed through
+ */
+public record StageTable(String id, String deleted, int stage, int operator, boolean regional, int depth) {
+    /** Those that trios keep too. */
+    public static List<StageTable> all(QueryPlan plan) {
+        var tables = new ArrayList<StageTable>();
+        for (int index = 0; index < plan.stages().size(); index++) {
+            Stage stage = plan.stages().get(index);
+            if (!LatestTable.mentionsLatest(stage)) continue;
+            List<Operator> operators = Program.decode(stage.program()).operators();
+            if (operators.stream().noneMatch(Operator.Latest.class::isInstance)) continue;
+            List<Lineage> lineages = Lineage.ofEach(plan, index);
+            for (int operator = 0; operator < operators.size(); operator++) {
+                if (!(operators.get(operator) instanceof Operator.Latest latest)) continue;
+                Lineage rows = lineages.get(latest.input());
+                String id = Digest.of(rows + " " + latest.keys() + " " + latest.order())
+                        .toString();
+                boolean regional = stage.scope() == Stage.Scope.REGION && readsOwnRegion(stage, operators, operator);
+                tables.add(
+                        new StageTable(id, rows.text(latest.deleted()), index, operator, regional, rows.tableDepth()));
+            }
+        }
+        return tables;
+    }
+
+    /** Whether only checkpoints have it. */
+    public boolean isCheckpointed(QueryPlan plan) {
+        return plan.stages().get(stage).historyWindows() == Stage.UNBOUNDED;
+    }
+
+    /** Whether it holds every row that the other would. */
+    public boolean canFill(StageTable other) {
+        return id.equals(other.id)
+                && regional == other.regional
+                && (deleted.isEmpty() || deleted.equals(other.deleted));
+    }
+
+    private static boolean readsOwnRegion(Stage stage, List<Operator> operators, int index) {
+        if (operators.get(index) instanceof Operator.Input(int edge))
+            return stage.inputs().get(edge).sameRegion();
+        var inputs = new ArrayList<Integer>();
+        operators.get(index).withInputs(input -> {
+            inputs.add(input);
+            return input;
+        });
+        return inputs.stream().anyMatch(input -> readsOwnRegion(stage, operators, input));
+    }
+}
