@@ -4,4 +4,9 @@ package dev.braid.operators;
 public interface FrozenState {
     /** The part of it that belongs to one slice of its stage. With one slice, all of it. */
     byte[] encode(int slice, int slices);
+
+    /** Whether it can only be restored with the bytes of the runner's earlier checkpoints before its own. */
+    default boolean isIncrement() {
+        return false;
+    }
 }

@@ -34,6 +34,11 @@ public interface StageRunner {
     /** The state, right after {@link #advance()}. It costs a copy of the keys, and the encoding is left for later. */
     FrozenState freeze();
 
+    /** The same, for the disk. If it {@code mayBeIncrement}, it need only have the tables' changes since the last call. */
+    default FrozenState checkpoint(boolean mayBeIncrement) {
+        return freeze();
+    }
+
     long stateBytes();
 
     /**

@@ -19,6 +19,7 @@ import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.wire.Windows;
+import dev.braid.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -91,6 +92,29 @@ class LargeStateTest {
             runner.advance();
             assertThat(runner.stateBytes()).isLessThan(1 << 20);
         }
+    }
+
+    @Test
+    void aCheckpointsIncrementHasOnlyTheKeysThatChanged() {
+        builder.endStage(builder.project(scan, List.of(scan.ref(1), scan.ref(2))), 0, List.of());
+        Rel input = builder.input(0, false, 0);
+        CompiledQuery query =
+                end(builder.add(new Operator.Latest(input.index(), List.of(0), List.of(), null), input.types(), null));
+        StageRunner runner = query.stageRunner(1, 0);
+        runner.accept(0, siteFrame(query, 0, 0, 9000));
+        runner.advance();
+        FrozenState whole = runner.checkpoint(false);
+        runner.accept(0, siteFrame(query, 1, 8990, 20));
+        runner.advance();
+        byte[] increment = runner.checkpoint(true).encode(0, 1);
+
+        // The first is encoded only after the runner has gone on.
+        byte[] base = whole.encode(0, 1);
+        assertThat(increment.length).isLessThan(base.length / 10);
+        assertThat(query.resultRows(query.restore(1, List.of(base)).finish()).size())
+                .isEqualTo(9000);
+        byte[] both = new WireWriter().raw(base).raw(increment).toBytes();
+        assertThat(query.restore(1, List.of(both)).finish()).isEqualTo(runner.finish());
     }
 
     @Test

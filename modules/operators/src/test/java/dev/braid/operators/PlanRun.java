@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -23,7 +24,9 @@ final class PlanRun {
         /** Runners are often replaced from their snapshots. */
         RESTORED,
         /** Runners are often replaced by new ones that replay only the history that their stage declares. */
-        REPLAYED
+        REPLAYED,
+        /** The same, from a checkpoint and its increments. */
+        CHECKPOINTED
     }
 
     private final QueryPlan plan;
@@ -85,9 +88,14 @@ final class PlanRun {
 
     private void runStage(int stage, int slice, int windows) {
         StageRunner runner = query.stageRunner(stage, 0);
+        var checkpoints = new WireWriter();
         for (int window = 0; window < windows; window++) {
             if (twist == Twist.RESTORED && random.nextBoolean())
                 runner = query.restore(stage, List.of(runner.freeze().encode(0, 1)));
+            if (twist == Twist.CHECKPOINTED && random.nextInt(4) > 0) {
+                checkpoints.raw(runner.checkpoint(checkpoints.size() > 0).encode(0, 1));
+                if (random.nextInt(3) == 0) runner = query.restore(stage, List.of(checkpoints.toBytes()));
+            }
             if (twist == Twist.REPLAYED && random.nextBoolean()) {
                 runner = query.stageRunner(
                         stage,

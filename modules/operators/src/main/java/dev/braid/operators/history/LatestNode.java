@@ -38,11 +38,13 @@ public final class LatestNode extends Node implements Lookup {
     private final int[] ids = new int[Chunk.ROWS];
     private final BitSet live = new BitSet();
     private final BitSet seenThisWindow = new BitSet();
+    private final BitSet changedSinceCheckpoint = new BitSet();
     private final LongSupplier window;
     private KeyTable keys;
     private Chunk held;
     private long liveWeight;
     private long inputWeight;
+    private boolean renumberedSinceCheckpoint;
     private long firstWindow = Long.MIN_VALUE;
 
     public LatestNode(Shape shape, Operator.Latest latest, LongSupplier window) {
@@ -114,10 +116,31 @@ public final class LatestNode extends Node implements Lookup {
 
     @Override
     public Consumer<StateWriter> freeze() {
-        var rows = new Table(shape.blankColumns());
-        sendLive(rows::append);
-        return out -> out.sorted(
-                shape, sink -> new Selector().send(rows.rows(), Chunk.everyRow(rows.size()), rows.size(), sink));
+        return frozen(live);
+    }
+
+    /** The keys that have changed since the last call, or all of them. Renumbering forgets which were deleted, so it takes all too. */
+    public Consumer<StateWriter> freezeChanges(boolean all) {
+        boolean whole = all || renumberedSinceCheckpoint;
+        var written = (BitSet) live.clone();
+        var removed = new BitSet();
+        if (!whole) {
+            written.and(changedSinceCheckpoint);
+            removed.or(changedSinceCheckpoint);
+            removed.andNot(live);
+        }
+        changedSinceCheckpoint.clear();
+        renumberedSinceCheckpoint = false;
+        Consumer<StateWriter> kind = out -> out.count(whole ? 1 : 0);
+        return kind.andThen(frozen(written)).andThen(frozen(removed));
+    }
+
+    /** Reads what {@link #freezeChanges} wrote. */
+    public void loadChanges(StateReader in) {
+        if (in.count(1) == 1) empty();
+        load(in);
+        in.rows(shape.newReader(), chunk -> store(chunk, Vector.ONES));
+        seenThisWindow.clear();
     }
 
     /** Its rows as a frame, for {@link #seed}. */
@@ -148,6 +171,7 @@ public final class LatestNode extends Node implements Lookup {
             int id = ids[row];
             if (seenThisWindow.get(id) && Order.compareRows(order, chunk, row, held, id) >= 0) continue;
             seenThisWindow.set(id);
+            changedSinceCheckpoint.set(id);
             if (live.get(id)) liveWeight -= held.weight(id, id + 1);
             for (int c = 0; c < held.width(); c++) held.column(c).copy(id, chunk.column(c), row);
             live.set(id, deletions[row] == 0);
@@ -160,10 +184,20 @@ public final class LatestNode extends Node implements Lookup {
         selector.send(held, rows, rows.length, sink);
     }
 
+    private Consumer<StateWriter> frozen(BitSet chosen) {
+        var copy = new Table(shape.blankColumns());
+        int[] rows = chosen.stream().toArray();
+        selector.send(held, rows, rows.length, copy::append);
+        return out -> out.sorted(
+                shape, sink -> new Selector().send(copy.rows(), Chunk.everyRow(copy.size()), copy.size(), sink));
+    }
+
     private void empty() {
         keys = new KeyTable(keyTypes);
         held = new Chunk(shape.blankColumns(), 0);
         live.clear();
+        changedSinceCheckpoint.clear();
+        renumberedSinceCheckpoint = true;
         seenThisWindow.clear();
         liveWeight = 0;
     }

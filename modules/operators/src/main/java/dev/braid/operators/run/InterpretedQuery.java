@@ -150,7 +150,7 @@ public final class InterpretedQuery implements CompiledQuery {
     @Override
     public StageRunner restore(int stage, List<byte[]> snapshots) {
         Pipeline pipeline = pipeline(stage, new WindowContext("", ""));
-        pipeline.load(snapshots);
+        pipeline.snapshots.load(snapshots);
         return pipeline;
     }
 

@@ -8,32 +8,25 @@ import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.history.LatestNode;
 import dev.braid.operators.node.InputNode;
 import dev.braid.operators.node.Node;
-import dev.braid.operators.node.StateReader;
-import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.node.WindowContext;
-import dev.braid.operators.plan.Program;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
-import dev.braid.wire.MalformedException;
-import dev.braid.wire.WireReader;
-import dev.braid.wire.WireWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a stage, running. */
 final class Pipeline implements StageRunner {
     final List<FrameOutput> outputs;
+    final Snapshots snapshots;
 
     private final WindowContext context;
     private final List<Node> nodes;
     private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
-    private final Map<Node, int[]> sliceKeys;
+
     private final boolean bundled;
     private final boolean replicated;
     private byte @Nullable [] frame;
@@ -47,7 +40,7 @@ final class Pipeline implements StageRunner {
         nodes = builder.nodes;
         inputs = builder.inputs;
         tables = builder.tables;
-        sliceKeys = builder.sliceKeys;
+        snapshots = new Snapshots(context, builder.nodes, builder.sliceKeys);
 
         replicated = coding == Coding.DENSE;
 
@@ -128,15 +121,12 @@ final class Pipeline implements StageRunner {
 
     @Override
     public FrozenState freeze() {
-        long window = context.window;
-        List<Consumer<StateWriter>> states = nodes.stream().map(Node::freeze).toList();
-        List<int @Nullable []> keys = nodes.stream().map(sliceKeys::get).toList();
-        return (slice, slices) -> {
-            WireWriter out = new WireWriter().u8(Program.ENCODING_VERSION).signedVarint(window);
-            for (int i = 0; i < states.size(); i++)
-                states.get(i).accept(new StateWriter(out, keys.get(i), slice, slices));
-            return out.toBytes();
-        };
+        return snapshots.freeze();
+    }
+
+    @Override
+    public FrozenState checkpoint(boolean mayBeIncrement) {
+        return snapshots.checkpoint(mayBeIncrement);
     }
 
     @Override
@@ -151,22 +141,6 @@ final class Pipeline implements StageRunner {
         meter = given;
         for (Node node : nodes) node.emitted = this::emitted;
         measure();
-    }
-
-    /** Only for a new pipeline. */
-    void load(List<byte[]> snapshots) {
-        List<WireReader> readers = snapshots.stream().map(WireReader::new).toList();
-        var windows = new TreeSet<Long>();
-        for (WireReader in : readers) {
-            int version = in.u8();
-            if (version != Program.ENCODING_VERSION) throw new MalformedException("unknown snapshot format " + version);
-            windows.add(in.signedVarint());
-        }
-        if (windows.size() != 1) throw new MalformedException("the snapshots are of the windows " + windows);
-        context.window = windows.first();
-        for (Node node : nodes) node.load(new StateReader(readers, sliceKeys.containsKey(node)));
-        for (WireReader in : readers)
-            if (in.remaining() > 0) throw new MalformedException("the snapshot is of another stage");
     }
 
     private static void drain(Node node) {

@@ -1,6 +1,7 @@
 package dev.braid.replica.recovery;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.operators.StageRunner;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.run.Assignment;
 import dev.braid.replica.run.StageRun;
@@ -36,7 +37,7 @@ public final class SnapshotDonor {
                 .serve(
                         to,
                         ask,
-                        entry -> live.freeze(name.window(), (window, state) -> {
+                        entry -> live.freeze(name.window(), StageRunner::freeze, (window, state) -> {
                             entry.encoding();
                             assignment.encode(
                                     state,

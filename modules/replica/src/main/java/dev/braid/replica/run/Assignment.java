@@ -31,6 +31,7 @@ public final class Assignment {
     public final MovingAverage inputBytes = new MovingAverage();
     long stateBytes;
     boolean dividesState;
+    long runs;
 
     private Dataflow dataflow;
     private Query query;

@@ -10,6 +10,7 @@ import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.output.Frame;
 import dev.braid.wire.Digest;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ final class Computation {
     /** One hand-off's work, in the order in which it is done. */
     record Step(
             boolean advance,
-            boolean freeze,
+            List<Function<StageRunner, FrozenState>> freezers,
             List<Seed> seeds,
             List<Delivery> deliveries,
             Ending ending,
@@ -41,7 +42,7 @@ final class Computation {
 
     /** What came of it. The digest is the whole frame's. */
     record Result(
-            @Nullable FrozenState frozen,
+            List<FrozenState> frozen,
             @Nullable Frame frame,
             @Nullable Digest digest,
             long stateBytes,
@@ -69,7 +70,8 @@ final class Computation {
     Result perform(Step step) {
         StageRunner running = runner();
         if (step.advance()) running.advance();
-        FrozenState frozen = step.freeze() ? running.freeze() : null;
+        List<FrozenState> frozen =
+                step.freezers().stream().map(freezer -> freezer.apply(running)).toList();
         for (Seed seed : step.seeds())
             running.seed(
                     seed.operator(),

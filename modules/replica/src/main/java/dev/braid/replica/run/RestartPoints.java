@@ -6,6 +6,7 @@ import dev.braid.platform.Loop;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.store.Checkpoints;
 import dev.braid.replica.store.WindowStore;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The states from which a run can start without a twin: empty, or for unbounded history the checkpoints on disk. */
@@ -22,6 +23,8 @@ public final class RestartPoints {
     private final long warmUp;
     private final WindowStore spool;
     private long attemptWindow;
+    private long frozenRun;
+    private long frozenWindow;
     private boolean encoding;
     private long goneWindow;
     private long goneNanos;
@@ -80,20 +83,28 @@ public final class RestartPoints {
                         + CHECKPOINT_EVERY_WINDOWS;
         if (next % CHECKPOINT_EVERY_WINDOWS != 0 && !overdue) return;
         attemptWindow = next;
-        live.freeze(next, this::write);
+        // An increment follows the run's last checkpoint, so that one must have reached the disk.
+        long previous =
+                live.id == frozenRun && checkpoints.isWorthExtending(frozenWindow) ? frozenWindow : Checkpoints.NONE;
+        frozenRun = 0;
+        live.freeze(next, runner -> runner.checkpoint(previous != Checkpoints.NONE), (window, state) -> {
+            frozenRun = live.id;
+            frozenWindow = window;
+            write(window, state.isIncrement() ? previous : Checkpoints.NONE, state);
+        });
     }
 
     public void close() {
         checkpoints.close();
     }
 
-    private void write(long window, FrozenState state) {
+    private void write(long window, long previous, FrozenState state) {
         if (encoding) return;
         encoding = true;
         assignment.encode(state, 0, 1, () -> encoding = false, bytes -> {
             encoding = false;
             // The frames before a checkpoint can't be computed from it, so they must be on disk first.
-            spool.sync(() -> checkpoints.write(new Checkpoints.Checkpoint(window, bytes), this::thin));
+            spool.sync(() -> checkpoints.write(new Checkpoints.Checkpoint(window, bytes), previous, this::thin));
         });
     }
 
@@ -105,12 +116,16 @@ public final class RestartPoints {
         if (Horizons.limit(assignment.query()) != Query.OPEN) return;
         List<Long> windows = checkpointWindows();
         long useful = assignment.dataflow().catalog().safeBeforeWindow() + warmUp;
-        long kept = 0;
-        for (int i = 0; i < windows.size() - NEWEST_CHECKPOINTS; i++) {
+        var kept = new ArrayList<Long>();
+        for (int i = 0; i < windows.size(); i++) {
             long window = windows.get(i);
-            long after = windows.get(i + 1);
-            if (window < useful || after - kept <= windows.getLast() - after) checkpoints.delete(window);
-            else kept = window;
+            boolean isNewest = i >= windows.size() - NEWEST_CHECKPOINTS;
+            if (isNewest
+                    || (window >= useful
+                            && (kept.isEmpty()
+                                    || windows.get(i + 1) - kept.getLast() > windows.getLast() - windows.get(i + 1))))
+                kept.add(window);
         }
+        checkpoints.keepOnly(kept);
     }
 }

@@ -2,6 +2,7 @@ package dev.braid.replica.run;
 
 import dev.braid.catalog.Priority;
 import dev.braid.operators.FrozenState;
+import dev.braid.operators.StageRunner;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.output.Frame;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One pass of a partition over consecutive windows. It gives a frame only when it has every input and all history. */
@@ -38,7 +40,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         void take(long window, FrozenState state);
     }
 
-    private record Freeze(long fromWindow, StateTaker taker) {}
+    private record Freeze(long fromWindow, Function<StageRunner, FrozenState> freezer, StateTaker taker) {}
 
     /** How far a hand-off takes the window, after any upkeep that is owed. */
     private enum Goal {
@@ -46,6 +48,9 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         FEED,
         FINISH
     }
+
+    /** Tells it from its partition's other runs, without keeping its state alive. */
+    final long id;
 
     private final Assignment assignment;
     private final Loop loop;
@@ -83,6 +88,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     /** Starts from {@code origin}. The windows before {@code rightFrom} only build history. */
     public StageRun(Assignment assignment, Snapshot origin, long rightFrom, Pace pace, Listener listener) {
         this.assignment = assignment;
+        id = ++assignment.runs;
         this.rightFrom = rightFrom;
 
         this.listener = listener;
@@ -199,8 +205,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     }
 
     /** Calls back at the next boundary between windows, though not before {@code fromWindow}, if the run gets there. */
-    public void freeze(long fromWindow, StateTaker taker) {
-        freezes.add(new Freeze(fromWindow, taker));
+    public void freeze(long fromWindow, Function<StageRunner, FrozenState> freezer, StateTaker taker) {
+        freezes.add(new Freeze(fromWindow, freezer, taker));
     }
 
     public List<String> holdUps() {
@@ -257,7 +263,10 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         if (seeding()) {
             List<Computation.Seed> arrived = seeds.takeArrived();
             if (!arrived.isEmpty())
-                hand(new Computation.Step(false, false, arrived, List.of(), Computation.Ending.STAY_OPEN, List.of()));
+                hand(
+                        new Computation.Step(
+                                false, List.of(), arrived, List.of(), Computation.Ending.STAY_OPEN, List.of()),
+                        List.of());
             return;
         }
         boolean complete = true;
@@ -308,29 +317,32 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private void perform(Goal goal) {
         boolean finish = goal == Goal.FINISH;
         cancelTimer();
-        boolean freeze = advanceOwed && right() && freezes.stream().anyMatch(asked -> asked.fromWindow() <= next);
+        List<Freeze> due = freezes.stream()
+                .filter(asked -> advanceOwed && right() && asked.fromWindow() <= next)
+                .toList();
+        freezes.removeAll(due);
         Computation.Ending ending =
                 !finish ? Computation.Ending.STAY_OPEN : right() ? Computation.Ending.FINISH : Computation.Ending.PASS;
         var step = new Computation.Step(
                 advanceOwed,
-                freeze,
+                due.stream().map(Freeze::freezer).toList(),
                 List.of(),
                 goal == Goal.UPKEEP ? List.of() : takeReady(),
                 ending,
                 assignment.outlets.partCounts());
 
         advanceOwed = false;
-        hand(step);
+        hand(step, due);
     }
 
-    private void hand(Computation.Step step) {
+    private void hand(Computation.Step step, List<Freeze> due) {
         boolean finish = step.ending() != Computation.Ending.STAY_OPEN;
         busy = true;
         finishing = step.ending() == Computation.Ending.FINISH;
         assignment.worker.run(
                 pace.urgent() && assignment.worker.mayBeLive(gives()),
                 () -> computation.perform(step),
-                result -> performed(result, finish));
+                result -> performed(result, due, finish));
     }
 
     private List<Computation.Delivery> takeReady() {
@@ -347,16 +359,12 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         return deliveries;
     }
 
-    private void performed(Computation.Result result, boolean finished) {
+    private void performed(Computation.Result result, List<Freeze> due, boolean finished) {
         if (closed) return;
         assignment.stateBytes = result.stateBytes();
         assignment.dividesState = result.dividesState();
-        if (result.frozen() instanceof FrozenState state) {
-            List<Freeze> due =
-                    freezes.stream().filter(asked -> asked.fromWindow() <= next).toList();
-            freezes.removeAll(due);
-            for (Freeze asked : due) asked.taker().take(next, state);
-        }
+        for (int i = 0; i < due.size(); i++)
+            due.get(i).taker().take(next, result.frozen().get(i));
         if (finished) finished(result);
         busy = false;
         pump();

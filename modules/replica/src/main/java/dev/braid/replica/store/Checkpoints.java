@@ -8,14 +8,25 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's states on disk, of any size. Each is written a piece at a time, so the loop never waits long for it. */
+/** A partition's states on disk, of any size: whole ones, and increments that each follow an earlier one. Each is written a piece at a time, so the loop never waits long for it. */
 public final class Checkpoints {
+    /** What a whole state has for the window of the checkpoint before it. */
+    public static final long NONE = -1;
+
+    private static final Pattern WINDOWS = Pattern.compile("([0-9]{1,15})\\.(-1|[0-9]{1,15})");
+    private static final int MOST_INCREMENTS = 15;
     private static final int PIECE_BYTES = 256 << 10;
 
     /** The window, the state's length, and a checksum of both and the state. */
@@ -24,14 +35,16 @@ public final class Checkpoints {
     /** The state before a window. */
     public record Checkpoint(long window, byte[] state) {}
 
+    /** A file, which has the changes since the window {@code previous}. */
+    private record Link(String file, long previous) {}
+
     private final Loop loop;
     private final Disk disk;
     private final String prefix;
     private final String draft;
     private final String formerName;
 
-    /** The name of each window's file. */
-    private final TreeMap<Long, String> files = new TreeMap<>();
+    private final TreeMap<Long, Link> links = new TreeMap<>();
 
     private boolean writing;
     private boolean closed;
@@ -42,36 +55,62 @@ public final class Checkpoints {
         formerName = directory + "/checkpoint";
         prefix = formerName + ".";
         draft = formerName + "-draft";
-        for (String name : disk.list(directory))
-            if (name.startsWith(prefix) && name.substring(prefix.length()).matches("[0-9]{1,15}"))
-                files.put(Long.parseLong(name.substring(prefix.length())), name);
-        if (readFormer() instanceof Checkpoint former) files.putIfAbsent(former.window(), formerName);
+        var found = new TreeMap<Long, Link>();
+        for (String name : disk.list(directory)) {
+            Matcher matcher = WINDOWS.matcher(name.substring(Math.min(name.length(), prefix.length())));
+            if (name.startsWith(prefix) && matcher.matches())
+                found.put(Long.parseLong(matcher.group(1)), new Link(name, Long.parseLong(matcher.group(2))));
+        }
+        if (readFormer() instanceof Checkpoint former) found.putIfAbsent(former.window(), new Link(formerName, NONE));
+        found.forEach((window, link) -> {
+            if (link.previous() == NONE || links.containsKey(link.previous())) links.put(window, link);
+            else disk.delete(link.file());
+        });
     }
 
     public NavigableSet<Long> windows() {
-        return Collections.unmodifiableNavigableSet(files.navigableKeySet());
+        return Collections.unmodifiableNavigableSet(links.navigableKeySet());
     }
 
-    public void delete(long window) {
-        if (files.remove(window) instanceof String name) disk.delete(name);
+    /** Whether it is here, and its increments so far are few and weigh less than what they began with. */
+    public boolean isWorthExtending(long window) {
+        List<Long> chain = chain(window);
+        if (chain.isEmpty() || chain.size() > MOST_INCREMENTS) return false;
+        return chain.stream().mapToLong(this::size).sum() < 2 * size(chain.getFirst());
     }
 
-    /** Null if there is none, or it is damaged, and then it is deleted. */
+    /** Deletes all but these and those that they need. */
+    public void keepOnly(List<Long> windows) {
+        var needed = new HashSet<Long>();
+        for (long window : windows) needed.addAll(chain(window));
+        for (long window : List.copyOf(windows().descendingSet()))
+            if (!needed.contains(window))
+                disk.delete(Objects.requireNonNull(links.remove(window)).file());
+    }
+
+    /** A whole state and its increments up to a window, in one array. Null if there is none, or it is damaged, and then it is deleted. */
     public byte @Nullable [] read(long window) {
-        String name = files.get(window);
-        Checkpoint found =
-                name == null || !disk.exists(name) ? null : name.equals(formerName) ? readFormer() : read(name);
-        if (found != null && found.window() == window) return found.state();
-        delete(window);
-        return null;
+        var all = new WireWriter();
+        for (long part : chain(window)) {
+            String name = Objects.requireNonNull(links.get(part)).file();
+            Checkpoint found = !disk.exists(name) ? null : name.equals(formerName) ? readFormer() : read(name);
+            if (found == null || found.window() != part) {
+                keepOnly(windows().stream()
+                        .filter(other -> !chain(other).contains(part))
+                        .toList());
+                return null;
+            }
+            all.raw(found.state());
+        }
+        return links.containsKey(window) ? all.toBytes() : null;
     }
 
     /** Calls back once it is durable. It is skipped if the disk is full, or the last one is still being written. */
-    public void write(Checkpoint checkpoint, Runnable durable) {
-        if (writing || closed || files.containsKey(checkpoint.window())) return;
+    public void write(Checkpoint checkpoint, long previous, Runnable durable) {
+        if (writing || closed || links.containsKey(checkpoint.window())) return;
         disk.delete(draft);
         try {
-            var write = new Write(disk.open(draft), checkpoint, durable);
+            var write = new Write(disk.open(draft), checkpoint, previous, durable);
             writing = true;
             write.next(0);
         } catch (DiskFullException full) {
@@ -82,6 +121,20 @@ public final class Checkpoints {
     /** Gives up what is being written. */
     public void close() {
         closed = true;
+    }
+
+    /** The windows whose files make up one's state, oldest first. */
+    private List<Long> chain(long window) {
+        var chain = new ArrayList<Long>();
+        for (long at = window; links.get(at) instanceof Link link; at = link.previous()) chain.addFirst(at);
+        return chain;
+    }
+
+    private long size(long window) {
+        DiskFile file = disk.open(Objects.requireNonNull(links.get(window)).file());
+        long size = file.size();
+        file.close();
+        return size;
     }
 
     private @Nullable Checkpoint read(String name) {
@@ -115,10 +168,12 @@ public final class Checkpoints {
     private final class Write {
         private final DiskFile file;
         private final Checkpoint checkpoint;
+        private final long previous;
         private final Runnable durable;
         private final CRC32C checksum;
 
-        Write(DiskFile file, Checkpoint checkpoint, Runnable durable) {
+        Write(DiskFile file, Checkpoint checkpoint, long previous, Runnable durable) {
+            this.previous = previous;
             this.file = file;
             this.checkpoint = checkpoint;
             this.durable = durable;
@@ -142,15 +197,18 @@ public final class Checkpoints {
         }
 
         private void publish() {
-            String name = prefix + checkpoint.window();
+            String name = prefix + checkpoint.window() + "." + previous;
             disk.rename(draft, name);
             file.close();
             DiskFile renamed = disk.open(name);
             renamed.sync(() -> {
                 writing = false;
                 if (closed) return;
-                files.put(checkpoint.window(), name);
-                durable.run();
+                if (previous != NONE && !links.containsKey(previous)) disk.delete(name);
+                else {
+                    links.put(checkpoint.window(), new Link(name, previous));
+                    durable.run();
+                }
             });
             renamed.close();
         }

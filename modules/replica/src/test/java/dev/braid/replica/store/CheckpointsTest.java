@@ -31,7 +31,7 @@ class CheckpointsTest {
         world.runFor(Duration.ofSeconds(1));
         assertThat(file().read(8).length).isEqualTo(AtomicFile.MAX_BYTES + 1);
         assertThat(file().windows()).containsExactly(7L, 8L);
-        file().delete(7);
+        file().keepOnly(List.of(8L));
         assertThat(platform.disk().list("a")).hasSize(1);
     }
 
@@ -49,9 +49,33 @@ class CheckpointsTest {
             assertThat(file().read(found)).isEqualTo(state(found, 600_000));
         }
         assertThat(durable.size()).isBetween(2, 59);
-        machine.disk().flipBit("a/checkpoint.0");
+        machine.disk().flipBit("a/checkpoint.0.-1");
         assertThat(file().read(0)).isNull();
         assertThat(file().windows()).doesNotContain(0L);
+    }
+
+    @Test
+    void anIncrementIsReadAndKeptWithThoseBeforeItAndIsLostWithThem() {
+        for (long window = 1; window <= 4; window++) {
+            file().write(
+                            new Checkpoint(window, state(window, 1000)),
+                            window % 3 == 1 ? Checkpoints.NONE : window - 1,
+                            () -> {});
+            world.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(file().read(3))
+                .isEqualTo(new WireWriter()
+                        .raw(state(1, 1000))
+                        .raw(state(2, 1000))
+                        .raw(state(3, 1000))
+                        .toBytes());
+        assertThat(file().read(4)).isEqualTo(state(4, 1000));
+        file().keepOnly(List.of(3L));
+        assertThat(file().windows()).containsExactly(1L, 2L, 3L);
+
+        machine.disk().flipBit("a/checkpoint.2.1");
+        assertThat(file().read(3)).isNull();
+        assertThat(file().windows()).containsExactly(1L);
     }
 
     private Checkpoints file() {
@@ -59,7 +83,7 @@ class CheckpointsTest {
     }
 
     private void write(long window, int bytes) {
-        file().write(new Checkpoint(window, state(window, bytes)), () -> durable.add(window));
+        file().write(new Checkpoint(window, state(window, bytes)), Checkpoints.NONE, () -> durable.add(window));
     }
 
     private static byte[] state(long window, int bytes) {
