@@ -11,8 +11,8 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.placement.Families;
-import dev.braid.control.placement.Layout;
 import dev.braid.control.placement.PlacementInput;
+import dev.braid.control.placement.WorkingPlacement;
 import dev.braid.operators.plan.PlanText;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
@@ -88,13 +88,13 @@ final class Explanations {
                         () -> new Trial(
                                 query,
                                 replicas,
-                                replicas.isEmpty() ? 0 : new Layout(facts).worstDelayMillis(query),
+                                replicas.isEmpty() ? 0 : new WorkingPlacement(facts).worstDelayMillis(query),
                                 shared(query, Families.of(open(state, List.of())))),
                         trial -> call.answer(explain(state, trial)));
     }
 
     private static List<Trial> tryOut(PlacementInput facts, List<Query> queries) {
-        var layout = new Layout(facts);
+        var layout = new WorkingPlacement(facts);
         var trials = new ArrayList<Trial>();
         List<Families.Family> families = Families.of(open(facts.state(), queries));
         for (Query query : queries)

@@ -9,8 +9,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.placement.Families;
-import dev.braid.control.placement.Layout;
 import dev.braid.control.placement.PlacementInput;
+import dev.braid.control.placement.WorkingPlacement;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.wire.MalformedException;
@@ -36,7 +36,7 @@ public final class InitialCatalog {
         ClusterState unplaced = initial.build(List.of(), placer, 0);
         var draft = new Draft(unplaced);
         Families.shareFromTheStart(draft, draft.queries);
-        Layout.placeAll(draft, PlacementInput.guess(unplaced), draft.queries);
+        WorkingPlacement.placeAll(draft, PlacementInput.guess(unplaced), draft.queries);
         initial.jobs.addAll(draft.sharedJobs);
         initial.replicas.addAll(draft.replicas);
         return initial;

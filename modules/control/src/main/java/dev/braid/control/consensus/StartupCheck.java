@@ -5,8 +5,8 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.messaging.ControlChannel;
-import dev.braid.control.messaging.Groups;
 import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import java.util.HashSet;
@@ -69,7 +69,7 @@ public final class StartupCheck {
         loop.schedule(ASK_NANOS, this::ask);
         if (store.encoded() == null || !store.state().topology().contains(channel.self())) return;
         ClusterState state = store.state();
-        var peers = new TreeSet<>(Groups.around(channel.self(), state.topology()));
+        var peers = new TreeSet<>(ReportGroups.around(channel.self(), state.topology()));
         for (Trio trio : state.triosOf(channel.self())) peers.addAll(trio.members());
         // Each far peer costs the overlay a route, and usually a neighbour has answered by the second round.
         if (loop.nanos() - startNanos >= ASK_NANOS) peers.addAll(state.catalog().members());

@@ -10,8 +10,8 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.messaging.ControlChannel;
-import dev.braid.control.messaging.Groups;
 import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Loop;
@@ -91,7 +91,7 @@ public final class ClusterView {
         watch();
         polls++;
         for (Site site : store.state().topology().sites())
-            for (List<NodeId> group : Groups.of(site))
+            for (List<NodeId> group : ReportGroups.of(site))
                 if (group.stream().allMatch(this::isOverdue))
                     channel.send(group.get(polls % group.size()), MessageKind.POLL);
         long[] origins = nodes.values().stream()
@@ -230,7 +230,7 @@ public final class ClusterView {
             links = new LinkHistory();
         }
         if (!watching) return;
-        periodNanos = Groups.periodNanos(state.topology());
+        periodNanos = ReportGroups.periodNanos(state.topology());
         nodes.keySet().removeIf(node -> !state.topology().contains(node));
         for (Node node : state.topology().nodes()) {
             if (nodes.containsKey(node.id())) continue;

@@ -3,8 +3,8 @@ package dev.braid.control.health;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.messaging.ControlChannel;
-import dev.braid.control.messaging.Groups;
 import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.platform.StallClock;
@@ -66,8 +66,8 @@ public final class Reporter {
         boolean newPlacer = state == null || !state.placer().equals(newer.placer());
         state = newer;
         reportBuilder.follow(newer);
-        periodNanos = Groups.periodNanos(newer.topology());
-        List<NodeId> around = Groups.around(channel.self(), newer.topology());
+        periodNanos = ReportGroups.periodNanos(newer.topology());
+        List<NodeId> around = ReportGroups.around(channel.self(), newer.topology());
         group.keySet().retainAll(around);
         for (NodeId node : around) {
             if (group.containsKey(node)) continue;

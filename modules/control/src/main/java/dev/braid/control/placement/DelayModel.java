@@ -18,7 +18,7 @@ final class DelayModel {
     /** One producing partition: the sites that have its frame, and when. */
     private record Source(int[] sites, double[] readyMillis) {}
 
-    private final Layout layout;
+    private final WorkingPlacement layout;
     private final Delays delays;
     private final Query query;
     private final int[] consoles;
@@ -27,7 +27,7 @@ final class DelayModel {
     private final Map<Zone, List<Source>> sources = new HashMap<>();
     private final Map<Zone, Map<Integer, double[]>> remaining = new HashMap<>();
 
-    DelayModel(Layout layout, Query query, int[] consoles) {
+    DelayModel(WorkingPlacement layout, Query query, int[] consoles) {
         this.layout = layout;
         this.delays = layout.delays();
         this.query = query;

@@ -34,14 +34,14 @@ public final class MovePlanner {
 
     private final PlacementInput facts;
     private final long nowMillis;
-    private final Layout layout;
+    private final WorkingPlacement layout;
     private final List<Query> running;
     private final Set<ReplicaId> joining = new HashSet<>();
 
     public MovePlanner(PlacementInput facts, long nowMillis) {
         this.facts = facts;
         this.nowMillis = nowMillis;
-        layout = new Layout(facts);
+        layout = new WorkingPlacement(facts);
         running = Stream.concat(
                         facts.state().catalog().sharedJobs().stream().map(SharedJob::query),
                         facts.state().running().stream())

@@ -49,7 +49,7 @@ final class NodeChooser {
     private record Candidate(
             NodeId node, Site site, double[] throughMillis, int consoleUnserved, double ownMillis, double bonus) {}
 
-    private final Layout layout;
+    private final WorkingPlacement layout;
     private final Slot slot;
     private final DelayModel paths;
     private final List<NodeId> present;
@@ -59,7 +59,7 @@ final class NodeChooser {
     private final Map<NodeId, Integer> fellowFinals;
 
     /** The slot's present replicas must already have been taken out of the loads. */
-    NodeChooser(Layout layout, Slot slot, List<NodeId> present) {
+    NodeChooser(WorkingPlacement layout, Slot slot, List<NodeId> present) {
         this.layout = layout;
         this.slot = slot;
         this.present = present;

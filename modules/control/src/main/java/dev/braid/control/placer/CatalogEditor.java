@@ -8,8 +8,8 @@ import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogProposer;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.Families;
-import dev.braid.control.placement.Layout;
 import dev.braid.control.placement.PlacementInput;
+import dev.braid.control.placement.WorkingPlacement;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -111,7 +111,7 @@ public final class CatalogEditor {
                 () -> {
                     if (facts != null) {
                         Families.shareFromTheStart(draft, added);
-                        Layout.placeAll(draft, facts, unplaced);
+                        WorkingPlacement.placeAll(draft, facts, unplaced);
                     }
                     return base.next(draft.toState());
                 },

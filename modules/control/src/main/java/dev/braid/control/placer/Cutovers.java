@@ -12,7 +12,7 @@ import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
-import dev.braid.control.messaging.Groups;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.Testimony;
@@ -153,7 +153,7 @@ final class Cutovers {
     private List<Testimony> testimonies(ClusterState state, List<Query> ending, NodeId node, long window) {
         if (!ending.stream().allMatch(query -> Ceilings.binds(state.topology(), query, node))) return List.of();
         var testimonies = new ArrayList<Testimony>();
-        for (NodeId mate : Groups.matesOf(node, state.topology())) {
+        for (NodeId mate : ReportGroups.matesOf(node, state.topology())) {
             NodeReport report = view.report(mate);
             Testimony testimony = report == null ? null : report.testimony(node);
             if (testimony == null || testimony.firstWindow(reportedMillis(mate)) > window) return List.of();

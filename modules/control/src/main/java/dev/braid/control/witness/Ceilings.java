@@ -5,7 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
-import dev.braid.control.messaging.Groups;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
@@ -63,7 +63,7 @@ public final class Ceilings implements Gate {
      * can't go on without the node's mates anyway, since they are most of a trio that it reads.
      */
     public static boolean binds(Topology topology, Query query, NodeId node) {
-        List<NodeId> mates = Groups.matesOf(node, topology);
+        List<NodeId> mates = ReportGroups.matesOf(node, topology);
         return Dataflow.guards(topology, query, topology.node(node).site())
                 && topology.siteOf(node).trios().stream()
                         .anyMatch(trio -> query.trios().contains(trio.name())

@@ -3,8 +3,8 @@ package dev.braid.control.witness;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.messaging.ControlChannel;
-import dev.braid.control.messaging.Groups;
 import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.platform.Loop;
 import java.util.List;
 
@@ -30,7 +30,7 @@ public final class Pledger {
 
     /** Call before the components are given this version. Mates ignore a pledge that was made under other limits. */
     public void follow(ClusterState state) {
-        mates = Groups.matesOf(channel.self(), state.topology());
+        mates = ReportGroups.matesOf(channel.self(), state.topology());
 
         ceilings.follow(state);
         pledgeSoon();

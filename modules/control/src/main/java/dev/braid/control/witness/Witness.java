@@ -6,8 +6,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.messaging.ControlChannel;
-import dev.braid.control.messaging.Groups;
 import dev.braid.control.messaging.MessageKind;
+import dev.braid.control.messaging.ReportGroups;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.Horizons;
@@ -67,7 +67,7 @@ public final class Witness {
         // Which queries bind a mate, and who may note its pledges, both depend on the topology.
         if (!state.topology().equals(topology)) {
             topology = state.topology();
-            mates = Groups.matesOf(channel.self(), topology);
+            mates = ReportGroups.matesOf(channel.self(), topology);
             heard.clear();
             leastVersion = state.catalog().version();
         }

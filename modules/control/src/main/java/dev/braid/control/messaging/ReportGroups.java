@@ -11,11 +11,11 @@ import java.util.List;
  * The nodes of a site watch each other in small groups, and one of each group reports for it. So a node talks to a few
  * neighbours whatever the size of the cluster, and a dead node is told from a cut link by those next to it.
  */
-public final class Groups {
+public final class ReportGroups {
     private static final int LARGEST = 8;
     private static final int REPORTS_PER_SECOND = 50;
 
-    private Groups() {}
+    private ReportGroups() {}
 
     public static List<List<NodeId>> of(Site site) {
         List<NodeId> nodes = site.nodes().stream().map(Node::id).sorted().toList();

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Placement as arithmetic, with no cluster running. */
-class LayoutTest {
+class PlacementTest {
     private static final double WORTH_AN_UNSHARED_NODE_MILLIS = 25;
 
     /** Each site here is a region. A console site's own rows must go to the nearest site and back, and the others' come straight. */

@@ -27,7 +27,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A working copy of the placement, as it will be once the moves under way have finished. */
-public final class Layout {
+public final class WorkingPlacement {
     private final PlacementInput facts;
     private final Delays delays;
     private final Slots slots;
@@ -36,7 +36,7 @@ public final class Layout {
     private final Map<Partition, List<NodeId>> nodes = new HashMap<>();
     private final Map<Long, DelayModel> paths = new HashMap<>();
 
-    public Layout(PlacementInput facts) {
+    public WorkingPlacement(PlacementInput facts) {
         this.facts = facts;
         ClusterState state = facts.state();
         delays = new Delays(state.topology(), facts.delays());
@@ -57,7 +57,7 @@ public final class Layout {
 
     /** Adds replicas to a draft for each shared job, and each stage of these versions, that has none. */
     public static void placeAll(Draft draft, PlacementInput facts, List<Query> queries) {
-        var layout = new Layout(facts.of(draft.toState()));
+        var layout = new WorkingPlacement(facts.of(draft.toState()));
         for (SharedJob job : draft.sharedJobs)
             if (!draft.hasReplicas(job.id())) draft.replicas.addAll(layout.place(job.query()));
         for (Query query : queries) draft.replicas.addAll(layout.place(query));
