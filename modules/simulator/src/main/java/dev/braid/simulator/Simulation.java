@@ -6,6 +6,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
+import dev.braid.simulator.check.AftermathCheck;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.check.WaitCheck;
@@ -140,6 +141,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         var nemesis = new Nemesis(cluster);
         var onCall = new OnCall(cluster, sources);
         var churn = new Churn(cluster, sources, traffic);
+        if (!cluster.isLarge()) new AftermathCheck(cluster, nemesis, sources).start();
         if (prelude == Prelude.ORDINARY_DAY) new WaitCheck(cluster, churn, nemesis).run();
         Runnable endPrelude = prelude.play(cluster, deliveries);
         if (prelude == Prelude.EXPIRY) firstWindow = Windows.of(world.millis()) - Prelude.UNEXPIRED_WINDOWS;

@@ -1,7 +1,5 @@
 package dev.braid.ingest.model;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -85,8 +83,7 @@ final class FenceModel {
     }
 
     private final Set<Rule> rules;
-    private final LongOpenHashSet seen = new LongOpenHashSet();
-    private final LongArrayList queue = new LongArrayList();
+    private final Frontier frontier = new Frontier(false);
     private final Set<String> outcomes = new TreeSet<>();
     private long current;
     private String violation;
@@ -97,9 +94,9 @@ final class FenceModel {
 
     /** The first broken promise, or null if there is none in any reachable state. */
     String explore() {
-        queue.push(new State().pack());
-        while (!queue.isEmpty() && violation == null) {
-            current = queue.popLong();
+        frontier.add(new State().pack());
+        while (!frontier.isEmpty() && violation == null) {
+            current = frontier.next();
             State state = State.unpack(current);
             for (int self = 0; self < 3; self++) {
                 act(state, self);
@@ -239,9 +236,8 @@ final class FenceModel {
         change.accept(next);
         for (Member member : next.members)
             if (phase(member.fence) == STANDING || phase(member.fence) == LIFTING) hearAgain(member);
-        if (!seen.add(next.pack())) return;
+        if (!frontier.add(next.pack())) return;
         for (Member member : next.members)
             if (member.isReady() && member.agreed > member.holds) violation = "a member has gone back on its word";
-        queue.push(next.pack());
     }
 }

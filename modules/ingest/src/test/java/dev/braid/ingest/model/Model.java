@@ -1,8 +1,7 @@
 package dev.braid.ingest.model;
 
 import dev.braid.ingest.model.State.Member;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -17,8 +16,11 @@ final class Model {
     private final Set<Rule> rules;
     private final int standingBallots;
     private final int ballots;
-    private final LongOpenHashSet seen = new LongOpenHashSet();
-    private final LongArrayList queue = new LongArrayList();
+    private final Frontier frontier = new Frontier(true);
+
+    /** Most steps lead where one has led just before, which is cheaper to look up here than to conclude from again. */
+    private final long[] recent = new long[1 << 16];
+
     private final Set<String> outcomes = new TreeSet<>();
     private long current;
     private String violation;
@@ -34,8 +36,8 @@ final class Model {
         var start = new State();
         start.lastBallot = standingBallots;
         reach(start);
-        while (!queue.isEmpty() && violation == null) {
-            current = queue.popLong();
+        while (!frontier.isEmpty() && violation == null) {
+            current = frontier.next();
             State state = State.unpack(current);
             for (int self = 0; self < 3; self++) {
                 act(state, self);
@@ -45,10 +47,6 @@ final class Model {
             if (state.from != state.to) hear(state.members[state.to], state.to, state.message);
         }
         return violation;
-    }
-
-    int states() {
-        return seen.size();
     }
 
     /** What was seen to happen after the disk was lost, to show that the model isn't safe by being stuck. */
@@ -257,16 +255,19 @@ final class Model {
     private void step(int self, BiConsumer<State, Member> change) {
         State next = State.unpack(current);
         change.accept(next, next.members[self]);
+        long packed = next.pack();
+        int slot = (int) HashCommon.mix(packed) & (recent.length - 1);
+        if (packed == current || recent[slot] == packed) return;
+        recent[slot] = packed;
         reach(next);
     }
 
     private void reach(State state) {
         conclude(state);
         long packed = state.pack();
-        if (!seen.add(packed)) return;
+        if (!frontier.add(packed)) return;
         if (violation == null) violation = state.violation();
         // Not a promise, so it must not pass for the harm of dropping a rule.
         if (violation == null && rules.size() == Rule.values().length && state.misleads()) violation = "a false loss";
-        queue.push(packed);
     }
 }

@@ -2,8 +2,6 @@ package dev.braid.ingest.model;
 
 import dev.braid.ingest.overlap.Claim;
 import dev.braid.ingest.overlap.Verdict;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -86,8 +84,7 @@ final class OverlapModel {
     }
 
     private final Set<Rule> rules;
-    private final LongOpenHashSet seen = new LongOpenHashSet();
-    private final LongArrayList queue = new LongArrayList();
+    private final Frontier frontier = new Frontier(false);
     private final Set<Verdict> verdicts = new TreeSet<>();
     private long current;
     private String violation;
@@ -98,9 +95,9 @@ final class OverlapModel {
 
     /** The first broken promise, or null if there is none in any reachable state. */
     String explore() {
-        queue.push(new State().pack());
-        while (!queue.isEmpty() && violation == null) {
-            current = queue.popLong();
+        frontier.add(new State().pack());
+        while (!frontier.isEmpty() && violation == null) {
+            current = frontier.next();
             State state = State.unpack(current);
             for (int self = 0; self < 3; self++) {
                 for (int bit = 1; bit < BOTH; bit++) act(state, self, bit);
@@ -198,10 +195,9 @@ final class OverlapModel {
         change.accept(next);
         for (int one = 0; one < 3; one++) judge(next, next.members[one], peer(next, one, 0));
         long packed = next.pack();
-        if (!seen.add(packed)) return;
+        if (!frontier.add(packed)) return;
         if (next.counted == BOTH) violation = "both batches count";
         if ((next.counted & next.mayLose) != 0) violation = "a batch that counts has lost";
-        queue.push(packed);
     }
 
     private void judge(State state, Member one, Member other) {

@@ -116,6 +116,11 @@ public final class Source {
         return window >= first && window <= Math.max(first, awaitedFrom);
     }
 
+    /** Whether it has fallen silent, or died with this window still to give up on it. */
+    public boolean isSilentIn(long window) {
+        return silences > 0 || (dead && Windows.of(batches.getLast().batch.until()) >= window);
+    }
+
     boolean isPardoned() {
         return pardons > 0;
     }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Starts overlapping faults of every kind at random, and undoes each after a while. */
 public final class Nemesis {
     private static final Logger LOG = LoggerFactory.getLogger(Nemesis.class);
-    private static final long LONGEST_MILLIS = 10_000;
+    private static final long LONGEST_MILLIS = 10_000, QUIET_MILLIS = 200;
 
     /** After a change of the catalog: before it has spread, or before the next step of a handover or move. */
     private static final List<Long> HUNTING_NANOS = List.of(2_000_000L, 1_000_000_000L);
@@ -32,6 +32,7 @@ public final class Nemesis {
     private final List<Supplier<@Nullable Fault>> kinds = new ArrayList<>();
     private final List<Fault> active = new ArrayList<>();
     private boolean huntsPlacer;
+    private long undoneMillis;
 
     public Nemesis(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -86,11 +87,19 @@ public final class Nemesis {
     }
 
     /** Makes one node fail in any way, outside a storm. */
-    public void strikeOnly(NodeId node, Duration length) {
-        Fault fault = random.nextInt(3) == 0 ? networkFaults.isolate(node) : nodeFaults.harm(node);
+    public void strikeOnly(NodeId node, List<NodeId> peers, Duration length) {
+        Fault fault = switch (random.nextInt(8)) {
+            case 0, 1 -> networkFaults.isolate(node);
+            case 2 -> networkFaults.cut(node, dice.one(peers));
+            default -> nodeFaults.harm(node);
+        };
         if (fault == null) return;
         begin(fault);
         world.after(length, () -> undo(fault));
+    }
+
+    public boolean isQuiet() {
+        return active.isEmpty() && cluster.world.millis() - undoneMillis > QUIET_MILLIS;
     }
 
     private @Nullable Fault strikePlacer() {
@@ -127,6 +136,7 @@ public final class Nemesis {
         if (!active.remove(fault)) return;
         world.label("fault");
         LOG.info("undo {}", fault);
+        undoneMillis = world.millis();
         fault.undo().run();
     }
 }

@@ -47,7 +47,7 @@ final class NetworkFaults {
 
     List<Supplier<@Nullable Fault>> kinds() {
         return List.of(
-                this::cut,
+                () -> cut(place(), place()),
                 () -> isolate(place()),
                 this::lose,
                 this::garble,
@@ -74,9 +74,11 @@ final class NetworkFaults {
         };
     }
 
-    private Fault cut() {
-        Place from = place();
-        Place to = place();
+    Fault cut(NodeId from, NodeId to) {
+        return cut(new Place(from.name(), List.of(from)), new Place(to.name(), List.of(to)));
+    }
+
+    private Fault cut(Place from, Place to) {
         return random.nextBoolean()
                 ? new Fault("cut", from.name() + " and " + to.name(), network.cut(from, to))
                 : new Fault("one-way cut", from.name() + " to " + to.name(), network.cutOneWay(from, to));

@@ -83,13 +83,14 @@ final class NodeFaults {
         return fault;
     }
 
-    /** The same, or leaves it running with a wrong clock, a full disk or a slow one. */
+    /** The same, or leaves it running with a wrong clock, a full disk or a slow one, or empties its disk. */
     @Nullable
     Fault harm(NodeId node) {
-        return switch (random.nextInt(7)) {
+        return switch (random.nextInt(8)) {
             case 0 -> wrongClock(node);
             case 1 -> fullDisk(node);
             case 2 -> limp(node);
+            case 3 -> harmDisk("empty disk", node, (_, disk) -> disk.wipe());
             default -> strike(node);
         };
     }
@@ -159,7 +160,10 @@ final class NodeFaults {
     }
 
     private Fault harmDisk(String how, BiConsumer<NodeId, VirtualDisk> harm) {
-        NodeId node = dice.one(unlucky);
+        return harmDisk(how, dice.one(unlucky), harm);
+    }
+
+    private Fault harmDisk(String how, NodeId node, BiConsumer<NodeId, VirtualDisk> harm) {
         Fault fault = stop(how, List.of(node), Machine::losePower);
         harm.accept(node, cluster.machine(node).disk());
         return fault;

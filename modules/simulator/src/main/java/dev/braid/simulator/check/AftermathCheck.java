@@ -1,0 +1,89 @@
+package dev.braid.simulator.check;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
+import dev.braid.ingest.Ingest;
+import dev.braid.ingest.SealedLog;
+import dev.braid.simulator.client.Source;
+import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
+import dev.braid.simulator.fault.Nemesis;
+import dev.braid.wire.Windows;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Waits don't add up. However many faults there were, and however many probes died among them, no window waits for longer
+ * than one {@code failover_grace} once they are over. {@link WaitCheck} times the shorter rules, beside single faults.
+ */
+public final class AftermathCheck {
+    private static final Duration STEP = Duration.ofMillis(200);
+
+    /** For new sessions, and for sealing the windows that have queued, perhaps with a distant member. */
+    private static final long SLACK_MILLIS = 4000;
+
+    private record Calm(List<SimulatedCluster.Running> members, long sinceMillis) {}
+
+    private final SimulatedCluster cluster;
+    private final Nemesis nemesis;
+    private final List<Source> sources;
+    private final Map<String, Calm> calms = new HashMap<>();
+
+    public AftermathCheck(SimulatedCluster cluster, Nemesis nemesis, List<Source> sources) {
+        this.cluster = cluster;
+        this.nemesis = nemesis;
+        this.sources = sources;
+    }
+
+    /** Watches every trio until the run ends. */
+    public void start() {
+        if (nemesis.isQuiet()) cluster.topology.trios().forEach(this::check);
+        else calms.clear();
+        cluster.world.after(STEP, this::start);
+    }
+
+    private void check(Trio trio) {
+        Calm calm = calms.remove(trio.name());
+        var members = new ArrayList<SimulatedCluster.Running>();
+        long window = 0;
+        for (NodeId id : trio.members()) {
+            SimulatedCluster.Running member = cluster.running(id);
+            SealedLog log = member == null ? null : member.member().ingest().sealedLog(trio.name());
+            if (log == null || !cluster.ready(id) || isCutOff(id, trio)) return;
+            members.add(member);
+            window = Math.max(window, log.sealedBefore());
+        }
+        long now = cluster.world.millis();
+        if (now > Windows.endMillis(window) && isHalfSilent(trio, window)) return;
+        if (calm == null || !calm.members().equals(members)) calm = new Calm(members, now);
+        calms.put(trio.name(), calm);
+        long waitedMillis = now - Math.max(calm.sinceMillis(), Windows.endMillis(window));
+        long graceMillis = Objects.requireNonNull(cluster.catalog().findStream(Geography.MEASUREMENTS))
+                .failoverGraceMillis();
+        if (waitedMillis > graceMillis + SLACK_MILLIS)
+            throw new Violation(
+                    "waited-too-long",
+                    "window " + window + " of " + trio.name() + " has waited " + waitedMillis + " ms with no fault");
+    }
+
+    /** An operation may isolate a site, and with it a member that another site has borrowed. */
+    private boolean isCutOff(NodeId member, Trio trio) {
+        return trio.members().stream()
+                .anyMatch(peer -> cluster.world.network().path(cluster.machine(member), cluster.machine(peer)).cuts > 0);
+    }
+
+    /** That is an outage, for which a site waits far longer. */
+    private boolean isHalfSilent(Trio trio, long window) {
+        List<Trio> trios = cluster.topology.site(trio.site()).trios();
+        int balance = 0;
+        for (Source source : sources)
+            if (source.site.name().equals(trio.site()) && Ingest.trioOf(trios, source.name).equals(trio))
+                balance += source.isSilentIn(window) ? 1 : source.isStopping() ? 0 : -1;
+        return balance >= 0;
+    }
+}
