@@ -18,10 +18,9 @@ match, it gets the stored batch's receipt. In a race one of the two loses like a
 
 ## Batches that really differ
 
-Holding a batch before its rival is a vote, and a receipt or a seal takes two. That is Fast Paxos with a fast quorum of two in three, which is
-known not to be recoverable from two members: A has x, B has y, and the silent C may have sided with either. What rescues it is that both
-ends of a confirmation know of it. So a member that comes to hold both batches freezes, and *claims* what it had done with each. Any two members
-include one that knows.
+Holding a batch before its rival is a vote, and a receipt or a seal took two. That is Fast Paxos with a fast quorum of two in three, which is
+known not to be recoverable from two members: A has x, B has y, and the silent C may have sided with either. A member that comes to hold both
+batches stops helping either, and *claims* what it knows of each. The hard part is to make any two members include one that knows.
 
 Options that I dropped on paper:
 
@@ -36,9 +35,9 @@ There is one instance for each pair. Its records are filed with the batches and 
 promises back from the merge that it does anyway. A window with an open dispute doesn't vote. A vote for a set with a loser is withdrawn, which is safe
 because no second member can have voted for it.
 
-## What can't be known
+## The first attempt: confirmations in memory
 
-A confirmation is remembered only in memory, since writing it down is the extra sync. Let A lose its disk, and B and C restart, B holding x and C holding y.
+Both ends of a confirmation knew of it, but only in memory, since writing it down is the extra sync. Let A lose its disk, and B and C restart, B holding x and C holding y.
 Whether A confirmed x to B or y to C, the disks are the same. No protocol with one parallel round of syncs can tell.
 
 My first rule was to keep both whenever both were possible. Random runs, which start four races around every fault, showed how often that is:
@@ -53,13 +52,43 @@ My first rule was to keep both whenever both were possible. Random runs, which s
 "All refused" is a cycle among three batches, which different pairs of members judged. The last row was measured with one more tie-break, for a batch that two
 members held first against one with a single vote. The model broke that with a damaged disk and one restart, and it is gone.
 
-When all three have spoken, none has voted, and no log was empty or damaged, the shipped rule assumes that no disk was lost. That makes a power cut in the middle
-of a race come out right. It is wrong only after an old disk and two more restarts. With any sign of a lost disk both batches stay, because dropping an acknowledged batch is the worse harm.
+That left eight kinds of claim, a wait of 10 s for the third member's word, and a wrong answer: about 1 racing seed in 300 kept both batches with no disk harmed, and
+after an old disk and two restarts the acknowledged one could be dropped. I had taken "no extra sync" to cover the time in which a member is away too. It needn't.
 
-The model has three members and two batches, and calls the shipped `Verdict.of` for every quorum in every state. It passes with one lost disk and one more restart, and with
-three restarts, and fails without any one of its eight rules. It leaves the Paxos round to the model of sealing, and has no windows: long and late batches are covered only by the random runs.
+## Endorsements
 
-One gap is left on purpose. A member that has lost its disk confirms an old batch only after merging that batch's windows, but it does vote for a seal with a batch that reaches
-back before the merged ones. Waiting there would stop the site whenever a peer dies during a history merge. If such a batch loses its dispute afterwards, it still counts and is exported.
+Fast Paxos is safe with a fast quorum of all three, and a slow path for when one is missing. So:
 
-On real nodes, 100 pairs of different batches raced to two members, half of them with the third dead, and each got one 200 and one 409. Another 100 pairs with the same rows in opposite orders got two 200s each. The export had 200 batches.
+- A batch that all three hold with no rival needs no record. No member will take a rival of it.
+- If the third copy is 8 ms late, or that member is known to be away, the taker and a peer each sync an *endorsement*. It says that two members held the batch with
+  no rival, which can be true of one of a pair only. One record serves all the batches of a pass.
+- A vote for a seal must say the same, so a proposer casts the first vote only once a peer holds all of its batches. Usually the sets are equal, and that is free.
+
+A claim is now a fact that can be copied and looked up, so there are three, and the verdict is four lines. A restart forgets nothing.
+
+| Option | Why not |
+| --- | --- |
+| Always write a second record | A second sync in a row for every batch |
+| Take a peer's live copy for its endorsement, as a flag on the label | Saves a round trip while a member is away. But merges compare keys, so an old disk would not get the flag back. |
+| A record for each batch | Doubles the index while a member is away, and what it must fetch on return |
+| Prefer the batch that both members of a quorum held first | Preferences make cycles among three batches, as the first row above shows |
+| Keep the claims, and wait for the third member without limit | A dead member would hold a window for good, and a lost disk still leaves the tie |
+
+The gap that I had left on purpose is closed too. A member that had lost its disk voted for a long batch that reached back before its merged windows, where it might have confirmed a rival.
+It now merges those windows first. If a peer dies just then, the window waits for that peer.
+
+| | Before | After |
+| --- | --- | --- |
+| Random races that kept both, or none | 5 and 1 of 72,040 | 0 and 0 of 59,324, now with lost disks, full-length faults and fences in the seeds that assert it |
+| All three restart, and the confirming disk is lost (`OverlapTest`) | 5 of 8 cases wrong | 0 |
+| Receipt on real nodes, p50, all three up | 11.0 ms | 12.5 ms |
+| The same with one dead | 9.8 ms | 11.8 ms |
+
+The receipts are from one run each, on three cores of a busy machine, and include a new connection. The price is real but small: a receipt waits for the slower peer, and
+while one is away for another round trip and sync.
+
+The model has three members and two batches, any number of restarts, and one disk that loses any part of what it held. It calls the shipped `Verdict.of` for every pair in every state, and fails without
+any one of its eight rules. It leaves the Paxos round to the model of sealing, and has no windows: long and late batches are covered only by the random runs.
+
+On real nodes, 804 pairs raced to two members through four rounds of kills, each with a wiped disk and two of them of the whole trio. Every pair got one 200 and one 409, and each member exported
+exactly the winners. Earlier, 100 pairs with the same rows in opposite orders got two 200s each, and counted once.

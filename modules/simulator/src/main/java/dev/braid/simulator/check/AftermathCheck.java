@@ -74,7 +74,8 @@ public final class AftermathCheck {
     /** An operation may isolate a site, and with it a member that another site has borrowed. */
     private boolean isCutOff(NodeId member, Trio trio) {
         return trio.members().stream()
-                .anyMatch(peer -> cluster.world.network().path(cluster.machine(member), cluster.machine(peer)).cuts > 0);
+                .anyMatch(
+                        peer -> cluster.world.network().path(cluster.machine(member), cluster.machine(peer)).cuts > 0);
     }
 
     /** That is an outage, for which a site waits far longer. */
@@ -82,7 +83,8 @@ public final class AftermathCheck {
         List<Trio> trios = cluster.topology.site(trio.site()).trios();
         int balance = 0;
         for (Source source : sources)
-            if (source.site.name().equals(trio.site()) && Ingest.trioOf(trios, source.name).equals(trio))
+            if (source.site.name().equals(trio.site())
+                    && Ingest.trioOf(trios, source.name).equals(trio))
                 balance += source.isSilentIn(window) ? 1 : source.isStopping() ? 0 : -1;
         return balance >= 0;
     }

@@ -70,7 +70,8 @@ public final class WaitCheck {
         });
         if (memberFails) {
             NodeId member = new Dice(random).one(trio.members());
-            List<NodeId> peers = trio.members().stream().filter(peer -> !peer.equals(member)).toList();
+            List<NodeId> peers =
+                    trio.members().stream().filter(peer -> !peer.equals(member)).toList();
             Duration length = Duration.ofMillis(random.nextLong(random.nextBoolean() ? 1000 : 8000));
             world.after(Duration.ofMillis(random.nextLong(2000)), () -> nemesis.strikeOnly(member, peers, length));
         }
