@@ -1,6 +1,6 @@
 package dev.braid.operators;
 
-/** A runner's state at one moment. It shares nothing that the runner changes, so another thread can encode it meanwhile. */
+/** A runner's state at one moment. It shares nothing that the runner changes, so other threads can encode it meanwhile, several at once. */
 public interface FrozenState {
     /** The part of it that belongs to one slice of its stage. With one slice, all of it. */
     byte[] encode(int slice, int slices);

@@ -23,9 +23,13 @@ import dev.braid.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What only shows with many keys or many windows. */
@@ -115,6 +119,33 @@ class LargeStateTest {
                 .isEqualTo(9000);
         byte[] both = new WireWriter().raw(base).raw(increment).toBytes();
         assertThat(query.restore(1, List.of(both)).finish()).isEqualTo(runner.finish());
+    }
+
+    @Test
+    void severalThreadsEncodeOneFrozenStateWhileItsRunnerGoesOn() {
+        builder.endStage(
+                builder.aggregate(
+                        scan,
+                        List.of(scan.ref(1)),
+                        List.of(AggregateCall.of(AggregateCall.Kind.SUM, Type.BIGINT, scan.ref(2)))),
+                0,
+                List.of());
+        CompiledQuery query = end(builder.finish(builder.slide(builder.input(0, false, 0), 9, 0)));
+        StageRunner runner = query.stageRunner(1, 0);
+        IntConsumer run = window -> {
+            runner.accept(0, siteFrame(query, window, 500L * window, 4000));
+            runner.advance();
+        };
+        IntStream.range(0, 10).forEach(run);
+        FrozenState state = runner.freeze();
+        byte[] alone = state.encode(0, 1);
+        List<CompletableFuture<byte[]>> encodings = Stream.generate(
+                        () -> CompletableFuture.supplyAsync(() -> state.encode(0, 1), task -> new Thread(task).start()))
+                .limit(6)
+                .toList();
+        IntStream.range(10, 30).forEach(run);
+        for (CompletableFuture<byte[]> encoding : encodings)
+            assertThat(encoding.join()).isEqualTo(alone);
     }
 
     @Test

@@ -87,11 +87,11 @@ final class WindowBuffer implements Sink {
         reader.read(frame, sink);
     }
 
-    /** Each window's rows, oldest first, for any one thread to read. */
+    /** Each window's rows, oldest first, for any threads to read. */
     List<Consumer<Sink>> frozenWindows() {
-        FrameReader own = shape.newReader();
+
         return oldest(size()).stream()
-                .<Consumer<Sink>>map(frame -> sink -> own.read(frame, sink))
+                .<Consumer<Sink>>map(frame -> sink -> shape.newReader().read(frame, sink))
                 .toList();
     }
 
