@@ -64,6 +64,7 @@ import org.slf4j.LoggerFactory;
 final class TrioMember implements Peer.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(TrioMember.class);
     private static final int TICKS_PER_UPKEEP = 10;
+    private static final long HELD_UP_NANOS = 20_000_000;
 
     /** Site stages read a window soon after its seal. */
     private static final int CACHED_SEALED_WINDOWS = 3;
@@ -84,6 +85,7 @@ final class TrioMember implements Peer.Handler {
     private final NodeId self;
     private final Messenger messenger;
     private final Pulse pulse;
+    private final ReadThrough readThrough;
     private final Roster roster;
     private final PeerWatch peerWatch;
     private final Witness witness;
@@ -121,6 +123,7 @@ final class TrioMember implements Peer.Handler {
             long firstWindow) {
         this.self = self;
         this.messenger = messenger;
+        this.readThrough = readThrough;
         this.trio = trio;
         this.catalog = catalog;
         String name = trio.name();
@@ -338,6 +341,13 @@ final class TrioMember implements Peer.Handler {
         flush();
         sealed.step();
         receipts.step();
+        if (store.log().isSteady() && isBetweenSeals()) loop.allowLongRest();
+    }
+
+    /** Whether no window is being agreed on, and no request is held up. */
+    private boolean isBetweenSeals() {
+        return Math.max(ledger.judgedBefore(), roster.peersJudgedBefore()) <= ledger.sealedBefore()
+                && readThrough.queuedNanos() < HELD_UP_NANOS;
     }
 
     private void flush() {

@@ -42,6 +42,12 @@ public interface Loop {
     void defer(Runnable task);
 
     /**
+     * Says that input is coming steadily and nothing urgent is expected, so the loop may rest for some milliseconds after
+     * this pass, and then handle more at once.
+     */
+    default void allowLongRest() {}
+
+    /**
      * Runs heavy work on another thread, then hands its result to {@code done} on this one. The work must touch nothing
      * that the loop uses meanwhile. Tasks may overlap and finish in any order.
      */

@@ -47,7 +47,12 @@ public final class ReadThrough {
     public long lagNanos() {
         long now = loop.nanos();
         long inSockets = Math.max(lastMarkerNanos, marking ? now - markingSinceNanos : 0);
-        return inSockets + Math.max(0, now - oldestUnparsedNanos.getAsLong());
+        return inSockets + queuedNanos();
+    }
+
+    /** How long ago the oldest body that has yet to reach ingest was read. */
+    public long queuedNanos() {
+        return Math.max(0, loop.nanos() - oldestUnparsedNanos.getAsLong());
     }
 
     /** Sends a marker, and calls back once it has passed the sockets. */

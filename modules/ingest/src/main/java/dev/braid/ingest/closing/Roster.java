@@ -241,7 +241,7 @@ public final class Roster {
         return uncovered;
     }
 
-    long peersJudgedBefore() {
+    public long peersJudgedBefore() {
         return Math.max(peersJudgedBefore[0], peersJudgedBefore[1]);
     }
 

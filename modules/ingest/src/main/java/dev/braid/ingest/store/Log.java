@@ -30,18 +30,13 @@ public final class Log {
     /** These bound the index in memory, and what a start has to scan. */
     private static final int SEGMENT_ENTRIES = 32_768, SEGMENT_BYTES = 64 << 20;
 
-    /**
-     * A sync and the messages around it cost as much processor time as ten small batches. So after a short burst, syncs
-     * are spaced out, and a steady stream of batches shares them.
-     */
-    private static final long SYNC_SPACING_NANOS = 4_000_000, BURST_SYNCS = 6;
-
     private static final long FULL_RETRY_NANOS = 500_000_000;
 
     private final Platform platform;
     private final String directory;
     private final Runnable onSynced;
     private final Metrics.Timing syncTime;
+    private final SyncPacer pacer;
     private final WireWriter head = new WireWriter();
     private WireWriter unwritten = new WireWriter(4096);
 
@@ -58,7 +53,6 @@ public final class Log {
     private long writtenBytes;
     private boolean syncing;
     private boolean urgent;
-    private long paceNanos;
     private boolean rollWanted;
     private long growAgainAtNanos;
     private long lastSyncNanos;
@@ -70,7 +64,8 @@ public final class Log {
         this.active = writingTo = active;
         this.onSynced = onSynced;
         allocated = (int) active.records().file().size();
-        growAgainAtNanos = paceNanos = platform.loop().nanos();
+        growAgainAtNanos = platform.loop().nanos();
+        pacer = new SyncPacer(growAgainAtNanos);
         syncTime = platform.metrics().timing("braid_ingest_sync_seconds", "Time that a sync of the ingest log takes");
     }
 
@@ -127,7 +122,12 @@ public final class Log {
 
     /** The time before which a wanted sync had better wait. */
     public long commitDueNanos() {
-        return urgent ? platform.loop().nanos() : paceNanos - BURST_SYNCS * SYNC_SPACING_NANOS;
+        return urgent ? platform.loop().nanos() : pacer.dueNanos();
+    }
+
+    /** Whether many batches have been coming with no pause. */
+    public boolean isSteady() {
+        return pacer.isSteady(platform.loop().nanos());
     }
 
     /** Starts a sync, if one is wanted and none is running. */
@@ -145,7 +145,7 @@ public final class Log {
         long startNanos = platform.loop().nanos();
         syncing = true;
         urgent = false;
-        paceNanos = (paceNanos - startNanos > 0 ? paceNanos : startNanos) + SYNC_SPACING_NANOS;
+        pacer.syncing(startNanos);
         boolean rolled = (rollWanted || active.entries >= SEGMENT_ENTRIES || active.end >= SEGMENT_BYTES) && roll();
         int ahead = Math.clamp((long) COMMITS_AHEAD * records.size(), GROWTH_BYTES, MOST_GROWTH_BYTES);
         int zerosFrom = allocated;
@@ -188,6 +188,7 @@ public final class Log {
     Entry append(Label label, byte[] content, boolean isNew) {
         label.write(head.clear().u8(Segment.RecordType.ENTRY.ordinal()));
         int position = frame(content);
+        if (label.kind() == Label.Kind.BATCH) pacer.appendedBatch();
         int indexBefore = active.indexBytes;
         active.index(label, position, isNew);
         writtenBytes += active.indexBytes - indexBefore;

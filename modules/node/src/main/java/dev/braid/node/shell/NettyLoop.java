@@ -40,6 +40,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final PassPacer pacer = new PassPacer(System.nanoTime());
     private Runnable endOfPass = () -> {};
     private boolean schedulerTicking;
+    private boolean longRestAllowed;
+    private boolean hurried;
     private volatile double load;
 
     /** Netty logs an exception and carries on, so every callback here is guarded, and {@code fatal} gets what escapes. */
@@ -96,6 +98,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
+    public void allowLongRest() {
+        longRestAllowed = true;
+    }
+
+    @Override
     public <T> void offload(Priority priority, Supplier<T> work, Consumer<T> done) {
         if (!schedulerTicking) {
             scheduler.tick(nanos() + TICK_NANOS);
@@ -138,6 +145,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public void close() {
         scheduler.close();
         io.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    /** Rules out a long rest after this pass. */
+    void hurry() {
+        hurried = true;
     }
 
     void atEndOfPass(Runnable task) {
@@ -186,7 +198,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
         io.run(0);
         if (!deferred.isEmpty()) runDeferred();
         endOfPass.run();
-        long restNanos = deferred.isEmpty() ? pacer.restNanos(System.nanoTime()) : 0;
+        if (!deferred.isEmpty()) return;
+        long restNanos = pacer.restNanos(System.nanoTime(), longRestAllowed && !hurried);
+        longRestAllowed = hurried = false;
         if (restNanos > 0) LockSupport.parkNanos(restNanos);
     }
 

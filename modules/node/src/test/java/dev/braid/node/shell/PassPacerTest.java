@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class PassPacerTest {
     private final PassPacer pacer = new PassPacer(0);
     private long now;
+    private boolean mayBeLong;
 
     @Test
     void aQuietLoopNeverRestsEvenInAnExchangeOfAFewPasses() {
@@ -29,9 +30,19 @@ class PassPacerTest {
         assertThat(pass(2 * PassPacer.CYCLE_NANOS)).isZero();
     }
 
+    @Test
+    void longRestsFillTheirCycleAndEndAtOnce() {
+        for (int i = 0; i < 1000; i++) pass(200_000);
+        mayBeLong = true;
+        for (int i = 0; i < 100; i++) assertThat(pass(2_000_000)).isEqualTo(PassPacer.LONG_CYCLE_NANOS - 2_000_000);
+        assertThat(pass(PassPacer.LONG_CYCLE_NANOS)).isZero();
+        mayBeLong = false;
+        assertThat(pass(200_000)).isZero();
+    }
+
     private long pass(long workNanos) {
         now += workNanos;
-        long rest = pacer.restNanos(now);
+        long rest = pacer.restNanos(now, mayBeLong);
         now += rest;
         return rest;
     }
