@@ -229,7 +229,7 @@ public final class TrioIngest implements Ingest {
     private void receive(NodeId from, byte[] message) {
         var in = new WireReader(message);
         switch (Envelope.read(in)) {
-            case SESSION -> {
+            case SESSION, HEARTBEAT -> {
                 TrioMember member = members.get(in.text());
                 if (member != null) member.receive(from, in);
             }

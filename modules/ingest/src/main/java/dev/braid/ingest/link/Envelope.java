@@ -10,7 +10,9 @@ public enum Envelope {
     REQUEST,
     REPLY,
     /** The sender has just started. It needs no session. */
-    STARTED;
+    STARTED,
+    /** A message of a session that only shows that its sender is there, so nothing waits for it. */
+    HEARTBEAT;
 
     private static final int VERSION = 1;
     private static final Envelope[] ALL = values();
@@ -19,6 +21,10 @@ public enum Envelope {
         int version = in.u8();
         if (version != VERSION) throw new MalformedException("unknown ingest protocol " + version);
         return in.oneOf(ALL);
+    }
+
+    public static boolean isHeartbeat(byte[] message) {
+        return message.length > 1 && message[0] == VERSION && message[1] == HEARTBEAT.ordinal();
     }
 
     /** A message that says nothing but its kind. */

@@ -77,7 +77,9 @@ final class Link {
 
     void send(PeerClock clock, Status status, WireWriter items, boolean demandsAnswer) {
         ackOwed = false;
-        WireWriter head = header(++sent).bool(demandsAnswer);
+        boolean onlyStatus = items.size() == 1 && items.array()[0] == Item.STATUS.ordinal();
+        WireWriter head = header(onlyStatus ? Envelope.HEARTBEAT : Envelope.SESSION, ++sent)
+                .bool(demandsAnswer);
         clock.writeStamp(head);
         status.write(head);
         int bytes = head.size() + items.size();
@@ -200,11 +202,11 @@ final class Link {
     private void sendHeader() {
         ackOwed = false;
         helloAtNanos = nanos() + HELLO_NANOS;
-        transmit(header(0).toBytes());
+        transmit(header(Envelope.SESSION, 0).toBytes());
     }
 
-    private WireWriter header(long sequence) {
-        WireWriter out = Envelope.SESSION.begin(128).text(trio);
+    private WireWriter header(Envelope kind, long sequence) {
+        WireWriter out = kind.begin(128).text(trio);
         return out.i64(life)
                 .varint(epoch)
                 .i64(peerLife)

@@ -1,5 +1,6 @@
 package dev.braid.ingest.transport;
 
+import dev.braid.ingest.link.Envelope;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -9,7 +10,8 @@ import java.util.function.Consumer;
 
 /**
  * The messages on one connection. A pass's messages leave as one record, which also says how many have been received. Each
- * is kept until then, so that it can go another way if the connection stalls.
+ * is kept until then, so that it can go another way if the connection stalls. A heartbeat is acknowledged only along with
+ * something else, since a record and a timer for each would double a quiet site's records.
  */
 final class MessageStream {
     static final int MOST_MESSAGE_BYTES = 1 << 20;
@@ -22,6 +24,10 @@ final class MessageStream {
     private long keptBytes;
     private long acknowledged;
     private long received;
+
+    /** How many messages have been added, up to the last that is no heartbeat. */
+    private long awaited;
+
     private boolean acknowledgementOwed;
     private int ticksWithoutProgress;
 
@@ -33,7 +39,9 @@ final class MessageStream {
     boolean add(byte[] message) {
         if (keptBytes + message.length > MOST_UNACKNOWLEDGED_BYTES) return false;
         keptBytes += message.length;
-        return unsent.add(message);
+        unsent.add(message);
+        if (!Envelope.isHeartbeat(message)) awaited = acknowledged + unacknowledged.size() + unsent.size();
+        return true;
     }
 
     void flush(WireWriter record) {
@@ -49,8 +57,9 @@ final class MessageStream {
         }
         while (record.remaining() > 0) {
             received++;
-            acknowledgementOwed = true;
-            deliver.accept(record.bytes());
+            byte[] message = record.bytes();
+            acknowledgementOwed |= !Envelope.isHeartbeat(message);
+            deliver.accept(message);
         }
     }
 
@@ -60,11 +69,11 @@ final class MessageStream {
      */
     int tick(WireWriter record) {
         if (acknowledgementOwed) sendRecord(record);
-        return unacknowledged.isEmpty() ? 0 : ++ticksWithoutProgress;
+        return acknowledged >= awaited ? 0 : ++ticksWithoutProgress;
     }
 
     boolean isIdle() {
-        return !acknowledgementOwed && keptBytes == 0;
+        return !acknowledgementOwed && acknowledged >= awaited;
     }
 
     long received() {

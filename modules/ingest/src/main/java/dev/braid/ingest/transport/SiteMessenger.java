@@ -167,12 +167,17 @@ public final class SiteMessenger implements Messenger {
 
     private void flush() {
         flushing = false;
-        for (Mate mate : mates.values()) if (mate.stream != null) mate.stream.flush(record);
-        tickSoon();
+        for (Mate mate : mates.values()) {
+            MessageStream stream = mate.stream;
+            if (stream == null) continue;
+            stream.flush(record);
+            tickUnlessIdle(stream);
+        }
     }
 
-    private void tickSoon() {
-        if (!ticking) loop.schedule(TICK_NANOS, this::tick);
+    private void tickUnlessIdle(MessageStream stream) {
+        if (ticking || stream.isIdle()) return;
+        loop.schedule(TICK_NANOS, this::tick);
         ticking = true;
     }
 
@@ -185,7 +190,7 @@ public final class SiteMessenger implements Messenger {
             if (owedTicks == DEAD_TICKS) disconnect(mate);
             else if (owedTicks >= STALL_TICKS && Integer.bitCount(owedTicks) == 1)
                 tell(mate, notice(STALLED, stream.connection.id()).varint(stream.acknowledged()));
-            if (!stream.isIdle()) tickSoon();
+            tickUnlessIdle(stream);
         }
     }
 
@@ -252,8 +257,9 @@ public final class SiteMessenger implements Messenger {
         public void received(SecureConnection connection, WireReader in) {
             Mate mate = mates.get(connection.peer());
             if (mate == null || mate.stream == null) return;
-            mate.stream.receive(in, message -> deliver(mate, message));
-            tickSoon();
+            MessageStream stream = mate.stream;
+            stream.receive(in, message -> deliver(mate, message));
+            tickUnlessIdle(stream);
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.ingest.link.Envelope;
 import dev.braid.overlay.Messenger;
 import dev.braid.overlay.Overlay;
 import dev.braid.wire.WireReader;
@@ -28,6 +29,7 @@ class SiteMessengerTest {
     private final World world = new World(1);
     private final Map<String, SiteMessenger> messengers = new HashMap<>();
     private final List<Integer> delivered = new ArrayList<>();
+    private Envelope kind = Envelope.SESSION;
     private int sent;
     private long datagramBytes;
     private long worstDelayMillis;
@@ -96,6 +98,21 @@ class SiteMessengerTest {
     }
 
     @Test
+    void heartbeatsEndNoConnectionAndAreNotLostWithOne() {
+        world.runFor(Duration.ofSeconds(1));
+        kind = Envelope.HEARTBEAT;
+        sendFor(5000);
+        assertThat(datagramShareOfASecond()).isLessThan(0.05);
+        Runnable heal = world.network().cutOneWay(machine -> machine.name().equals("a"), _ -> true);
+        sendFor(500);
+        kind = Envelope.SESSION;
+        sendFor(4000);
+        heal.run();
+        sendFor(5000);
+        assertEachCameOnce();
+    }
+
+    @Test
     void anEndWithAnotherSecretGetsNoConnection() {
         byte[] other = new byte[32];
         other[0] = 1;
@@ -117,7 +134,11 @@ class SiteMessengerTest {
 
     private void sendFor(int millis) {
         for (int i = 0; i < millis / 10; i++) {
-            var message = new WireWriter().u8(1).i32(sent++).i64(world.millis()).raw(new byte[MESSAGE_BYTES]);
+            var message = new WireWriter()
+                    .raw(kind.alone())
+                    .i32(sent++)
+                    .i64(world.millis())
+                    .raw(new byte[MESSAGE_BYTES]);
             messengers
                     .get("a")
                     .send(new NodeId("b"), Messenger.Channel.INGEST, Messenger.Priority.LIVE, message.toBytes());
@@ -126,7 +147,7 @@ class SiteMessengerTest {
     }
 
     private void note(byte[] message) {
-        var in = new WireReader(message, 1, message.length - 1);
+        var in = new WireReader(message, 2, message.length - 2);
         delivered.add(in.i32());
         worstDelayMillis = Math.max(worstDelayMillis, world.millis() - in.i64());
     }

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -30,6 +31,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private static final long LOAD_SAMPLE_NANOS = 1_000_000_000;
 
     private final Thread thread = new FastThreadLocalThread(this::run, "loop");
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final Sockets sockets;
     private final ManualIoEventLoop io;
     private final Consumer<Throwable> fatal;
@@ -78,7 +80,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     @Override
     public long threadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return threads.getCurrentThreadCpuTime();
     }
 
     @Override
