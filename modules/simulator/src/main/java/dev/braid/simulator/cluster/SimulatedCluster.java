@@ -55,6 +55,7 @@ public final class SimulatedCluster {
     private final Map<NodeId, Running> latest = new HashMap<>();
     private final List<NodeId> shutOut = new ArrayList<>();
     private final List<BriefCut> briefCuts = new ArrayList<>();
+    private final Map<Long, List<?>> contents = new HashMap<>();
     private @Nullable Catalog newest;
     private final List<BiConsumer<Catalog, Catalog>> listeners = new ArrayList<>();
 
@@ -97,6 +98,19 @@ public final class SimulatedCluster {
     }
 
     private void learn(Catalog catalog) {
+        // Plans are left out, since they don't compare by value.
+        List<?> content = List.of(
+                catalog.topology().trios(),
+                catalog.members(),
+                catalog.queries().stream()
+                        .map(query -> List.of(query.id(), query.name(), query.firstWindow(), query.endWindow()))
+                        .toList(),
+                catalog.feeds(),
+                List.copyOf(catalog.replicas()),
+                catalog.keepWindows(),
+                catalog.safeBeforeWindow());
+        if (!contents.computeIfAbsent(catalog.version(), _ -> content).equals(content))
+            throw new Violation("catalogs-differ", "two nodes have different versions " + catalog.version());
         if (newest != null && catalog.version() <= newest.version()) return;
         Catalog before = newest;
         newest = catalog;
