@@ -60,7 +60,7 @@ after an old disk and two restarts the acknowledged one could be dropped. I had 
 Fast Paxos is safe with a fast quorum of all three, and a slow path for when one is missing. So:
 
 - A batch that all three hold with no rival needs no record. No member will take a rival of it.
-- If the third copy is 8 ms late, or that member is known to be away, the taker and a peer each sync an *endorsement*. It says that two members held the batch with
+- If the third copy is 16 ms late, or that member is known to be away, the taker and a peer each sync an *endorsement*. It says that two members held the batch with
   no rival, which can be true of one of a pair only. One record serves all the batches of a pass.
 - A vote for a seal must say the same, so a proposer casts the first vote only once a peer holds all of its batches. Usually the sets are equal, and that is free.
 

@@ -24,6 +24,24 @@ class AwaitedSourcesTest {
     }
 
     @Test
+    void batchesFetchedAfterACutDoNotMakeADeadSourceAwaitedAfterARestart() {
+        for (int seconds = 5; seconds < 9; seconds++) {
+            var site = new TestSite(seconds).start();
+            site.addProbes(6, false);
+            Probe probe = site.addProbe(1, false).declare(50);
+            site.run(3000).runToPhase(300).isolate(0);
+            site.run(2000);
+            probe.die();
+            site.run(1000L * seconds).heal();
+            site.run(500).machine(0).kill();
+            site.machine(0).start();
+            long window = site.run(300).window();
+            site.machine(2).kill();
+            assertThat(site.run(13_000).worstDelayMillis(window)).isLessThan(500);
+        }
+    }
+
+    @Test
     void aResendThroughAPeerDoesNotMakeAMemberThatLostItsDiskAwaitADeadSource() {
         for (int seconds = 2; seconds < 7; seconds++) {
             TestSite site = resendAsAMemberReturnsEmpty(seconds);

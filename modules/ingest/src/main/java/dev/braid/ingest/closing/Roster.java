@@ -320,10 +320,11 @@ public final class Roster {
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, nowMillis);
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
-        // A member that is behind must remember the window that the taker will promise.
-        long from = taker == SELF
-                ? ledger.judgedBefore()
-                : Math.max(ledger.judgedBefore(), batch.marks().awaitedFrom());
+        // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
+        // long overtaken, promises nothing new, and a start would take a new mark on it for a sign of life.
+        long from = taker == SELF ? Marks.NEVER : batch.marks().awaitedFrom();
+        if (taker != UNKNOWN && batch.until() >= Math.min(source.newestUntil, openMillis()))
+            from = Math.max(from, ledger.judgedBefore());
         source.markedFromWindow = Math.max(
                 source.markedFromWindow, taker == SELF ? from : batch.marks().awaitedFrom());
         var marks = new Marks(countsFrom, open, from);

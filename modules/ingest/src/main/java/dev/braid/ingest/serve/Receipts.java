@@ -33,8 +33,8 @@ public final class Receipts {
     /** A receipt that takes longer may be waiting for a seal. */
     private static final long SLOW_NANOS = 100_000_000;
 
-    /** How long the third member's copy is waited for, before an endorsement is written in its place. */
-    private static final long THIRD_COPY_NANOS = 8_000_000;
+    /** How long the third member's copy is waited for, before an endorsement is written in its place: two of a busy log's syncs. */
+    private static final long THIRD_COPY_NANOS = 16_000_000;
 
     private static final long UNHEARD = Long.MAX_VALUE;
 
