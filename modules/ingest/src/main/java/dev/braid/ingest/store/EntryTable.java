@@ -70,7 +70,7 @@ final class EntryTable {
     }
 
     private int hash(Digest key) {
-        return (int) (key.low() * multiplier >> Integer.SIZE);
+        return (int) ((key.low() * multiplier) >> Integer.SIZE);
     }
 
     private int home(int hash) {

@@ -28,14 +28,13 @@ public final class Vector {
 
     private static final long[] NO_LONGS = {};
     private static final String[] NO_TEXTS = {};
-    private static final Supplier<Chunk> NO_ENTRIES = () -> Chunk.EMPTY;
 
     private final Type type;
     private final boolean tally;
     private final long[][] lanes;
     private String[] texts = NO_TEXTS;
     private long[] nulls = NO_LONGS;
-    private Supplier<Chunk> entries = NO_ENTRIES;
+    private Supplier<Chunk> entries = () -> Chunk.EMPTY;
     private boolean hasNulls;
     private boolean constant;
     private int capacity;
