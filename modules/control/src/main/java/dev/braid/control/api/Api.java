@@ -2,7 +2,7 @@ package dev.braid.control.api;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
-import dev.braid.control.placer.Refusal;
+import dev.braid.control.catalog.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -8,7 +8,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.ClusterState;
-import dev.braid.control.placer.Refusal;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.operators.plan.SqlException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.braid.control.api;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.control.Control;
-import dev.braid.control.placer.Refusal;
+import dev.braid.control.catalog.Refusal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.control.Control;
-import dev.braid.control.placer.Refusal;
+import dev.braid.control.catalog.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;

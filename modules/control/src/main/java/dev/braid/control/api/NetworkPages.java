@@ -13,7 +13,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.Health;
-import dev.braid.control.placer.Lag;
+import dev.braid.control.health.Lag;
 import dev.braid.overlay.Routes;
 import java.util.List;
 import java.util.OptionalLong;

@@ -1,6 +1,6 @@
 package dev.braid.control.api;
 
-import dev.braid.control.placer.Refusal;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.platform.Loop;

@@ -4,6 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.EncodedCatalog;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogProposer;
 import dev.braid.control.messaging.Seconds;

@@ -15,6 +15,7 @@ import dev.braid.control.consensus.PlacerElection;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;

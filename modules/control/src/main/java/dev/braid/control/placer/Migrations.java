@@ -9,6 +9,8 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Incidents;
+import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;

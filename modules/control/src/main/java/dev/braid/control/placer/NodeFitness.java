@@ -8,6 +8,7 @@ import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.FailureScore;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Incidents;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.PlacementInput;

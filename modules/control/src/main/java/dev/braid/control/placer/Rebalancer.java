@@ -6,6 +6,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Incidents;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.MovePlanner;
 import dev.braid.control.placement.MovePlanner.Improvement;

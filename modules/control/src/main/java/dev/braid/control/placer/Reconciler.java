@@ -10,6 +10,7 @@ import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.catalog.StageZone;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Incidents;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.MovePlanner;
 import dev.braid.control.placement.PlacementInput;

@@ -12,6 +12,7 @@ import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.catalog.StageZone;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;

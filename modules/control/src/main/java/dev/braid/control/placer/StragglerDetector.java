@@ -9,6 +9,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.Replicas;

@@ -1,2 +1,2 @@
-/** The member that runs the cluster: it repairs and moves replicas, ends query versions, and makes every other change. */
+/** The member that runs the cluster: it repairs, splits and moves replicas, and makes every change to the catalog. */
 package dev.braid.control.placer;

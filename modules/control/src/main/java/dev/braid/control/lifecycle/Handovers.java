@@ -1,4 +1,4 @@
-package dev.braid.control.placer;
+package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
@@ -10,6 +10,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
@@ -58,7 +59,7 @@ public final class Handovers {
     private long concludedNanos;
     private long forcedUntilNanos;
 
-    Handovers(Loop loop, ClusterView view, Sharing sharing) {
+    public Handovers(Loop loop, ClusterView view, Sharing sharing) {
         this.sharing = sharing;
         this.loop = loop;
         this.view = view;
@@ -116,7 +117,7 @@ public final class Handovers {
         return loop.nanos() - concludedNanos;
     }
 
-    void stop(ClusterState state, Draft draft, long id, String reason) {
+    public void stop(ClusterState state, Draft draft, long id, String reason) {
         if (state.catalog().findJob(id) instanceof SharedJob job) {
             sharing.dissolve(draft, job, reason);
             return;
@@ -131,7 +132,7 @@ public final class Handovers {
     }
 
     /** The handovers that one version began end together, or not at all. */
-    void advance(ClusterState state, Draft draft) {
+    public void advance(ClusterState state, Draft draft) {
         Map<Long, List<Handover>> groups = state.handovers().stream()
                 .collect(Collectors.groupingBy(Handover::sinceVersion, TreeMap::new, Collectors.toList()));
         heldSinceNanos.keySet().retainAll(groups.keySet());
@@ -192,7 +193,7 @@ public final class Handovers {
                         + "; wait for the site, or force a suspension if some consoles may show other rows than the rest for the windows at the cut";
     }
 
-    void stopFailures(ClusterState state, Draft draft) {
+    public void stopFailures(ClusterState state, Draft draft) {
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.report(node.id());
             if (report == null) continue;

@@ -1,4 +1,4 @@
-package dev.braid.control.placer;
+package dev.braid.control.health;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
@@ -6,8 +6,6 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ReplicaId;
-import dev.braid.control.health.ClusterView;
-import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
@@ -20,7 +18,7 @@ import java.util.stream.LongStream;
 
 /** Reads from the reports how far behind things are. Empty means that nobody who would know has reported. */
 public final class Lag {
-    static final int ON_TIME_WINDOWS = 2;
+    public static final int ON_TIME_WINDOWS = 2;
 
     private static final long TOGETHER_NANOS = Seconds.nanos(1);
 
@@ -46,7 +44,7 @@ public final class Lag {
     }
 
     /** For how long the trio is not known to have sealed a window, or 0 while it seals on time. */
-    static long silentMillis(ClusterView view, Trio trio) {
+    public static long silentMillis(ClusterView view, Trio trio) {
         if (sealsOnTime(view, trio)) return 0;
         long sealedBefore = sealedBefore(view, trio);
         return sealedBefore == 0
@@ -55,7 +53,7 @@ public final class Lag {
     }
 
     /** The first window that no member has reported as sealed, or 0. */
-    static long sealedBefore(ClusterView view, Trio trio) {
+    public static long sealedBefore(ClusterView view, Trio trio) {
         long window = 0;
         for (NodeId member : trio.members())
             if (view.lastReport(member) instanceof NodeReport report)

@@ -1,4 +1,4 @@
-package dev.braid.control.placer;
+package dev.braid.control.health;
 
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -7,8 +7,6 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
-import dev.braid.control.health.ClusterView;
-import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import java.util.Collections;
@@ -18,7 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** Remembers what has gone wrong lately, and where, so that moves don't add to it. */
-final class Incidents {
+public final class Incidents {
     private static final long CALM_NANOS = Seconds.nanos(30);
     private static final long STALL_MILLIS = 100;
     private static final int BUSY_PERCENT = 50;
@@ -40,7 +38,7 @@ final class Incidents {
     private long widespreadNanos;
     private long strainedNanos;
 
-    Incidents(Loop loop, CatalogStore store, ClusterView view) {
+    public Incidents(Loop loop, CatalogStore store, ClusterView view) {
         this.loop = loop;
         this.store = store;
         this.view = view;
@@ -48,7 +46,7 @@ final class Incidents {
         strainedNanos = loop.nanos() - CALM_NANOS;
     }
 
-    void tick() {
+    public void tick() {
         ClusterState state = store.state();
         var silent = new TreeSet<String>();
         for (Site site : state.topology().sites()) {
@@ -69,34 +67,34 @@ final class Incidents {
         if (storm || isStrained()) widespreadNanos = loop.nanos();
     }
 
-    void noteFailure(NodeId node) {
+    public void noteFailure(NodeId node) {
         failedNanos.put(node, loop.nanos());
         troubledNanos.put(store.state().topology().node(node).site(), loop.nanos());
     }
 
     /** Many sites silent at once are a cut, not deaths: their replicas still serve their side, and moves would only add load. */
-    boolean isStorm() {
+    public boolean isStorm() {
         return storm;
     }
 
     /** Many nodes stalling or failing together share a cause, such as a starved host, which moves would only feed. */
-    boolean isStrained() {
+    public boolean isStrained() {
         int nodes = store.state().topology().nodes().size();
         return stalling.size() > Math.max(MOST_CASUALTIES_AT_LEAST, nodes / NODES_PER_STALL)
                 || failedNanos.size() > Math.max(MOST_CASUALTIES_AT_LEAST, nodes / NODES_PER_CASUALTY);
     }
 
-    boolean wasStrained() {
+    public boolean wasStrained() {
         return loop.nanos() - strainedNanos < CALM_NANOS;
     }
 
     /** Whether the cluster as a whole has been neither cut nor strained for a while. Single failures don't count. */
-    boolean isCalm() {
+    public boolean isCalm() {
         return loop.nanos() - widespreadNanos >= CALM_NANOS;
     }
 
     /** Whether no node or link of this node's site has failed or come back for a while. */
-    boolean isCalmAround(NodeId node) {
+    public boolean isCalmAround(NodeId node) {
         Topology topology = store.state().topology();
         if (!topology.contains(node)) return false;
         String site = topology.node(node).site();
@@ -105,12 +103,12 @@ final class Incidents {
                 && !view.links().changedSince(site, loop.nanos() - CALM_NANOS);
     }
 
-    SortedSet<NodeId> stallingNodes() {
+    public SortedSet<NodeId> stallingNodes() {
         return Collections.unmodifiableSortedSet(stalling);
     }
 
     /** Whether more work would make this trio later. */
-    boolean isOverloaded(Trio trio) {
+    public boolean isOverloaded(Trio trio) {
         return isStrained() || trio.members().stream().anyMatch(this::isBusy);
     }
 

@@ -1,4 +1,4 @@
-package dev.braid.control.placer;
+package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
@@ -7,6 +7,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.wire.Windows;
@@ -22,7 +23,7 @@ public final class QuerySites {
     private final ClusterView view;
     private final Handovers handovers;
 
-    QuerySites(ClusterView view, Handovers handovers) {
+    public QuerySites(ClusterView view, Handovers handovers) {
         this.view = view;
         this.handovers = handovers;
     }
@@ -36,7 +37,7 @@ public final class QuerySites {
     }
 
     /** Starts a new version of each query whose sites or streams should change. */
-    void renewVersions(ClusterState state, Draft draft) {
+    public void renewVersions(ClusterState state, Draft draft) {
         for (Query query : state.catalog().queries()) {
             if (!query.isOpen()
                     || Handovers.isUnderWay(draft, query.name())
@@ -78,7 +79,7 @@ public final class QuerySites {
     }
 
     /** A site takes a gained stream's batches once it has sealed the last window of every version that would miss them. */
-    void openGainedStreams(ClusterState state, Draft draft) {
+    public void openGainedStreams(ClusterState state, Draft draft) {
         for (Site site : state.topology().sites())
             for (String stream : site.gainedStreams().keySet()) {
                 if (site.streams().contains(stream) || !site.trios().stream().allMatch(this::sealsOnTime)) continue;
@@ -101,7 +102,7 @@ public final class QuerySites {
      * Opens the trios of new sites, once their nodes run. A trio takes rows only from the window at which every query counts
      * it, so no receipt ever calls a row on time that some result leaves out.
      */
-    void admitNewSites(ClusterState state, Draft draft) {
+    public void admitNewSites(ClusterState state, Draft draft) {
         if (!draft.handovers.isEmpty() || !state.handovers().isEmpty()) return;
         List<String> newcomers = draft.topology.trios().stream()
                 .filter(trio -> !draft.isOpened(trio.name())

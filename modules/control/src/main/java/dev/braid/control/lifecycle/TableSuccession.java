@@ -1,4 +1,4 @@
-package dev.braid.control.placer;
+package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
@@ -93,7 +93,7 @@ public final class TableSuccession {
     }
 
     /** The input that a version with the same plan would need, in order to begin at a window. */
-    long inputNeededFor(long firstWindow) {
+    public long inputNeededFor(long firstWindow) {
         List<Pair> pairs = pairs(carried(earlier.plan()));
         if (pairs.isEmpty()) return firstWindow;
         TableOrigin origin = goingOn(pairs, regionsOf(earlier.trios()), firstWindow);

@@ -1,10 +1,12 @@
-package dev.braid.control.placer;
+package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.QueryCodec;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Incidents;
+import dev.braid.control.health.Lag;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
@@ -24,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Starts, replaces and drops the regional feeds of the queries that declare them. A feed is an ordinary query: its
  * parent's plan over one region's sites, so it waits for no other region. See journal/regional-feeds.md.
  */
-final class RegionalFeeds {
+public final class RegionalFeeds {
     private static final Logger LOG = LoggerFactory.getLogger(RegionalFeeds.class);
     private static final long LOST_MILLIS = 5000;
     /** A site that answers but seals nothing usually waits for a source's failover, which is over by then. */
@@ -39,7 +41,7 @@ final class RegionalFeeds {
     private final long startNanos;
     private final Map<String, Long> heldUpNanos = new HashMap<>();
 
-    RegionalFeeds(Loop loop, ClusterView view, Incidents incidents, Handovers handovers) {
+    public RegionalFeeds(Loop loop, ClusterView view, Incidents incidents, Handovers handovers) {
         this.loop = loop;
         this.view = view;
         this.incidents = incidents;
@@ -47,7 +49,7 @@ final class RegionalFeeds {
         startNanos = loop.nanos();
     }
 
-    void reconcile(ClusterState state, Draft draft) {
+    public void reconcile(ClusterState state, Draft draft) {
         heldUpNanos.values().removeIf(nanos -> loop.nanos() - nanos > LINGER_NANOS);
         var feeds = new TreeMap<String, Query>();
         for (Query query : state.catalog().queries()) if (query.isRegionalFeed()) feeds.put(query.name(), query);

@@ -1,4 +1,4 @@
-package dev.braid.control.placer;
+package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
@@ -8,6 +8,7 @@ import dev.braid.cluster.Site;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
@@ -20,7 +21,7 @@ import java.util.Map;
  * Notes in the catalog why a query is paused, so that its consoles can be told. Nodes pause and resume work by themselves.
  * A pause keeps input from expiring, so one that lasts becomes a stop, early enough for the query to be mended with no gap.
  */
-final class Pauses {
+public final class Pauses {
     private static final int LONGEST_PAUSE_WINDOWS = 3600;
 
     /** A paused stage is tried again now and then, and its node reports nothing meanwhile. */
@@ -34,13 +35,13 @@ final class Pauses {
     /** For each paused query. Only the lag that it gains counts against it, not what an outage left it with. */
     private final Map<Long, Long> leastBehind = new HashMap<>();
 
-    Pauses(Loop loop, ClusterView view, Handovers handovers) {
+    public Pauses(Loop loop, ClusterView view, Handovers handovers) {
         this.loop = loop;
         this.view = view;
         this.handovers = handovers;
     }
 
-    void review(ClusterState state, Draft draft) {
+    public void review(ClusterState state, Draft draft) {
         Map<Long, String> reasons = reported(state);
         reportedNanos.values().removeIf(nanos -> loop.nanos() - nanos > TRIAL_NANOS);
         for (long query : reasons.keySet()) reportedNanos.put(query, loop.nanos());

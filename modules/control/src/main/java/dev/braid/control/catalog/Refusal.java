@@ -1,4 +1,4 @@
-package dev.braid.control.placer;
+package dev.braid.control.catalog;
 
 /** Why a request can't be carried out, with its HTTP status. */
 public final class Refusal extends RuntimeException {

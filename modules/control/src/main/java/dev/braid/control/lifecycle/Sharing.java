@@ -1,4 +1,4 @@
-package dev.braid.control.placer;
+package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
@@ -8,6 +8,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
 import dev.braid.control.placement.Families;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Loop;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * Keeps each family of queries in one shared job. When a family changes, a new job starts beside whatever serves its
  * members, and they switch once it is on time. So no query waits for another to be added or dropped.
  */
-final class Sharing {
+public final class Sharing {
     private static final Logger LOG = LoggerFactory.getLogger(Sharing.class);
 
     /** Time for the nodes to hear of a job, so that it has nothing to replay. */
@@ -46,12 +47,12 @@ final class Sharing {
     private List<Proposal> proposals = List.of();
     private boolean planning;
 
-    Sharing(Loop loop, ClusterView view) {
+    public Sharing(Loop loop, ClusterView view) {
         this.loop = loop;
         this.view = view;
     }
 
-    void advance(ClusterState state, Draft draft) {
+    public void advance(ClusterState state, Draft draft) {
         for (SharedJob job : state.catalog().sharedJobs()) {
             if (!job.served().isEmpty() || !draft.sharedJobs.contains(job)) continue;
             if (!job.members().stream().allMatch(id -> isOpen(draft, id))) draft.removeJob(job.id());
