@@ -4,7 +4,7 @@ about: >
 warm_up: 70
 duration: 70
 cluster: {cities: [ams, lon], java_options: -Xmx1g -XX:ActiveProcessorCount=2}
-probes: {count: 100, rows_per_second: 600000, site_skew: 0, binary: true, naive_pct: 0, export_rows: 0, export_at: [12]}
+probes: {count: 100, rows_per_second: 1000000, site_skew: 0, binary: true, naive_pct: 0, export_rows: 0, export_at: [12]}
 data: {prefixes: 300000}
 consoles: {count: 4, sites: 2, queries_each: 1}
 queries: {lanternet: [anomalies]}

@@ -131,6 +131,11 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         return Math.max(next, rightFrom);
     }
 
+    /** Whether a worker has it, so that it lacks time and not input. */
+    public boolean working() {
+        return busy;
+    }
+
     /** Whether the frame of {@link #next()} is being made. */
     public boolean finishing() {
         return finishing;

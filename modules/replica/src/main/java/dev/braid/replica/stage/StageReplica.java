@@ -291,8 +291,10 @@ public final class StageReplica {
         StageRun live = recovery.live();
         boolean right = live != null && live.right();
         StageRun responsible = live != null && window < live.gives() ? backfill.rebuild() : live;
-        boolean moving =
-                live != null && right && live.next() < assignment.limit() && (recovery.onTime() || !live.stalled());
+        boolean moving = live != null
+                && right
+                && live.next() < assignment.limit()
+                && (recovery.onTime() || !live.stalled() || live.working());
         return new ReplicaMessage.Status(
                 assignment.partition,
                 live != null && right ? live.next() : 0,

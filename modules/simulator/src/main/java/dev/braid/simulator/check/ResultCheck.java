@@ -84,18 +84,26 @@ public final class ResultCheck {
             if (earlier.id() >= query.id()
                     || !earlier.name().equals(query.name())
                     || earlier.endWindow() != query.firstWindow()) continue;
+            if (earlier.hasUnboundedHistory()
+                    && query.hasUnboundedHistory()
+                    && tablesFrom(query) != tablesFrom(earlier))
+                throw new Violation("table-emptied", query.name() + " at window " + query.firstWindow());
             for (LatestTable table : LatestTable.of(earlier.plan()))
                 if (query.firstWindowOf(table) != earlier.firstWindowOf(table))
                     throw new Violation("table-emptied", query.name() + " at window " + query.firstWindow());
         }
     }
 
+    private static long tablesFrom(Query query) {
+        return query.tableOrigin() instanceof TableOrigin origin ? origin.firstWindow() : query.inputFromWindow();
+    }
+
     private void check(Query query) {
         SortedMap<Long, ResultWindow> delivered = deliveries
                 .of(query.name())
                 .subMap(query.firstWindow(), Math.max(query.firstWindow(), query.endWindow()));
-        long first = query.tableOrigin() instanceof TableOrigin origin ? origin.firstWindow() : query.inputFromWindow();
-        var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), first);
+
+        var reference = new ReferenceRun(query.plan(), catalog.topology().regions(), tablesFrom(query));
         reference.seed(query::firstWindowOf, window -> inputs(query, window));
         for (ResultWindow got : delivered.values()) {
             while (reference.window() < got.window()) reference.next(inputs(query, reference.window()));

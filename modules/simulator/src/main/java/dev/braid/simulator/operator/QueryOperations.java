@@ -54,13 +54,16 @@ public final class QueryOperations {
                 "replace query", "POST queries", "CREATE OR REPLACE QUERY region_health AS " + client.dice.one(BODIES));
     }
 
-    /** A query of a table, whose versions differ in the name of a column. */
+    /** Queries of a table that trios keep and of one that checkpoints do, whose versions differ in the name of a column. */
     public static String newest(String column) {
         return """
 CREATE OR REPLACE QUERY newest AS
 WITH times AS (SELECT ts, target, rtt_us FROM measurements WHERE rtt_us < 100000 AND rtt_us > 0)
 SELECT COUNT(*) AS targets, SUM(rtt_us) AS %s FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(target));
-""".formatted(column);
+CREATE OR REPLACE QUERY newest_counts AS
+WITH counts AS (SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements WHERE rtt_us < 60000 GROUP BY target)
+SELECT COUNT(*) AS targets, SUM(n) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(target));
+""".formatted(column, column);
     }
 
     private void renameColumn() {
