@@ -42,7 +42,30 @@ A stage that reads only earlier windows has no input to tell it that window W ha
 A frame of W or later now counts as proof, and so does a second of monotonic time since the frames of W − 1 were in. The second rule is for a version's last
 window, whose own frames never come.
 
-## Left as it was
+## Tables that no trio can keep
 
-A `LATEST` over an aggregate, a join or a union keeps checkpoints of its whole stage, since no trio has its rows. They are now written in pieces, with no limit of 64 MiB. A real loss there now stops the query once every twin has
-said for 20 s that it has nothing, and a replacement rebuilds the table from the kept input instead of starting it empty.
+A `LATEST` over an aggregate, a join or a union was at first left as it was: rebuilt from the kept input at each new version. A table of 124 keys had
+none after a replacement that renamed a column, and nothing said so. The tables of plans made by 0.2 did the same.
+
+| Option | Verdict |
+| --- | --- |
+| Have each trio keep the partial aggregates of each key's newest window | Not built. It is exact for a plain aggregate and for a union, but not with a `HAVING`, a sliding window or a join, and does nothing for 0.2's tables. |
+| Never expire such a query's input | Not built. One analyst's query would fill every trio's disk. |
+| Keep the old version's replicas running until the new ones have their state | Not built. A resume needs the state from before the suspension, hours later, and the placer would go on repairing replicas that can never catch up. |
+| **Name checkpoints in the catalog, and let their files outlive the replica** | Chosen. |
+
+The objections in the first table above still held, and each got an answer.
+
+- **The cut lies in the past.** A region that doesn't read the lost site runs ahead for as long as the stall lasts. So a replica keeps several checkpoints, further apart the older they are,
+  and the placer lets no input expire that a version starting at the consoles' position would need.
+- **Partitions have no checkpoint in common,** after a split, a move or an upgrade. I had planned to wait for one. It isn't needed: a later window's row always replaces an earlier one's,
+  so replaying from the oldest of the checkpoints makes every key right by the newest. The catalog fixes each partition's window, so that twins still give the same bytes meanwhile.
+- **One table feeds another.** The inner one takes a checkpoint from before the outer one's, by as much as the plan looks back.
+- **What a suspended site saves meanwhile.** A version that leaves sites out passes on the checkpoints that it began with, not its own. That is exact while the input since is kept. Past that, the
+  choices were to stop the query, which loses the whole table, or to go on and name the site. It goes on.
+
+A suspension does not take the site's older rows out of such a table. A sum can't be taken apart again, and rebuilding from a day's input is the last thing to do in an emergency.
+
+A table of 0.2 stays checkpointed when its query is replaced, unless all its input is still kept. Its rows no longer say which trio they came from.
+
+Regional feeds of such a query are refused. They started from the kept input too, and a region's part of a global table can't be had from a checkpoint.
