@@ -3,6 +3,7 @@ package dev.braid.operators;
 import dev.braid.frame.Rows;
 import dev.braid.operators.plan.LatestTable;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** A plan that is ready to run. Any thread may use it. Compiling is slow, and happens when a stage is first used. */
 public interface CompiledQuery {
@@ -11,8 +12,12 @@ public interface CompiledQuery {
     /** A runner with no history, whose first window is {@code firstWindow}. Earlier input counts as empty. */
     StageRunner stageRunner(int stage, long firstWindow);
 
-    /** A runner with the state of these snapshots of one window, each of which has other keys. */
-    StageRunner restore(int stage, List<byte[]> snapshots);
+    /** A runner with the state of these snapshots of one window, each of which has other keys. It is {@linkplain StageRunner#meter metered} while it loads. */
+    StageRunner restore(int stage, List<byte[]> snapshots, LongConsumer meter);
+
+    default StageRunner restore(int stage, List<byte[]> snapshots) {
+        return restore(stage, snapshots, _ -> {});
+    }
 
     /** Whether a stage's state can be encoded for other slices than the one that holds it. */
     boolean dividesState(int stage);

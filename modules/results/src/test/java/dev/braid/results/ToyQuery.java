@@ -122,7 +122,7 @@ final class ToyQuery implements CompiledQuery {
     }
 
     @Override
-    public StageRunner restore(int stage, List<byte[]> snapshots) {
+    public StageRunner restore(int stage, List<byte[]> snapshots, LongConsumer meter) {
         knobs.restores++;
         var runner = new Runner(stage, new WireReader(snapshots.getFirst()).varint());
         for (int i = 0; i < snapshots.size(); i++) {
@@ -259,7 +259,7 @@ final class ToyQuery implements CompiledQuery {
             if (touched) throw new AssertionError("a snapshot in the middle of a window");
             long frozenWindow = window;
             List<long[]> frozen = List.copyOf(past);
-            return (slice, slices) -> {
+            return (slice, slices, _) -> {
                 var out = new WireWriter()
                         .varint(frozenWindow)
                         .list(frozen, (item, values) -> item.bytes(encode(share(values, slice, slices), 0)));

@@ -123,7 +123,7 @@ final class SlidingGroups implements Sink {
         groups.send(live, live.length, sink);
     }
 
-    /** Closed windows never change, so only the keys are copied. */
+    /** Closed windows never change, so only the keys are copied. Their rows are nearly sorted, as the sites sent them. */
     Consumer<StateWriter> freeze() {
         var keys = new Table(shape.types());
         for (int from = 0; from < groups.keys.size(); from += Chunk.ROWS) {
@@ -137,10 +137,8 @@ final class SlidingGroups implements Sink {
             var numbers = new int[Chunk.ROWS];
             out.count(frozen.size());
             for (Consumer<Sink> window : frozen)
-                out.sorted(
-                        shape,
-                        sink -> window.accept(stored -> sink.push(withStates(
-                                selector.select(keys.rows(), readIds(stored, numbers), stored.size()), stored))));
+                out.unsorted(sink -> window.accept(stored -> sink.push(
+                        withStates(selector.select(keys.rows(), readIds(stored, numbers), stored.size()), stored))));
         };
     }
 

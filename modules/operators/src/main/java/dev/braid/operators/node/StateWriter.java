@@ -13,9 +13,11 @@ public final class StateWriter {
     private final int @Nullable [] sliceKeys;
     private final int slice;
     private final int slices;
+    private final Runnable pause;
 
     /** With no {@code sliceKeys}, every row is written. */
-    public StateWriter(WireWriter out, int @Nullable [] sliceKeys, int slice, int slices) {
+    public StateWriter(WireWriter out, int @Nullable [] sliceKeys, int slice, int slices, Runnable pause) {
+        this.pause = pause;
         this.out = out;
         this.sliceKeys = sliceKeys;
         this.slice = slice;
@@ -38,6 +40,10 @@ public final class StateWriter {
     }
 
     private Sink filtered(Sink sink) {
-        return sliceKeys == null || slices == 1 ? sink : Slicer.keeping(sliceKeys, slice, slices, sink);
+        Sink share = sliceKeys == null || slices == 1 ? sink : Slicer.keeping(sliceKeys, slice, slices, sink);
+        return chunk -> {
+            pause.run();
+            share.push(chunk);
+        };
     }
 }

@@ -148,8 +148,9 @@ public final class InterpretedQuery implements CompiledQuery {
     }
 
     @Override
-    public StageRunner restore(int stage, List<byte[]> snapshots) {
+    public StageRunner restore(int stage, List<byte[]> snapshots, LongConsumer meter) {
         Pipeline pipeline = pipeline(stage, new WindowContext("", ""));
+        pipeline.meter(meter);
         pipeline.snapshots.load(snapshots);
         return pipeline;
     }

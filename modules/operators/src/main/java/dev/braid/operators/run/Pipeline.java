@@ -40,7 +40,7 @@ final class Pipeline implements StageRunner {
         nodes = builder.nodes;
         inputs = builder.inputs;
         tables = builder.tables;
-        snapshots = new Snapshots(context, builder.nodes, builder.sliceKeys);
+        snapshots = new Snapshots(context, builder.nodes, builder.sliceKeys, this::emitted);
 
         replicated = coding == Coding.DENSE;
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +26,12 @@ final class Snapshots {
     private static final int CHECKPOINT = 0x80 | Program.ENCODING_VERSION;
 
     private final WindowContext context;
+    private final IntConsumer loaded;
     private final List<Node> nodes;
     private final Map<Node, int[]> sliceKeys;
 
-    Snapshots(WindowContext context, List<Node> nodes, Map<Node, int[]> sliceKeys) {
+    Snapshots(WindowContext context, List<Node> nodes, Map<Node, int[]> sliceKeys, IntConsumer loaded) {
+        this.loaded = loaded;
         this.context = context;
         this.nodes = nodes;
         this.sliceKeys = sliceKeys;
@@ -56,7 +59,7 @@ final class Snapshots {
         for (var in = new WireReader(first); in.remaining() > 0; ) {
             expect(CHECKPOINT, in);
             newest = in.bytes();
-            for (LatestNode table : tables()) table.loadChanges(new StateReader(List.of(in), false));
+            for (LatestNode table : tables()) table.loadChanges(new StateReader(List.of(in), false, loaded));
         }
         load(others(), List.of(newest));
     }
@@ -65,10 +68,10 @@ final class Snapshots {
         long window = context.window;
         List<Consumer<StateWriter>> states = chosen.stream().map(Node::freeze).toList();
         List<int @Nullable []> keys = chosen.stream().map(sliceKeys::get).toList();
-        return (slice, slices) -> {
+        return (slice, slices, pause) -> {
             WireWriter out = new WireWriter().u8(SNAPSHOT).signedVarint(window);
             for (int i = 0; i < states.size(); i++)
-                states.get(i).accept(new StateWriter(out, keys.get(i), slice, slices));
+                states.get(i).accept(new StateWriter(out, keys.get(i), slice, slices, pause));
             return out.toBytes();
         };
     }
@@ -82,7 +85,7 @@ final class Snapshots {
         }
         if (windows.size() != 1) throw new MalformedException("the snapshots are of the windows " + windows);
         context.window = windows.first();
-        for (Node node : chosen) node.load(new StateReader(readers, sliceKeys.containsKey(node)));
+        for (Node node : chosen) node.load(new StateReader(readers, sliceKeys.containsKey(node), loaded));
         for (WireReader in : readers)
             if (in.remaining() > 0) throw new MalformedException("the snapshot is of another stage");
     }
@@ -106,10 +109,10 @@ final class Snapshots {
     private record Checkpoint(FrozenState others, List<Consumer<StateWriter>> changes, boolean isIncrement)
             implements FrozenState {
         @Override
-        public byte[] encode(int slice, int slices) {
+        public byte[] encode(int slice, int slices, Runnable pause) {
             if (slices != 1) throw new IllegalArgumentException("a checkpoint is not divided");
-            WireWriter out = new WireWriter().u8(CHECKPOINT).bytes(others.encode(0, 1));
-            for (Consumer<StateWriter> table : changes) table.accept(new StateWriter(out, null, 0, 1));
+            WireWriter out = new WireWriter().u8(CHECKPOINT).bytes(others.encode(0, 1, pause));
+            for (Consumer<StateWriter> table : changes) table.accept(new StateWriter(out, null, 0, 1, pause));
             return out.toBytes();
         }
     }

@@ -82,7 +82,8 @@ public final class Assignment {
 
     /** Encodes a slice of some state beside the live work. The time doesn't count as a window's, and a failure costs only this. */
     public void encode(FrozenState state, int slice, int slices, Runnable failed, Consumer<byte[]> done) {
-        new Worker(context.meter(), code, _ -> failed.run()).run(false, () -> state.encode(slice, slices), done);
+        new Worker(context.meter(), code, _ -> failed.run())
+                .run(false, () -> state.encode(slice, slices, context.loop()::yieldCpu), done);
     }
 
     /** The tables of its stage that go on from an earlier version's checkpoints. */

@@ -98,7 +98,7 @@ final class Computation {
         if (runner == null) {
             runner = origin.isEmpty()
                     ? code.get().stageRunner(stage, origin.window())
-                    : code.get().restore(stage, origin.parts());
+                    : code.get().restore(stage, origin.parts(), meter);
             for (TableOrigin.Table table : inherited) runner.startTable(table.operator(), table.startWindow());
             dividesState = code.get().dividesState(stage);
             origin = Snapshot.empty(origin.window());

@@ -55,7 +55,10 @@ final class InheritedSeeds {
         return new Computation.Seed(
                 source.table().operator(),
                 () -> code.get()
-                        .restore(source.checkpoint().partition().stage(), state)
+                        .restore(
+                                source.checkpoint().partition().stage(),
+                                state,
+                                _ -> assignment.context.loop().yieldCpu())
                         .table(source.table().formerOperator()));
     }
 
