@@ -125,7 +125,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     100,
                     rig.failures.containsKey(self) ? 0 : rig.stateBytes / partition.slices(),
                     Math.max(0, next - 30),
-                    next > 30 ? List.of(next - 30) : List.of(),
+                    caughtUp ? List.of(next) : List.of(),
                     rig.outgrown.test(partition)
                             ? new Failure(Failure.Kind.OVER_LIMIT, "too big")
                             : rig.failures.containsKey(self) ? Failure.broken(rig.failures.get(self)) : null));

@@ -136,6 +136,7 @@ final class Maintenance {
                 .sorted()
                 .toArray();
         if (results.length > 0) safe = Math.min(safe, results[Math.max(0, results.length - 2)]);
+        long resultsSafe = safe;
         for (Replica replica : state.catalog().replicas()) {
             Replicas.Report report = view.report(ReplicaId.of(replica));
             // Any other replica needs only what the results that are not yet safe look back on.
@@ -144,13 +145,15 @@ final class Maintenance {
                     && query.hasUnboundedHistory()) return;
             if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
         }
-        long reached = safe;
-        for (Query query : running)
-            if (query.hasUnboundedHistory() && query.endWindow() >= reached)
-                safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(reached));
+
         long lookBack = 0;
         for (Query query : running) lookBack = Math.max(lookBack, Horizons.lookBack(query.plan()));
-        if (safe - lookBack >= draft.safeBeforeWindow + keepWindows / 4) draft.safeBeforeWindow = safe - lookBack;
+        safe -= lookBack;
+        // The next version of a query may have to begin where its consoles are.
+        for (Query query : running)
+            if (query.hasUnboundedHistory() && query.endWindow() >= resultsSafe)
+                safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(resultsSafe));
+        if (safe >= draft.safeBeforeWindow + keepWindows / 4) draft.safeBeforeWindow = safe;
     }
 
     /** A report from before a query was created says nothing of its results, which may start in the past. */

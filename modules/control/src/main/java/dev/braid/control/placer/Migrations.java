@@ -204,6 +204,10 @@ final class Migrations {
             caughtUpSince.remove(joiner);
             return false;
         }
+        // The leavers' checkpoints go with them.
+        if (move.cause() != Move.Cause.REPAIR
+                && report.checkpoints().isEmpty()
+                && hasUnboundedHistory(state, joiner.partition())) return false;
         // New slices cut the keys differently, so no twin has their frames. The two of each slice vouch for each other.
         if (move.cause() == Move.Cause.RESLICE)
             twins = move.joiners().stream()

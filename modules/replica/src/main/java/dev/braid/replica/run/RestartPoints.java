@@ -76,11 +76,7 @@ public final class RestartPoints {
     public void checkpointIfDue(StageRun live) {
         long next = live.next();
         if (!assignment.unbounded() || next <= attemptWindow || !live.right()) return;
-        boolean overdue = next
-                > Math.max(
-                                Math.max(checkpointWindow(), attemptWindow),
-                                assignment.query().inputFromWindow())
-                        + CHECKPOINT_EVERY_WINDOWS;
+        boolean overdue = next > Math.max(checkpointWindow(), attemptWindow) + CHECKPOINT_EVERY_WINDOWS;
         if (next % CHECKPOINT_EVERY_WINDOWS != 0 && !overdue) return;
         attemptWindow = next;
         // An increment follows the run's last checkpoint, so that one must have reached the disk.
