@@ -8,9 +8,9 @@ import java.nio.file.*;
 import java.time.Duration;
 import java.util.*;
 
-/** Lanternet's queries on 15 virtual sites, at 400,000 rows a second. Arguments: seed, loss in percent, Mbit/s or 0. */
+/** Lanternet's queries on 15 virtual sites, at 400,000 rows a second. The README has the arguments. */
 public class RankFirstTrial {
-    static final int WARM_UP = 15, WINDOWS = 20, SITES = 15, ROWS = 400_000, PREFIXES = 120_000;
+    static final int WARM_UP = 15, WINDOWS = Integer.getInteger("windows", 20), SITES = 15, ROWS = Integer.getInteger("rows", 400_000), PREFIXES = 120_000;
 
     public static void main(String[] arguments) throws Exception {
         System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
@@ -22,7 +22,9 @@ public class RankFirstTrial {
         var topology = new Topology(drawn.sites().stream()
                 .map(s -> new Site(s.name(), s.region(), s.location(), s.streams(), drawn.sites().indexOf(s) < 5, s.nodes(), s.trios()))
                 .toList());
-        var file = ClusterFile.of(topology, new byte[32], Files.readString(Path.of("examples/lanternet.sql")));
+        String sql = Files.readString(Path.of("examples/lanternet.sql"))
+                .replace("QUERY worst_prefixes", "QUERY worst_prefixes WITH (rank_first = '" + System.getProperty("rankFirst", "auto") + "')");
+        var file = ClusterFile.of(topology, new byte[32], sql);
         var cluster = new SimulatedCluster(world, file, new SqlPlanner(), 150);
         world.machines().forEach(Machine::start);
         world.runUntil(() -> topology.nodes().stream().allMatch(node -> cluster.ready(node.id())), Duration.ofMinutes(1));
@@ -52,6 +54,12 @@ public class RankFirstTrial {
         Schema schema = cluster.catalog().findStream("measurements").schema();
         for (long window = first; window < measured + WINDOWS; window++) {
             if (window == measured) bytes = -world.network().bytes(overseas);
+            if (window == measured - 3)
+                world.network().change(path -> {
+                    String one = cluster.siteOf(path.from).region(), other = cluster.siteOf(path.to).region();
+                    if (System.getProperty("cut", "").matches(".*(%s-%s|%2$s-%1$s).*".formatted(one, other))) path.cuts++;
+                    if (overseas.test(path)) path.loss = Integer.getInteger("packetLoss", 0) / 100.0;
+                });
             long start = Windows.startMillis(window);
             boolean last = window == measured + WINDOWS - 1;
             for (Site site : topology.sites()) {

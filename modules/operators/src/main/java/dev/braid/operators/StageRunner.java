@@ -1,5 +1,6 @@
 package dev.braid.operators;
 
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
@@ -25,7 +26,17 @@ public interface StageRunner {
     /** Says that an input has no more frames for this window, so that work on it can start. It changes no result. */
     default void complete(int input) {}
 
-    /** Gives the window's frame, once every input is in. */
+    /** The inputs that a window can do without, unless its other inputs make it {@link #needsOptionalInputs need them}. */
+    default Set<Integer> optionalInputs() {
+        return Set.of();
+    }
+
+    /** Once the other inputs are {@link #complete}: if this is false, the frame is the same whichever optional ones are in. */
+    default boolean needsOptionalInputs() {
+        return false;
+    }
+
+    /** Gives the window's frame, once every input that it needs is in. */
     byte[] finish();
 
     /** Moves to the next window. Apart from {@link #finish()} so that upkeep can wait until the frame has left. */

@@ -17,6 +17,7 @@ import dev.braid.sql.bind.JavaFunction;
 import dev.braid.sql.bind.Namespace;
 import dev.braid.sql.bind.QueryBinder;
 import dev.braid.sql.bind.Relation;
+import dev.braid.sql.script.RankingMode;
 import dev.braid.sql.script.Statement;
 import dev.braid.sql.script.StreamSyntax;
 import dev.braid.sql.stage.Stager;
@@ -93,9 +94,9 @@ final class Declarations {
             case Statement.AddedColumn(var field) -> {
                 return declareStream(statement, widened(statement, field));
             }
-            case Statement.Query(var options, boolean mayRankFirst, var select) -> {
+            case Statement.Query(var options, RankingMode rankingMode, var select) -> {
                 return new Planner.DeclaredQuery(
-                        name, statement.sql(), plan(select, mayRankFirst).with(options), statement.replace());
+                        name, statement.sql(), plan(select, rankingMode).with(options), statement.replace());
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();
@@ -146,7 +147,7 @@ final class Declarations {
         return new Relation(relation.rel(), columns, relation.order());
     }
 
-    private QueryPlan plan(Statement.Select select, boolean mayRankFirst) {
+    private QueryPlan plan(Statement.Select select, RankingMode rankingMode) {
         Relation query = bind(select);
         Rel rel = Optimizer.optimize(query.rel());
         if (Lineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
@@ -155,6 +156,6 @@ final class Declarations {
         List<Field> fields = Lists.map(
                 Lists.upTo(query.names().size()),
                 i -> new Field(query.names().get(i), rel.types().get(i), true));
-        return Stager.plan(rel, new Schema(fields), query.order(), mayRankFirst);
+        return Stager.plan(rel, new Schema(fields), query.order(), rankingMode);
     }
 }

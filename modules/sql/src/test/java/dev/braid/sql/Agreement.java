@@ -27,7 +27,10 @@ final class Agreement {
 
     /** Returns the number of rows compared. */
     static int check(TestData data, String script, LongFunction<String> duckSql) throws SQLException {
-        QueryPlan plan = plan(script);
+        return check(data, plan(script), script, duckSql);
+    }
+
+    static int check(TestData data, QueryPlan plan, String script, LongFunction<String> duckSql) throws SQLException {
         var whole = new ReferenceRun(plan, TestData.REGIONS, TestData.FIRST);
         var sliced = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST, 3);
         var late = new ReferenceRun(plan, Engine.compile(plan), TestData.REGIONS, TestData.FIRST + 2, 2);

@@ -11,6 +11,7 @@ import dev.braid.frame.BatchParser;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.operators.Engine;
 import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Program;
 import dev.braid.operators.plan.QueryPlan;
@@ -56,8 +57,21 @@ class ExamplesTest {
     void aggregatesFinishWhereTheirKeysMeet() {
         assertThat(PLANS.get("region_health").stages()).extracting(Stage::scope).containsExactly(SITE, REGION, FINAL);
         List<Stage> worst = PLANS.get("worst_prefixes").stages();
-        assertThat(worst).extracting(Stage::scope).containsExactly(SITE, SITE, REGION, GLOBAL, REGION, FINAL);
-        assertThat(worst).extracting(Stage::splittable).containsExactly(false, false, true, true, true, false);
+        assertThat(worst).extracting(Stage::scope).containsExactly(SITE, SITE, REGION, GLOBAL, REGION, GLOBAL, FINAL);
+        assertThat(worst).extracting(Stage::splittable).containsExactly(false, false, true, true, true, false, false);
+    }
+
+    @Test
+    void onlyARankingsWinnersAreOptional() {
+        var optional = new ArrayList<String>();
+        PLANS.forEach((name, plan) -> {
+            for (int stage = 0; stage < plan.stages().size(); stage++)
+                if (plan.stages().get(stage).scope() != SITE)
+                    for (int edge : Engine.compile(plan).stageRunner(stage, 0).optionalInputs())
+                        optional.add(name + " from "
+                                + plan.stages().get(stage).inputs().get(edge).from());
+        });
+        assertThat(optional).containsExactly("worst_prefixes from 3");
     }
 
     @Test

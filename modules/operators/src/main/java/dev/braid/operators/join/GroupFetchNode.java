@@ -9,15 +9,27 @@ import dev.braid.operators.vector.KeyTable;
 public final class GroupFetchNode extends Node {
     private final GroupNode groups;
     private final IndexNode wanted;
+    private final int keepsAllUpTo;
 
-    public GroupFetchNode(GroupNode groups, IndexNode wanted) {
+    /** @param keepsAllUpTo as in {@link dev.braid.operators.plan.Operator.Join} */
+    public GroupFetchNode(GroupNode groups, IndexNode wanted, int keepsAllUpTo) {
         this.groups = groups;
         this.wanted = wanted;
+        this.keepsAllUpTo = keepsAllUpTo;
         sources = new Node[] {groups, wanted};
     }
 
     @Override
+    public boolean needsOptionalSources() {
+        return keepsAllUpTo > 0 && groups.size() > keepsAllUpTo;
+    }
+
+    @Override
     public void finish() {
+        if (keepsAllUpTo > 0 && !needsOptionalSources()) {
+            groups.sendAgain(this::emit);
+            return;
+        }
         KeyTable keys = wanted.keys();
         for (int from = 0; from < keys.size(); from += Chunk.ROWS)
             emit(groups.find(keys.fetchRange(from, Math.min(Chunk.ROWS, keys.size() - from))));

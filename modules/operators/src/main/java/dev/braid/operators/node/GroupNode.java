@@ -70,6 +70,11 @@ public final class GroupNode extends Node {
         else groups.sendAll(this::emit);
     }
 
+    /** How many groups the window has so far. */
+    public int size() {
+        return stale ? 0 : groups.keys.size();
+    }
+
     /** Once it has finished, the partial rows of those of a chunk's distinct keys that it has. */
     public Chunk find(Chunk keys) {
         groups.keys.find(keys, ids);

@@ -48,6 +48,11 @@ public abstract class Node implements Sink {
     /** Emits what it has held back. Its inputs have finished. */
     public void finish() {}
 
+    /** Whether the rows so far make it need its optional sources in this window. More rows never undo that. */
+    public boolean needsOptionalSources() {
+        return false;
+    }
+
     /** Does ahead of time what the state of its inputs allows. */
     public void anticipate() {}
 

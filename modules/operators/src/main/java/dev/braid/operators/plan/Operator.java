@@ -1,5 +1,6 @@
 package dev.braid.operators.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
@@ -47,8 +48,23 @@ public sealed interface Operator {
     /** Turns each state into its call's value. With no keys and no row, gives the one row of an empty aggregate. */
     record Finish(int input) implements Operator {}
 
-    /** The right side is the one that is indexed. Gives the left's columns, then, unless SEMI or ANTI, the right's. */
-    record Join(JoinKind kind, int left, int right, Match match) implements Operator {}
+    /**
+     * The right side is the one that is indexed. Gives the left's columns, then, unless SEMI or ANTI, the right's.
+     *
+     * @param keepsAllUpTo if above 0, this is a semi-join of a partial relation on all its keys, which only saves bytes.
+     *     In a window with no more groups than this it gives them all, and does without the right side.
+     */
+    record Join(
+            JoinKind kind,
+            int left,
+            int right,
+            Match match,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int keepsAllUpTo)
+            implements Operator {
+        public Join(JoinKind kind, int left, int right, Match match) {
+            this(kind, left, right, match, 0);
+        }
+    }
 
     /** Each left row once, then the finished calls over its matches. Calls see the left's columns, then the right's. */
     record JoinAggregate(int left, int right, Match match, List<AggregateCall> calls) implements Operator {}
@@ -107,8 +123,8 @@ public sealed interface Operator {
             case Merge(int input, var keys) -> new Merge(change.applyAsInt(input), keys);
             case Slide(int input, int oldest, int newest) -> new Slide(change.applyAsInt(input), oldest, newest);
             case Finish(int input) -> new Finish(change.applyAsInt(input));
-            case Join(var kind, int left, int right, var match) ->
-                new Join(kind, change.applyAsInt(left), change.applyAsInt(right), match);
+            case Join(var kind, int left, int right, var match, int keepsAllUpTo) ->
+                new Join(kind, change.applyAsInt(left), change.applyAsInt(right), match, keepsAllUpTo);
             case JoinAggregate(int left, int right, var match, var calls) ->
                 new JoinAggregate(change.applyAsInt(left), change.applyAsInt(right), match, calls);
             case Latest(int input, var keys, var order, var deleted) ->

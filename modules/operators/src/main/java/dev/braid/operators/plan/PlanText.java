@@ -57,8 +57,9 @@ public final class PlanText {
             case Operator.Slide(int input, int oldest, int newest) ->
                 "slide #%d from %d to %d s ago".formatted(input, oldest, newest);
             case Operator.Finish(int input) -> "finish #" + input;
-            case Operator.Join(var kind, int left, int right, Match match) ->
-                "%s join #%d #%d on %s".formatted(kind.name().toLowerCase(Locale.ROOT), left, right, match(match));
+            case Operator.Join(var kind, int left, int right, Match match, int keepsAllUpTo) ->
+                "%s join #%d #%d on %s".formatted(kind.name().toLowerCase(Locale.ROOT), left, right, match(match))
+                        + (keepsAllUpTo > 0 ? ", only of over " + keepsAllUpTo + " groups" : "");
             case Operator.JoinAggregate(int left, int right, Match match, var calls) ->
                 "for each of #%d, aggregate #%d on %s %s".formatted(left, right, match(match), calls(calls));
             case Operator.Latest latest -> "latest of #" + latest.input() + " by columns " + latest.keys();

@@ -42,6 +42,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the nodes that a program's output needs, and wires them up. */
@@ -98,6 +99,10 @@ final class GraphBuilder {
         add(limit, add(TopNode.first(Limits.RESULT_ROWS, shape, order), rows));
         return new FrameOutput(
                 inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
+    }
+
+    Set<Integer> optionalEdges() {
+        return OptionalEdges.of(operators);
     }
 
     private Node node(int index) {
@@ -232,8 +237,8 @@ final class GraphBuilder {
 
     private Node join(Operator.Join join, BitSet needed) {
         int[] keys = Matcher.columns(join.match(), false);
-        if (picksGroupsByKey(join)) {
-            var fetch = new GroupFetchNode((GroupNode) node(join.left()), index(join.right(), keys));
+        if (join.keepsAllUpTo() > 0 || picksGroupsByKey(join)) {
+            var fetch = new GroupFetchNode(merged(join.left()), index(join.right(), keys), join.keepsAllUpTo());
             nodes.add(fetch);
             return fetch;
         }

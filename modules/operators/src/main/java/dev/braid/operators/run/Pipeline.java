@@ -14,6 +14,7 @@ import dev.braid.operators.vector.Limits;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class Pipeline implements StageRunner {
     private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
 
+    private final Set<Integer> optionalInputs;
     private final boolean bundled;
     private final boolean replicated;
     private byte @Nullable [] frame;
@@ -45,6 +47,17 @@ final class Pipeline implements StageRunner {
         replicated = coding == Coding.DENSE;
 
         for (Node node : nodes.reversed()) for (Node source : node.sources) source.leadsToProbe |= node.leadsToProbe;
+        optionalInputs = builder.optionalEdges();
+    }
+
+    @Override
+    public Set<Integer> optionalInputs() {
+        return optionalInputs;
+    }
+
+    @Override
+    public boolean needsOptionalInputs() {
+        return !optionalInputs.isEmpty() && nodes.stream().anyMatch(Node::needsOptionalSources);
     }
 
     @Override

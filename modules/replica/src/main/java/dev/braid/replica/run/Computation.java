@@ -10,6 +10,7 @@ import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.output.Frame;
 import dev.braid.wire.Digest;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -46,7 +47,9 @@ final class Computation {
             @Nullable Frame frame,
             @Nullable Digest digest,
             long stateBytes,
-            boolean dividesState) {}
+            boolean dividesState,
+            Set<Integer> optionalEdges,
+            boolean needsOptionalEdges) {}
 
     private final QueryCode code;
     private final Partition partition;
@@ -79,19 +82,36 @@ final class Computation {
                             .shareOfTable(
                                     stage, seed.operator(), seed.rows().get(), partition.slice(), partition.slices()));
         for (Delivery delivery : step.deliveries()) {
+            // An optional input may or may not have come, and what it leaves out reaches the result by the others.
+            boolean isCovered = !delivery.lagged() && !running.optionalInputs().contains(delivery.edgeIndex());
             for (byte[] frame : delivery.frames()) {
                 Envelope envelope = Envelope.decode(frame);
-                if (!delivery.lagged()) coverage = coverage.merge(envelope.coverage());
+                if (isCovered) coverage = coverage.merge(envelope.coverage());
                 running.accept(delivery.edgeIndex(), envelope.payload());
             }
             if (delivery.last()) running.complete(delivery.edgeIndex());
         }
         Coverage covered = coverage;
         if (step.ending() != Ending.STAY_OPEN) coverage = Coverage.COMPLETE;
-        if (step.ending() != Ending.FINISH) return new Result(frozen, null, null, running.stateBytes(), dividesState);
+        if (step.ending() != Ending.FINISH)
+            return new Result(
+                    frozen,
+                    null,
+                    null,
+                    running.stateBytes(),
+                    dividesState,
+                    running.optionalInputs(),
+                    running.needsOptionalInputs());
         long window = running.window();
         Frame frame = Frame.divided(window, new Envelope(covered, running.finish()), code, stage, step.partCounts());
-        return new Result(frozen, frame, Digest.of(frame.whole()), running.stateBytes(), dividesState);
+        return new Result(
+                frozen,
+                frame,
+                Digest.of(frame.whole()),
+                running.stateBytes(),
+                dividesState,
+                running.optionalInputs(),
+                false);
     }
 
     private StageRunner runner() {

@@ -13,6 +13,7 @@ import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private final List<Freeze> freezes = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private Pace pace = Pace.LIVE;
+    private Set<Integer> optionalEdges = Set.of();
+    private boolean needsOptionalEdges;
     private long next;
     private long end = Long.MAX_VALUE;
     private long finishedNanos;
@@ -274,17 +277,25 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
                         List.of());
             return;
         }
-        boolean complete = true;
+        boolean lacksRequired = false;
+        boolean lacksOptional = false;
+        boolean requiredAreFed = true;
         boolean timedByInput = false;
         long readyBytes = 0;
         for (ZoneInput input : inputs) {
-            timedByInput |= input.edge.lagWindows() == 0 && input.firstWindow <= next;
+            boolean optional = optionalEdges.contains(input.edgeIndex);
+            timedByInput |= !optional && input.edge.lagWindows() == 0 && input.firstWindow <= next;
             if (input.window() != next) continue;
+            requiredAreFed &= optional;
             long bytes = input.readyBytes();
-            if (bytes < 0) complete = false;
-            else readyBytes += bytes;
+            if (bytes >= 0) readyBytes += bytes;
+            else if (optional) lacksOptional = true;
+            else lacksRequired = true;
         }
+        // Only the required inputs tell whether the window needs the optional ones.
+        boolean complete = !lacksRequired && (!lacksOptional || (requiredAreFed && !needsOptionalEdges));
         if (complete && (timedByInput || hasEnded())) perform(Goal.FINISH);
+        else if (!complete && !lacksRequired && !requiredAreFed) perform(Goal.FEED);
         else if (readyBytes >= FEED_BYTES && !awaitsUpkeep()) perform(Goal.FEED);
         else if (timer == null && complete) wakeAtWindowsEnd();
     }
@@ -368,6 +379,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         if (closed) return;
         assignment.stateBytes = result.stateBytes();
         assignment.dividesState = result.dividesState();
+        optionalEdges = result.optionalEdges();
+        needsOptionalEdges = !finished && result.needsOptionalEdges();
         for (int i = 0; i < due.size(); i++)
             due.get(i).taker().take(next, result.frozen().get(i));
         if (finished) finished(result);
@@ -380,6 +393,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         if (frame != null && frame.window() != next)
             throw new IllegalStateException("finished " + frame.window() + ", not " + next);
 
+        for (ZoneInput input : inputs) if (input.window() == next) input.skip();
         next++;
         settled = pace == Pace.LIVE;
         memory.reached(gives());

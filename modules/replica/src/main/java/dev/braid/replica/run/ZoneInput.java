@@ -104,6 +104,13 @@ final class ZoneInput {
         return frames;
     }
 
+    /** Goes past the next window, whether or not its frames have come. */
+    void skip() {
+        window++;
+        for (Slice slice : slices)
+            if (slice.frames.pollFirst() == null) slice.subscription.skipTo(window - edge.lagWindows());
+    }
+
     long allowedBefore() {
         return allowedBefore;
     }

@@ -16,7 +16,7 @@ final class QuerySyntax {
     private final Set<String> given = new HashSet<>();
     private RegionalFeeds regionalFeeds = QueryOptions.DEFAULT.regionalFeeds();
     private long leaveOutAfterMillis = QueryOptions.DEFAULT.leaveOutAfterMillis();
-    private boolean mayRankFirst = true;
+    private RankingMode ranking = RankingMode.AUTO;
 
     private QuerySyntax(SqlTokens in) {
         this.in = in;
@@ -26,7 +26,7 @@ final class QuerySyntax {
         var syntax = new QuerySyntax(in);
         if (in.skip("WITH")) in.list(syntax::option);
         var options = new QueryOptions(syntax.regionalFeeds, syntax.leaveOutAfterMillis);
-        return new Statement.Query(options, syntax.mayRankFirst, select.get());
+        return new Statement.Query(options, syntax.ranking, select.get());
     }
 
     private String option() {
@@ -35,8 +35,8 @@ final class QuerySyntax {
         if (!given.add(name)) throw key.at().refuse(name + " is given twice");
         in.expect("=");
         switch (name) {
-            case "regional_feeds" -> regionalFeeds = regionalFeeds();
-            case "rank_first" -> mayRankFirst = rankFirst();
+            case "regional_feeds" -> regionalFeeds = oneOf(RegionalFeeds.values(), "'standby', 'always' or 'off'");
+            case "rank_first" -> ranking = oneOf(RankingMode.values(), "'auto', 'always' or 'off'");
             case "leave_out_after" -> {
                 leaveOutAfterMillis = StreamSyntax.millis(in);
                 if (leaveOutAfterMillis < LEAST_SILENCE_MILLIS) throw key.at().refuse(name + " must be at least '5 s'");
@@ -49,17 +49,9 @@ final class QuerySyntax {
         return name;
     }
 
-    private boolean rankFirst() {
-        String choices = "'auto' or 'off'";
+    private <E extends Enum<E>> E oneOf(E[] modes, String choices) {
         SqlToken value = in.take(SqlToken.Kind.STRING, choices);
-        if (!value.text().matches("(?i)auto|off")) throw value.at().refuse("expected " + choices);
-        return value.text().equalsIgnoreCase("auto");
-    }
-
-    private RegionalFeeds regionalFeeds() {
-        String choices = "'standby', 'always' or 'off'";
-        SqlToken value = in.take(SqlToken.Kind.STRING, choices);
-        for (RegionalFeeds mode : RegionalFeeds.values()) if (mode.name().equalsIgnoreCase(value.text())) return mode;
+        for (E mode : modes) if (mode.name().equalsIgnoreCase(value.text())) return mode;
         throw value.at().refuse("expected " + choices);
     }
 }

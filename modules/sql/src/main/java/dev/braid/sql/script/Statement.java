@@ -21,12 +21,8 @@ public record Statement(String name, Position at, String sql, boolean replace, B
     /** A name for a {@code SELECT}. */
     public record View(Select select) implements Body {}
 
-    /**
-     * A {@code SELECT} that runs once a window.
-     *
-     * @param mayRankFirst whether a top N may take two more crossings to send fewer bytes
-     */
-    public record Query(QueryOptions options, boolean mayRankFirst, Select select) implements Body {}
+    /** A {@code SELECT} that runs once a window. */
+    public record Query(QueryOptions options, RankingMode ranking, Select select) implements Body {}
 
     /** {@code ALTER STREAM … ADD COLUMN}. */
     public record AddedColumn(Field field) implements Body {}

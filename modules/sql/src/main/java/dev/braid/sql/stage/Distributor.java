@@ -11,6 +11,7 @@ import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lineage;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
+import dev.braid.sql.script.RankingMode;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -21,22 +22,25 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs each part of a query as near to the data as it can, and shrinks rows before they travel. */
 final class Distributor {
+    /** So many groups take some 50 kB, which is worth sending to save a round trip. See journal/rank-first.md. */
+    private static final int FEW_GROUPS = 12_000;
+
     /** Whether the result is wanted in every region, so that sites send to them all and no region stands between. */
     private final boolean broadcast;
 
-    private final boolean mayRankFirst;
+    private final RankingMode rankingMode;
 
     /** The steps that have only a ranking's winners, and so few rows that the final stage can take them. */
     private final Set<PlanStep> ofWinners = new HashSet<>();
 
-    private Distributor(boolean broadcast, boolean mayRankFirst) {
-        this.mayRankFirst = mayRankFirst;
+    private Distributor(boolean broadcast, RankingMode rankingMode) {
+        this.rankingMode = rankingMode;
         this.broadcast = broadcast;
     }
 
     /** The last step of the final stage. */
-    static PlanStep distribute(Rel rel, boolean mayRankFirst) {
-        var distributor = new Distributor(false, mayRankFirst);
+    static PlanStep distribute(Rel rel, RankingMode rankingMode) {
+        var distributor = new Distributor(false, rankingMode);
         PlanStep result = distributor.place(rel).movedTo(Scope.GLOBAL);
         return distributor.isCostly(result) ? inOwnStage(result) : result;
     }
@@ -119,7 +123,7 @@ final class Distributor {
     }
 
     private PlanStep topN(Rel.TopN top) {
-        RankFirst rankFirst = mayRankFirst ? RankFirst.of(top) : null;
+        RankFirst rankFirst = rankingMode != RankingMode.OFF ? RankFirst.of(top) : null;
         PlanStep winningRows = rankFirst == null ? null : winningRows(rankFirst, Rel.Calc.of(top.input()));
         PlanStep step = winningRows != null ? winningRows : place(top.input());
         Scope target = step.meetingPlace(top.groups());
@@ -142,12 +146,13 @@ final class Distributor {
         if (partial.scope() != Scope.SITE || partial.meetingPlace(keys) != Scope.GLOBAL) return null;
         Rel.TopN best = rankFirst.winners();
         PlanStep winners = inOwnStage(candidates(place(best.input()), best));
+        boolean adapts = rankingMode == RankingMode.AUTO && rankFirst.toleratesExtraGroups();
         var sameKeys = new Match(Lists.map(keys, key -> new Match.Key(key, key, true)), null, null);
+        var semiJoin = new Operator.Join(JoinKind.SEMI, 0, 0, sameKeys, adapts ? FEW_GROUPS : 0);
         PlanStep regional = partial.movedTo(Scope.REGION).then(merge);
-        var semiJoin = new Operator.Join(JoinKind.SEMI, 0, 0, sameKeys);
         PlanStep shares = new PlanStep(semiJoin, List.of(regional, winners), Scope.REGION, keys.size(), Map.of(), null);
         PlanStep merged = shares.movedTo(Scope.GLOBAL).then(merge);
-        ofWinners.add(merged);
+        if (!adapts) ofWinners.add(merged);
         return compute(merged.then(new Operator.Finish(0), aggregate.width()), calc);
     }
 
@@ -184,7 +189,8 @@ final class Distributor {
         boolean small = join.match().keys().isEmpty() || (otherStreams && Lineage.isLagged(join.right()));
         if (full || !small || left.scope() == Scope.GLOBAL)
             return joined(join, left.movedTo(Scope.GLOBAL), right.movedTo(Scope.GLOBAL));
-        PlanStep everywhere = otherStreams && !broadcast ? new Distributor(true, false).place(join.right()) : right;
+        PlanStep everywhere =
+                otherStreams && !broadcast ? new Distributor(true, RankingMode.OFF).place(join.right()) : right;
         return joined(join, left.movedTo(aboveSites()), everywhere.movedTo(Scope.GLOBAL));
     }
 

@@ -19,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * other aggregates travel for those keys alone. See journal/rank-first.md for when that pays.
  *
  * @param winners has the aggregate's keys as its first columns, and every group that the top-N gives or skips
+ * @param toleratesExtraGroups whether the ranking reads only rare rows, and a group that loses would also lose with only
+ *     some of its rows
  */
-record RankFirst(Rel.Aggregate aggregate, Rel.TopN winners) {
+record RankFirst(Rel.Aggregate aggregate, Rel.TopN winners, boolean toleratesExtraGroups) {
     private static final AggregateCall COUNT_ROWS = AggregateCall.of(AggregateCall.Kind.COUNT, Type.BIGINT);
 
     /** Null if the rewrite doesn't apply, or would save little. */
@@ -43,7 +45,10 @@ record RankFirst(Rel.Aggregate aggregate, Rel.TopN winners) {
                 .anyMatch(
                         call -> call.growsWithRows() && !chosen.groups().calls().contains(call));
         if (ofExceptions == null && !savesBulk) return null;
-        return new RankFirst(aggregate, chosen.best(order, top.offset() + top.limit()));
+        return new RankFirst(
+                aggregate,
+                chosen.best(order, top.offset() + top.limit()),
+                ofExceptions != null && order.getFirst().descending() && ranking.onlyDemandsMore());
     }
 
     /** Ties go by all columns in turn. Once the order has passed every key, nothing after it matters. */
@@ -71,6 +76,14 @@ record RankFirst(Rel.Aggregate aggregate, Rel.TopN winners) {
                             directions.get(i).descending(),
                             directions.get(i).nullsFirst()));
             return new Rel.TopN(new Rel.Calc(groups, filters, columns), List.of(), order, 0, count, Ranking.NONE);
+        }
+
+        /** Whether a group that fails the filters would also fail them with a lower score. */
+        boolean onlyDemandsMore() {
+            return filters.stream()
+                    .allMatch(filter -> demandsSome(filter, sortedBy.getFirst())
+                            || Exprs.readsOnly(
+                                    filter, column -> column < groups.keys().size()));
         }
 
         Criteria withoutUnusedCalls() {

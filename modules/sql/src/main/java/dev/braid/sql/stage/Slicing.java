@@ -74,7 +74,9 @@ final class Slicing {
 
     private boolean canDivide(PlanStep step, int column) {
         if (step.scope() != scope) return false;
-        if (step.isEdge()) return true;
+        // Which extra groups come depends on how their producer is sliced, so only the best of all are the same
+        // everywhere.
+        if (step.isEdge()) return !(step.input().operator() instanceof Operator.Join join && join.keepsAllUpTo() > 0);
         if (step.inputs().isEmpty()) return false;
         if (match(step) != null) {
             if (isFull(step) || column >= step.input().width() || !canDivide(step.input(), column)) return false;

@@ -8,6 +8,7 @@ import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.Stage.Scope;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.TooLargeException;
+import dev.braid.sql.script.RankingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,9 +27,9 @@ public final class Stager {
     private Stager() {}
 
     /** The relation's columns are those of {@code output}, and then any that only {@code order} uses. */
-    public static QueryPlan plan(Rel optimized, Schema output, List<SortKey> order, boolean mayRankFirst) {
+    public static QueryPlan plan(Rel optimized, Schema output, List<SortKey> order, RankingMode rankingMode) {
         var stager = new Stager();
-        stager.add(Distributor.distribute(optimized, mayRankFirst), Scope.FINAL, List.of(), order);
+        stager.add(Distributor.distribute(optimized, rankingMode), Scope.FINAL, List.of(), order);
         return new QueryPlan(Program.ENCODING_VERSION, output, List.copyOf(stager.stages));
     }
 
