@@ -43,7 +43,8 @@ for ever, so short gaps are subtracted, and only a long one restarts the count, 
 | 1 of 1,300 simulator seeds | A release reached one member alone, which lacked a new source's later batches. The seal had them all, but counted the source as missing since they began in mid-window. | A source that only one member gave up on, and that has no batch in the window before, owes nothing before its first batch |
 | 1 of 865 simulator seeds | The same when a restart had spread one member's list to another, so that "only one gave up" was no sign of a newcomer | The roster remembers where a source's run began |
 | 2 of 1,065 | A trio restarted between closing a window and sealing it. Members then awaited the dead source from the *next* window, so the seal that named it changed nothing, and it cost 10 s again. | A start takes the window from the batches' marks |
-| 1 of 865 | A member closed two windows on its peers' votes, and judged the third before it had their seals | It gives up on nobody until it has the seals of windows that it didn't judge. Only the seed reproduces this; five attempts at a short test didn't hit the few milliseconds. |
+| 1 of 865 | A member closed two windows on its peers' votes, and judged the third before it had their seals | It gives up on a source that was silent before the window only once it has the earlier seals |
+| 1 of 600 churning seeds of the trio alone | The same at a member that had judged those windows before it heard of the source | The same, and a seal that names a source counts unless the source has been back since |
 | 1 of 144 | A resend through a peer carried its old mark to a member with an empty disk, which then awaited a dead source alone | The peer clears the mark. And as a cure for every such state, a member drops a silent source that three seals in a row have done without. |
 | 2 of 100 | A member fetched a dead source's old batches while it still awaited it, and marked them with the present window. Its next start took that for a sign of life. | A fetched batch keeps the mark that it came with |
 

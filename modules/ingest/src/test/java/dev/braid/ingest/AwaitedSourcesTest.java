@@ -80,6 +80,11 @@ class AwaitedSourcesTest {
         }
     }
 
+    @Test
+    void aMemberThatLearnsOfASourceLateStillFollowsTheSealThatGivesUpOnIt() {
+        RandomFaultsTest.churn(342);
+    }
+
     private static TestSite resendAsAMemberReturnsEmpty(int secondsAfterDeath) {
         var site = new TestSite(secondsAfterDeath).start();
         Probe probe = site.addProbes(6, false).getFirst();

@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.time.Duration;
@@ -19,6 +20,7 @@ final class Faults {
     private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
     private int doubtedDisk = -1;
     private boolean racing;
+    private boolean churning;
     private boolean longAbsences;
 
     Faults(TestSite site) {
@@ -35,6 +37,7 @@ final class Faults {
         for (Probe probe : site.addProbes(random.nextInt(8), false))
             if (random.nextBoolean()) probe.declare(random.nextBoolean() ? 50 : random.nextInt(50, 2000));
         site.addProbes(random.nextInt(4), true);
+        if (churning) site.addProbes(6, false);
         long meanGap = random.nextLong(500, 5000);
         for (long end = site.world.millis() + millis; site.world.millis() < end; ) {
             site.run(random.nextLong(2 * meanGap));
@@ -43,7 +46,29 @@ final class Faults {
         }
         site.run(10_000);
         site.wires.lossShare = 0;
-        if (random.nextBoolean()) overloadAndLoseAMember();
+        if (churning) site.run(15_000);
+        else if (random.nextBoolean()) overloadAndLoseAMember();
+    }
+
+    /** Around each fault a probe joins, and soon dies or leaves, beside others that nothing disturbs. */
+    Faults withChurn() {
+        churning = true;
+        return this;
+    }
+
+    private void visit() {
+        int home = random.nextInt(3);
+        boolean naive = random.nextInt(3) == 0;
+        Probe visitor = site.addProbe(home, naive);
+        if (random.nextBoolean() && !naive) visitor.declare(100);
+        site.world.after(Duration.ofMillis(random.nextLong(8000)), () -> {
+            long sealedThrough = site.windows().isEmpty() ? 0 : site.windows().lastKey();
+            long awaitedInVain = site.probes.stream()
+                    .filter(probe -> probe.dead && Windows.of(probe.sent.getLast().batch.until()) >= sealedThrough)
+                    .count();
+            if (awaitedInVain < 3 && random.nextInt(4) > 0) visitor.die();
+            else visitor.leave();
+        });
     }
 
     Faults withLongAbsences() {
@@ -113,6 +138,7 @@ final class Faults {
                 site.world.after(Duration.ofMillis(random.nextLong(delay + 1)), site.races::start);
             site.run(random.nextLong(6));
         }
+        if (churning) visit();
         Machine machine = site.machine(node);
         int kind = random.nextInt(19);
         LOG.debug(
@@ -204,7 +230,7 @@ final class Faults {
     }
 
     private void disturbProbe(long millis) {
-        if (site.probes.isEmpty()) return;
+        if (site.probes.isEmpty() || churning) return;
         Probe probe = site.probes.get(random.nextInt(site.probes.size()));
         if (random.nextBoolean()) probe.fallSilent(millis);
         else probe.leave();

@@ -9,10 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A source that makes a batch every 250 ms. It hedges after 50 ms, or naively keeps to one node for up to 3 s. */
 final class Probe {
     static final long BATCH_MILLIS = 250;
+    private static final Logger LOG = LoggerFactory.getLogger(Probe.class);
     private static final long HEDGE_MILLIS = 50, TIMEOUT_MILLIS = 3000, RETRY_MILLIS = 100;
 
     /** A batch and its first receipt. */
@@ -45,6 +48,8 @@ final class Probe {
     /** Whether it has done anything for which the site may give up on it. */
     boolean atFault;
 
+    boolean dead;
+
     private final TestSite site;
     private final boolean naive;
     private final ArrayDeque<Sent> backlog = new ArrayDeque<>();
@@ -74,7 +79,8 @@ final class Probe {
     }
 
     void die() {
-        atFault = stopped = true;
+        LOG.debug("{} dies at {}", name, until);
+        atFault = stopped = dead = true;
     }
 
     void fallSilent(long millis) {
@@ -84,6 +90,13 @@ final class Probe {
 
     boolean isDone() {
         return stopped && backlog.isEmpty() && inFlight == 0;
+    }
+
+    /** Whether the site may count it as missing: it was late, or this is the first window to wait for it in vain. */
+    boolean mayBeMissingFrom(long window) {
+        for (Sent one : sent) if (one.receipt.lateWindows().contains(window)) return true;
+        long first = Windows.of(sent.getLast().batch.until());
+        return dead && window >= first && window <= Math.max(first, Windows.of(sent.getLast().receipt.openFromMillis()));
     }
 
     /** The windows that it was late in, though the site had promised to wait for it. */
@@ -150,6 +163,8 @@ final class Probe {
                 throw new AssertionError("two receipts differ");
             return;
         }
+        if (one.equals(sent.getFirst()) || !receipt.lateWindows().isEmpty())
+            LOG.debug("{} (naive: {}) got {} for {} from {}", name, naive, receipt, one.batch.until(), target);
         one.receipt = receipt;
         one.receiptMillis = site.world.millis();
         if (!returnsHome) node = target;

@@ -32,6 +32,13 @@ class RandomFaultsTest {
                 .mapToObj(seed -> DynamicTest.dynamicTest("fencing seed " + seed, () -> fence(seed)));
     }
 
+    @TestFactory
+    Stream<DynamicTest> aProbeThatDiesIsMissedOnce() {
+        long first = Long.getLong("ingest.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("ingest.seeds", 50))
+                .mapToObj(seed -> DynamicTest.dynamicTest("churning seed " + seed, () -> churn(seed)));
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7).world.eventCount()).isEqualTo(run(7).world.eventCount());
@@ -43,6 +50,19 @@ class RandomFaultsTest {
         (seed % 4 == 0 ? faults.withLongAbsences() : faults).runFor(60_000);
         Promises.check(site);
         assertThat(site.races.withWinners(0) + site.races.withWinners(1)).isEqualTo(site.races.count());
+        return site;
+    }
+
+    static TestSite churn(long seed) {
+        var site = new TestSite(seed);
+        new Faults(site).withChurn().runFor(40_000);
+        Promises.check(site);
+        site.windows().forEach((window, sealed) -> {
+            if (sealed.missing() > 0)
+                assertThat(site.probes.stream().filter(probe -> probe.mayBeMissingFrom(window)).count())
+                        .as("probes that were late for window %d, or dead", window)
+                        .isGreaterThanOrEqualTo(sealed.missing());
+        });
         return site;
     }
 

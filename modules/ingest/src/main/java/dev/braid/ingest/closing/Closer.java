@@ -124,7 +124,7 @@ public final class Closer {
             for (Peer peer : peers) peer.flush();
         }
         askForSpares(window, now - Windows.endMillis(window));
-        return ledger.knowsWhoWasGivenUpOn() ? grace.giveUp(now) : null;
+        return grace.giveUp(now);
     }
 
     /** A batch whose taker has died or been cut off may have reached only the other peer. */

@@ -118,6 +118,10 @@ public final class GracePeriod {
                 : weigh(pending, roster.at(Windows.endMillis(window), nowMillis), timed);
         String example = (pending.isEmpty() ? uncovered : pending).getFirst().id.name();
         if (verdict.remainingMillis() <= 0) {
+            if (uncovered.stream().anyMatch(this::mayBeMissingFromAnEarlierSeal)) {
+                lookAt = Math.min(lookAt, availability.nowAt() + MARKER_MILLIS);
+                return null;
+            }
             LOG.info(
                     "Window {} gave up on {} of {} sources, such as {}, {} ms after its end. They got {}",
                     window,
@@ -141,6 +145,11 @@ public final class GracePeriod {
         long nextAt = availability.nowAt() + Math.min(verdict.remainingMillis(), LOOK_MILLIS);
         lookAt = timed ? nextAt : Math.min(lookAt, nextAt);
         return null;
+    }
+
+    /** The peers may have given up on it in a window that this member closed on their votes, or judged without it. */
+    private boolean mayBeMissingFromAnEarlierSeal(Source source) {
+        return ledger.sealedBefore() < window && source.newestUntil < Windows.startMillis(window);
     }
 
     /** The verdict on the source that has the longest to go. */

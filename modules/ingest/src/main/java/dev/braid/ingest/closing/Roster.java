@@ -191,9 +191,11 @@ public final class Roster {
     void gaveUp(long window, List<SourceId> missing, long nowMillis) {
         for (SourceId id : missing) {
             Source source = sources.get(id);
-            if (source == null || !source.awaited || source.awaitedFromWindow > window) continue;
+            if (source == null || !source.awaited) continue;
+            boolean isBack = source.newestUntil >= Windows.endMillis(window);
+            if (isBack && source.awaitedFromWindow > window) continue;
             source.wasGivenUpOn = true;
-            if (source.isCurrent(nowMillis) && source.newestUntil >= Windows.endMillis(window)) {
+            if (isBack && source.isCurrent(nowMillis)) {
                 source.awaitedFromWindow = window + 1;
                 source.since = Math.max(source.since, source.coverage.latestStart());
                 source.idle.restart(availability.nowAt());

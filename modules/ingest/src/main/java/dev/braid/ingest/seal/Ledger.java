@@ -26,7 +26,6 @@ public final class Ledger {
     private final long firstWindow;
     private final LinkedHashMap<Long, Seal> recent = new LinkedHashMap<>(16, 0.75f, true);
     private long judgedBefore;
-    private long skippedBefore;
     private long closedAtStartBefore;
     private long closedBefore;
     private long sealedBefore;
@@ -60,18 +59,12 @@ public final class Ledger {
     }
 
     public void judged(long window) {
-        if (window > judgedBefore) skippedBefore = window;
         judgedBefore = window + 1;
-    }
-
-    /** Whether this member has judged each closed window itself, or has its seal, and so knows who is still awaited. */
-    public boolean knowsWhoWasGivenUpOn() {
-        return sealedBefore >= (judgedBefore() > judgedBefore ? judgedBefore() : skippedBefore);
     }
 
     /** Takes the closed windows from this one on for not yet judged, until a later one closes. */
     void judgeAgainFrom(long window) {
-        judgedBefore = skippedBefore = window;
+        judgedBefore = window;
         closedAtStartBefore = closedBefore;
     }
 
