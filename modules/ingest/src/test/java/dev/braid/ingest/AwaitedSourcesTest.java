@@ -6,6 +6,8 @@ import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The members of a trio come to await the same sources, so that a dead one is waited for once and missed once. */
 class AwaitedSourcesTest {
@@ -80,9 +82,10 @@ class AwaitedSourcesTest {
         }
     }
 
-    @Test
-    void aMemberThatLearnsOfASourceLateStillFollowsTheSealThatGivesUpOnIt() {
-        RandomFaultsTest.churn(342);
+    @ParameterizedTest
+    @ValueSource(longs = {342, 2337})
+    void aMemberThatLearnsOfASourceLateStillFollowsTheSealThatGivesUpOnIt(long seed) {
+        RandomFaultsTest.churn(seed);
     }
 
     private static TestSite resendAsAMemberReturnsEmpty(int secondsAfterDeath) {

@@ -170,6 +170,7 @@ public final class Roster {
                     if (sources.get(id) instanceof Source source) {
                         source.wasGivenUpOn = true;
                         source.lapsedInWindow = window;
+                        if (source.awaited && source.newestUntil < Windows.endMillis(window)) lapse(source, window);
                     }
     }
 
