@@ -83,7 +83,7 @@ class AwaitedSourcesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {342, 2337})
+    @ValueSource(longs = {342, 2337, 5996})
     void aMemberThatLearnsOfASourceLateStillFollowsTheSealThatGivesUpOnIt(long seed) {
         RandomFaultsTest.churn(seed);
     }

@@ -64,7 +64,8 @@ final class Faults {
         site.world.after(Duration.ofMillis(random.nextLong(8000)), () -> {
             long sealedThrough = site.windows().isEmpty() ? 0 : site.windows().lastKey();
             long awaitedInVain = site.probes.stream()
-                    .filter(probe -> probe.dead && Windows.of(probe.sent.getLast().batch.until()) >= sealedThrough)
+                    .filter(probe ->
+                            probe.dead && Windows.of(probe.sent.getLast().batch.until()) >= sealedThrough)
                     .count();
             if (awaitedInVain < 3 && random.nextInt(4) > 0) visitor.die();
             else visitor.leave();

@@ -96,7 +96,9 @@ final class Probe {
     boolean mayBeMissingFrom(long window) {
         for (Sent one : sent) if (one.receipt.lateWindows().contains(window)) return true;
         long first = Windows.of(sent.getLast().batch.until());
-        return dead && window >= first && window <= Math.max(first, Windows.of(sent.getLast().receipt.openFromMillis()));
+        return dead
+                && window >= first
+                && window <= Math.max(first, Windows.of(sent.getLast().receipt.openFromMillis()));
     }
 
     /** The windows that it was late in, though the site had promised to wait for it. */

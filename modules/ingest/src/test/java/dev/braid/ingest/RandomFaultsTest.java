@@ -57,11 +57,13 @@ class RandomFaultsTest {
         var site = new TestSite(seed);
         new Faults(site).withChurn().runFor(40_000);
         Promises.check(site);
-        site.windows().forEach((window, sealed) -> {
-            if (sealed.missing() > 0)
-                assertThat(site.probes.stream().filter(probe -> probe.mayBeMissingFrom(window)).count())
+        site.windows().forEach((window, seal) -> {
+            if (seal.missing() > 0)
+                assertThat(site.probes.stream()
+                                .filter(probe -> probe.mayBeMissingFrom(window))
+                                .count())
                         .as("probes that were late for window %d, or dead", window)
-                        .isGreaterThanOrEqualTo(sealed.missing());
+                        .isGreaterThanOrEqualTo(seal.missing());
         });
         return site;
     }

@@ -359,7 +359,8 @@ public final class Roster {
 
     private boolean isLeftBehind(Source source, long window) {
         return source.newestUntil < Windows.startMillis(window)
-                && !isOwedSince(source, Math.max(source.awaitedFromWindow, source.markedFromWindow));
+                && (!isOwedSince(source, Math.max(source.awaitedFromWindow, source.markedFromWindow))
+                        || wasGivenUpOnAfter(source.id, source.newestUntil));
     }
 
     /** Whether the seals from a window on are here, and none has given up on the source. */
@@ -378,15 +379,15 @@ public final class Roster {
         long allowedMillis = availability.wasTroubledWithin(stream.failoverGraceMillis())
                 ? stream.outageGraceMillis()
                 : stream.failoverGraceMillis();
-        return batch.until() >= openMillis() - allowedMillis && !wasGivenUpOnAfter(batch);
+        return batch.until() >= openMillis() - allowedMillis && !wasGivenUpOnAfter(source.id, batch.until());
     }
 
     /** A member that lost its disk learns this only from the history, which comes after it has rebuilt its roster. */
-    private boolean wasGivenUpOnAfter(Label batch) {
-        long window = Windows.of(batch.until());
+    private boolean wasGivenUpOnAfter(SourceId id, long until) {
+        long window = Windows.of(until);
         return window < ledger.sealedBefore()
                 && ledger.seal(window) instanceof Seal seal
-                && seal.missing().contains(batch.source());
+                && seal.missing().contains(id);
     }
 
     private void await(Source source, Label batch, long nowMillis) {
