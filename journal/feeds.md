@@ -20,14 +20,19 @@ COLUMN`. It was first an ordinary sixth column, which would have made a new clus
 
 A session that goes down withdraws its routes without a message for each. One row could say so, and SQL could compare times.
 But that row needs a prefix, and the only honest one, `0.0.0.0/0`, would double every score in `anomalies` for a minute. So the
-agent remembers what each session announces, as a bit for each session and prefix, and sends the withdrawals. The price is that
-a restarted agent has forgotten them.
+agent remembers what each session announces, as a bit for each session and prefix, and sends the withdrawals. 
+At first a restarted agent had forgotten them, and those routes stayed in the table for good. They are now logged beside the spool. The log and the spool are two files, so a kill can fall between
+them. A route withdrawn twice does a table no harm, so an announcement is logged before its row is sent, and a withdrawal 2 s after. Deriving the log from receipts would be exact, but receipts come out of order.
+A session that comes up also withdraws what is remembered of it, since its end may have fallen in a gap. On three real nodes the table had 1,686 prefixes after the file below; the agent was killed,
+its successor was told that every session went down, and it sent 15,539 withdrawals, which left none.
 
 On RIPE's `updates.20160811.1600` we expected 1,712 prefixes, and the cluster gave 1,686. The expectation was wrong: 1,712 are
 announced at some time, and 26 of those end withdrawn by every peer that announced them. This prints both numbers:
 
     zcat updates.20160811.1600.txt.gz | awk -F'|' '$3 == "A" {t[$4 " " $6] = $6; ever[$6]} $3 == "W" {delete t[$4 " " $6]}
       END {for (k in t) now[t[k]]; print length(now), length(ever)}'
+
+A separate decoder of the binary MRT file, with no bgpdump and no Braid, gave the same: 39,256 announcements and 1,956 withdrawals, 1,712 prefixes ever announced and 1,686 at the end.
 
 Its 22 sessions that go down take no route with them, so only the small tests show that part.
 
@@ -53,5 +58,10 @@ where it used to forget the target, so a host that is listed twice is right. One
 interval, a repeated target is either listed twice or the start of the final summary. It is taken for the summary if it has more
 pings, or the very same times. Debian's fping 5.1 gave the right count in eight combinations of options with a repeated host, and
 bgpdump 1.6.2 gave the same rows with `-m`, `-M`, `-p`, `-u` and `-t change`.
+
+`-Q N,cumulative` prints the same lines as `-Q N`, with running totals. The agent used to refuse it at the sixth growing interval, by when 10 pings had become 30 rows. Taking differences would give the
+right counts, but not the times: the mean has three digits, which soon say nothing of one interval. So a summary that could be a running total is now held back. A count, a loss or a maximum that falls, or a minimum
+that rises, proves the intervals ordinary, usually at the second. Three growths prove them cumulative. A count that stays the same is taken for ordinary, since that is how a dead host looks, so cumulative intervals shorter than the
+time between pings can still overcount until the third growth. Debian's fping predates the option, so this was tested on written lines only.
 
 The live feeds were tested only against stand-ins written from their message formats.

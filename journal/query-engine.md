@@ -111,3 +111,26 @@ Reading ahead showed no gain on the busy machine, and was nearly dropped. Fusing
 why the Vector API doubled the site stage. It would also have to be interpreted on a cold node. The plain loops that matter are vectorised by the compiler already.
 
 **The target is missed:** the two stages take 51 to 59 ns, or 17 to 20 million rows a second of their own thread, before the collector and the compilers.
+
+## A third try, on whole sets of queries
+
+`Versus` now also takes a script, runs its families fused, and still fails if a frame differs. Each figure is one alternating run on a machine with a load of 50 to 150, where every time is about twice the quiet one and a build
+differs from itself by 3%. So only the ratios count.
+
+| Change, in order | The lab's fifty, ns a row | The drawn fifty | `anomalies` alone | |
+| --- | --- | --- | --- | --- |
+| A tally lists its values only if they are read, and sorts them once for all groups; a ranking looks its winners up; extremes need one array; unsorted groups leave by ranges | 1,217 to 1,095 | 4,806 to 3,407 | | Kept |
+| Huffman codes from one sorted list; a branch for a lane's least value; a standard deviation's root in doubles, with the exact path near a tie | 968 to 939 | | Both rows: 101 to 101 | Kept |
+| Spare bits of a slot hold more of the hash | 1,119 to 1,037 | | 95 to 96; with a cluster's frames 142 to 148 | Kept |
+| Slots of 8 bytes that make reading the key needless | | | 110 to 112; with a cluster's frames 199 to 196 | `hash-in-slot.patch` |
+| Scanning 300 rows at a time, to stay in the first-level cache | | | 109 to 109 | Dropped |
+| One table for all five site stages, so that it stays in the cache | | | 100 to 94; 107 to 104 | Not built: a real node's stages have different shapes |
+
+The first two rows bundle several changes, which were not timed one by one. In the drawn fifty, `COUNT(DISTINCT site)` over sliding windows had been 36% of everything: it walked, copied and sorted every group's values each second, only to count them.
+Their poor gain from sharing was partly that.
+
+Single loops over 1,024 rows in the cache, at best: hashing 0.12 ns a row, reading a slot 0.38, comparing the key and listing misses 1.24, a comparison of two lanes 0.12, a masked sum 0.08. `Math.min` over longs takes 0.91, as it is not
+vectorised, and a branch 0.34. So a look-up's floor is 2 ns, and in the engine it takes over twice that, because each table has left the cache since its last window. A fused loop would save passes of 0.1 ns each, which is why generated code has little to win.
+We suspected the nodes' tight limits on inlining too; with them the profile is the same.
+
+**`anomalies` alone is no faster, and its target of 25 million stays missed.** Its profile is flat: nothing but the table look-ups is above 4%.

@@ -93,3 +93,12 @@ The key is now cast, and the equality is still checked on each pair, because a c
 A result of 10,001 rows stopped its query. The cut is now made in the engine and not in the plan, so stored plans have it too. Where the final stage only sorts, each producer cuts
 first and sends its count, or a large result would pass the limit on frames. The cut by bytes keeps the row that passes the limit. Otherwise a producer could drop a long row, and the
 final stage take a later short one from another producer, which is no prefix. Frames that are not cut keep their bytes.
+
+## Times behind other functions
+
+The check of time bounds followed sums and products, and accepted whatever else it met. So `CASE`, `COALESCE`, `LEAST`, `IN`, `<>`, a division into minutes, or an offset from a column all gave a
+one-second answer: 17 such forms were written down, and all 17 were accepted. Adding a rule for each function would have left the next one open.
+
+The default is now the other way round. An expression has a case for each way that its choices can go, and every case is checked. Any other function keeps only *which* times it read. If a comparison relates the times of different rows in a way that
+can't be worked out, and all those rows are of this second, it is refused. With a window on them it is accepted, since the writer has then chosen the reach. The price is a few refusals of
+harmless conditions, such as one between `ts - rtt` and `THIS_SECOND()`; `FLOOR(ts TO SECOND)` says the same and passes.

@@ -7,10 +7,10 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Costs;
-import dev.braid.sql.algebra.Lineage;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Optimizer;
 import dev.braid.sql.algebra.Rel;
+import dev.braid.sql.algebra.RelLineage;
 import dev.braid.sql.algebra.TimeBounds;
 import dev.braid.sql.algebra.TooLargeException;
 import dev.braid.sql.bind.JavaFunction;
@@ -150,7 +150,7 @@ final class Declarations {
     private QueryPlan plan(Statement.Select select, RankingMode rankingMode) {
         Relation query = bind(select);
         Rel rel = Optimizer.optimize(query.rel());
-        if (Lineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
+        if (RelLineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
         Costs.check(rel);
         TimeBounds.check(query.rel(), select.at());
         List<Field> fields = Lists.map(

@@ -5,7 +5,7 @@ import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.join.Lookup;
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** Keeps each key's newest row, unless that row deletes it. */
-public final class LatestNode extends Node implements Lookup {
+public final class LatestNode extends OperatorNode implements Lookup {
     private static final int SLACK_KEYS = 8192;
 
     private final Shape shape;

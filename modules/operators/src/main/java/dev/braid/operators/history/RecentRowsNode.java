@@ -1,6 +1,6 @@
 package dev.braid.operators.history;
 
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
@@ -8,7 +8,7 @@ import dev.braid.operators.vector.Chunk;
 import java.util.function.Consumer;
 
 /** Emits the input's rows of windows W - {@code oldest} to W - {@code newest}. */
-public final class RecentRowsNode extends Node {
+public final class RecentRowsNode extends OperatorNode {
     private final int oldest;
     private final int newest;
     private final WindowBuffer buffer;

@@ -2,7 +2,7 @@ package dev.braid.operators.history;
 
 import dev.braid.operators.join.Lookup;
 import dev.braid.operators.node.GroupNode;
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a partial relation, with unique keys, over windows W - {@code oldest} to W - {@code newest}. */
-public final class SlideNode extends Node implements Lookup {
+public final class SlideNode extends OperatorNode implements Lookup {
     private final int oldest;
     private final int newest;
     private final SlidingGroups merged;
@@ -23,7 +23,7 @@ public final class SlideNode extends Node implements Lookup {
     /** The input, if it still has a window's rows when they start to count, so that they need no copy. */
     private final @Nullable GroupNode heldBy;
 
-    public SlideNode(Shape shape, int oldest, int newest, Node input) {
+    public SlideNode(Shape shape, int oldest, int newest, OperatorNode input) {
         heldBy = newest == 1 && input instanceof GroupNode groups ? groups : null;
         this.oldest = oldest;
         this.newest = newest;

@@ -1,12 +1,12 @@
 package dev.braid.operators.join;
 
 import dev.braid.operators.node.GroupNode;
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
 
 /** A semi-join of groups on all their keys. It looks the right side's keys up, so the other groups are never read. */
-public final class GroupFetchNode extends Node {
+public final class GroupFetchNode extends OperatorNode {
     private final GroupNode groups;
     private final IndexNode wanted;
     private final int keepsAllUpTo;
@@ -16,7 +16,7 @@ public final class GroupFetchNode extends Node {
         this.groups = groups;
         this.wanted = wanted;
         this.keepsAllUpTo = keepsAllUpTo;
-        sources = new Node[] {groups, wanted};
+        sources = new OperatorNode[] {groups, wanted};
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.braid.operators.join;
 
 import dev.braid.frame.Type;
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.KeyTable;
 import dev.braid.operators.vector.Limits;
@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Gathers a window's rows for a join to look up. */
-public final class IndexNode extends Node implements Lookup {
+public final class IndexNode extends OperatorNode implements Lookup {
     private final int[] keyColumns;
     private final List<Type> keyTypes = new ArrayList<>();
     private final Table rows;

@@ -1,6 +1,6 @@
 package dev.braid.operators.join;
 
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
@@ -8,7 +8,7 @@ import dev.braid.operators.vector.Selector;
 import dev.braid.operators.vector.Table;
 
 /** The left side of a join. Its rows pass straight through once the right side is ready, and wait until then. */
-abstract class ProbeNode extends Node {
+abstract class ProbeNode extends OperatorNode {
     final Matcher matcher;
     private final Table waiting;
     private final Selector selector = new Selector();

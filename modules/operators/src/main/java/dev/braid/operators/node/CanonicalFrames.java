@@ -12,7 +12,7 @@ public final class CanonicalFrames {
 
     /** The rows that {@code source} pushes, sorted and dense. */
     public static byte[] canonical(Shape shape, Consumer<Sink> source) {
-        Node sorter =
+        OperatorNode sorter =
                 shape.aggregation() != null ? GroupNode.merging(shape).sorted() : TopNode.sorting(shape, List.of());
         var writer = new FrameWriter(Coding.DENSE);
         sorter.feed(writer);

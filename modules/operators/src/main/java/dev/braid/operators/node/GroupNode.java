@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates rows, or merges partial rows, and emits one partial row for each key. */
-public final class GroupNode extends Node {
+public final class GroupNode extends OperatorNode {
     private final Shape shape;
     private final @Nullable Evaluator inputs;
     private final int[] keyColumns;

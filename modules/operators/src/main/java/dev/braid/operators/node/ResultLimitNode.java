@@ -7,7 +7,7 @@ import dev.braid.operators.vector.Limits;
  * Passes on the first of a result's sorted rows, up to the one that reaches the limit on bytes, and counts the rest. That
  * last row is kept so that cutting each producer's rows first gives the same result.
  */
-public final class ResultLimitNode extends Node {
+public final class ResultLimitNode extends OperatorNode {
     private long total;
     private long passed;
     private long weight;

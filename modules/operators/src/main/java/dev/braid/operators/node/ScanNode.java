@@ -19,7 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Decodes batches, and emits their rows that fall in the window. Small batches share a chunk. */
-public final class ScanNode extends Node {
+public final class ScanNode extends OperatorNode {
     private static final int READ_AHEAD = 32;
     private static final int CACHE_LINE_BYTES = 64;
     private static final int TOUCHED_BYTES = 512;

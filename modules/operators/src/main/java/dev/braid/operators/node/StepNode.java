@@ -3,7 +3,7 @@ package dev.braid.operators.node;
 import dev.braid.operators.vector.Chunk;
 
 /** Applies a {@link RowStep} to what passes. */
-public final class StepNode extends Node {
+public final class StepNode extends OperatorNode {
     private final RowStep step;
     private final Chunk fallback;
     private boolean sawRows;

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Emits the rows of each group that have some ranks, in order. */
-public final class TopNode extends Node {
+public final class TopNode extends OperatorNode {
     private static final int LEAST_ROWS_TO_PRUNE = Chunk.ROWS / 2;
 
     private final Shape shape;

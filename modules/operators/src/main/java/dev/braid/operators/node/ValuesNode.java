@@ -10,7 +10,7 @@ import dev.braid.operators.vector.Sink;
 import dev.braid.operators.vector.Vector;
 
 /** Emits the same rows in every window. */
-public final class ValuesNode extends Node {
+public final class ValuesNode extends OperatorNode {
     private final Chunk rows;
 
     public ValuesNode(Operator.Values values) {

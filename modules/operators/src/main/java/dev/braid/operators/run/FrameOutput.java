@@ -2,7 +2,7 @@ package dev.braid.operators.run;
 
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.ResultLimitNode;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.node.Slicer;
@@ -21,7 +21,7 @@ final class FrameOutput {
     private int lastKept;
 
     /** The limit is the one that these rows have passed, if they are a result's. */
-    FrameOutput(Node rows, @Nullable ResultLimitNode limit, Coding coding) {
+    FrameOutput(OperatorNode rows, @Nullable ResultLimitNode limit, Coding coding) {
         this.limit = limit;
         writer = new FrameWriter(coding);
         this.coding = coding;

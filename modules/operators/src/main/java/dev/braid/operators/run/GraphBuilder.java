@@ -19,7 +19,7 @@ import dev.braid.operators.join.Matcher;
 import dev.braid.operators.join.SteppedLookup;
 import dev.braid.operators.node.GroupNode;
 import dev.braid.operators.node.InputNode;
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.ResultLimitNode;
 import dev.braid.operators.node.RowStep;
 import dev.braid.operators.node.ScanNode;
@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes the nodes that a program's output needs, and wires them up. */
 final class GraphBuilder {
     /** Producers first, and a join's right side before its left, so that left rows seldom wait. */
-    final List<Node> nodes = new ArrayList<>();
+    final List<OperatorNode> nodes = new ArrayList<>();
 
     /** By edge. */
     final Map<Integer, List<InputNode>> inputs = new HashMap<>();
@@ -57,14 +57,14 @@ final class GraphBuilder {
     final Map<Integer, LatestNode> tables = new HashMap<>();
 
     /** The columns by which the rows of an operator's node are divided among slices, if they are. */
-    final Map<Node, int[]> sliceKeys = new HashMap<>();
+    final Map<OperatorNode, int[]> sliceKeys = new HashMap<>();
 
     private final List<Operator> operators;
     private final List<Partitioning> partitionings;
     private final List<Shape> shapes;
     private final NeededColumns neededColumns;
     private final WindowContext context;
-    private final @Nullable Node[] built;
+    private final @Nullable OperatorNode[] built;
 
     /** A lookup, and for each of its keys the column that holds it. */
     private record Keyed(Lookup lookup, int[] keyColumns) {}
@@ -76,13 +76,13 @@ final class GraphBuilder {
         this.shapes = shapes;
         this.context = context;
         neededColumns = new NeededColumns(operators, shapes);
-        built = new Node[operators.size()];
+        built = new OperatorNode[operators.size()];
     }
 
     /** Writes an operator's rows: in the given order, and otherwise as they come if not canonical. */
     FrameOutput output(int index, List<SortKey> order, boolean canonical, Coding coding) {
         Shape shape = shapes.get(index);
-        Node rows;
+        OperatorNode rows;
         if (!canonical) rows = node(index);
         else if (shape.aggregation() != null && order.isEmpty()) rows = sortedByKeys(index);
         else rows = add(TopNode.sorting(shape, order), node(index));
@@ -93,7 +93,7 @@ final class GraphBuilder {
     FrameOutput result(int index, List<SortKey> order, boolean inFinalStage) {
         Shape shape = shapes.get(index);
         if (shape.aggregation() != null && !inFinalStage) return output(index, List.of(), true, Coding.DENSE);
-        Node rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
+        OperatorNode rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
         var limit = new ResultLimitNode();
         rows.feed(chunk -> limit.count(chunk.size()));
         add(limit, add(TopNode.first(Limits.RESULT_ROWS, shape, order), rows));
@@ -105,15 +105,15 @@ final class GraphBuilder {
         return OptionalEdges.of(operators);
     }
 
-    private Node node(int index) {
-        Node node = built[index];
+    private OperatorNode node(int index) {
+        OperatorNode node = built[index];
         if (node == null) built[index] = node = build(index);
         if (partitionings.get(index) instanceof Partitioning.ByKeys(List<Integer> columns))
             sliceKeys.put(node, Shape.array(columns));
         return node;
     }
 
-    private Node build(int index) {
+    private OperatorNode build(int index) {
         Shape shape = shapes.get(index);
         return switch (operators.get(index)) {
             case Operator.Scan scan ->
@@ -139,7 +139,7 @@ final class GraphBuilder {
             case Operator.Slide slide -> {
                 if (shape.aggregation() == null)
                     yield add(new RecentRowsNode(shape, slide.oldest(), slide.newest()), node(slide.input()));
-                Node input = isMerged(slide.input()) ? node(slide.input()) : merged(slide.input());
+                OperatorNode input = isMerged(slide.input()) ? node(slide.input()) : merged(slide.input());
                 yield add(new SlideNode(shape, slide.oldest(), slide.newest(), input), input);
             }
             case Operator.Join join -> join(join, neededColumns.of(index));
@@ -151,10 +151,10 @@ final class GraphBuilder {
             }
             case Operator.TopN top -> add(new TopNode(shapes.get(top.input()), top), node(top.input()));
             case Operator.Union union -> {
-                var sources = new Node[union.inputs().size()];
+                var sources = new OperatorNode[union.inputs().size()];
                 for (int i = 0; i < sources.length; i++)
                     sources[i] = node(union.inputs().get(i));
-                yield add(new Node() {}, sources);
+                yield add(new OperatorNode() {}, sources);
             }
         };
     }
@@ -165,8 +165,8 @@ final class GraphBuilder {
         return node;
     }
 
-    private Node narrowed(int index, Operator.Narrow narrow) {
-        Node node = node(narrow.input());
+    private OperatorNode narrowed(int index, Operator.Narrow narrow) {
+        OperatorNode node = node(narrow.input());
         for (RowStep step : narrowing(index, narrow)) node = add(new StepNode(step, Chunk.EMPTY), node);
         return node;
     }
@@ -186,7 +186,7 @@ final class GraphBuilder {
     }
 
     /** Leaving out columns keeps the order and the chunks, so it needs no second table. */
-    private Node sortedByKeys(int index) {
+    private OperatorNode sortedByKeys(int index) {
         if (!(operators.get(index) instanceof Operator.Narrow narrow) || narrow.presence() >= 0)
             return merged(index).sorted();
         return add(new StepNode(narrowing(index, narrow).getFirst(), Chunk.EMPTY), sortedByKeys(narrow.input()));
@@ -204,7 +204,7 @@ final class GraphBuilder {
 
     /** A partial relation with each key once. */
     private GroupNode merged(int index) {
-        Node source = node(index);
+        OperatorNode source = node(index);
         return source instanceof GroupNode groups ? groups : add(GroupNode.merging(shapes.get(index)), source);
     }
 
@@ -235,7 +235,7 @@ final class GraphBuilder {
         };
     }
 
-    private Node join(Operator.Join join, BitSet needed) {
+    private OperatorNode join(Operator.Join join, BitSet needed) {
         int[] keys = Matcher.columns(join.match(), false);
         if (join.keepsAllUpTo() > 0 || picksGroupsByKey(join)) {
             var fetch = new GroupFetchNode(merged(join.left()), index(join.right(), keys), join.keepsAllUpTo());
@@ -268,7 +268,7 @@ final class GraphBuilder {
                         Chunk.everyRow(types(join.left()).size()));
     }
 
-    private Node joinAggregate(Operator.JoinAggregate join) {
+    private OperatorNode joinAggregate(Operator.JoinAggregate join) {
         Keyed right = lookup(join.right(), Matcher.columns(join.match(), false));
         Matcher matcher = matcher(join.match(), right, NeededColumns.ofPairs(join.match(), new BitSet(), join.calls()));
         return add(
@@ -354,8 +354,8 @@ final class GraphBuilder {
         return shapes.get(index).types();
     }
 
-    <N extends Node> N add(N node, Node... sources) {
-        for (Node source : sources) source.feed(node);
+    <N extends OperatorNode> N add(N node, OperatorNode... sources) {
+        for (OperatorNode source : sources) source.feed(node);
         node.sources = sources;
         nodes.add(node);
         return node;

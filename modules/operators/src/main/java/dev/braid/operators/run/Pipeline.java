@@ -7,7 +7,7 @@ import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameReader;
 import dev.braid.operators.history.LatestNode;
 import dev.braid.operators.node.InputNode;
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
@@ -24,7 +24,7 @@ final class Pipeline implements StageRunner {
     final Snapshots snapshots;
 
     private final WindowContext context;
-    private final List<Node> nodes;
+    private final List<OperatorNode> nodes;
     private final Map<Integer, List<InputNode>> inputs;
     private final Map<Integer, LatestNode> tables;
 
@@ -46,7 +46,8 @@ final class Pipeline implements StageRunner {
 
         replicated = coding == Coding.DENSE;
 
-        for (Node node : nodes.reversed()) for (Node source : node.sources) source.leadsToProbe |= node.leadsToProbe;
+        for (OperatorNode node : nodes.reversed())
+            for (OperatorNode source : node.sources) source.leadsToProbe |= node.leadsToProbe;
         optionalInputs = builder.optionalEdges();
     }
 
@@ -57,7 +58,7 @@ final class Pipeline implements StageRunner {
 
     @Override
     public boolean needsOptionalInputs() {
-        return !optionalInputs.isEmpty() && nodes.stream().anyMatch(Node::needsOptionalSources);
+        return !optionalInputs.isEmpty() && nodes.stream().anyMatch(OperatorNode::needsOptionalSources);
     }
 
     @Override
@@ -97,9 +98,9 @@ final class Pipeline implements StageRunner {
     @Override
     public void complete(int input) {
         for (InputNode completed : inputs.getOrDefault(input, List.of())) completed.drained = true;
-        for (Node node : nodes) {
+        for (OperatorNode node : nodes) {
             boolean fed = node.sources.length > 0;
-            for (Node source : node.sources) fed &= source.drained;
+            for (OperatorNode source : node.sources) fed &= source.drained;
             if (fed && !node.leadsToProbe) drain(node);
             node.anticipate();
         }
@@ -108,7 +109,7 @@ final class Pipeline implements StageRunner {
     @Override
     public byte[] finish() {
         if (frame != null) return frame;
-        for (Node node : nodes) {
+        for (OperatorNode node : nodes) {
             drain(node);
             node.finished = true;
         }
@@ -123,7 +124,7 @@ final class Pipeline implements StageRunner {
     @Override
     public void advance() {
         finish();
-        for (Node node : nodes) {
+        for (OperatorNode node : nodes) {
             node.advance();
             node.finished = node.drained = false;
         }
@@ -145,18 +146,18 @@ final class Pipeline implements StageRunner {
     @Override
     public long stateBytes() {
         long bytes = 0;
-        for (Node node : nodes) bytes += node.stateBytes();
+        for (OperatorNode node : nodes) bytes += node.stateBytes();
         return bytes;
     }
 
     @Override
     public void meter(LongConsumer given) {
         meter = given;
-        for (Node node : nodes) node.emitted = this::emitted;
+        for (OperatorNode node : nodes) node.emitted = this::emitted;
         measure();
     }
 
-    private static void drain(Node node) {
+    private static void drain(OperatorNode node) {
         if (!node.drained) node.finish();
         node.drained = true;
     }
@@ -172,7 +173,7 @@ final class Pipeline implements StageRunner {
         if (meter == null) return;
         long working = 0;
         for (FrameOutput output : outputs) working += output.bytes();
-        for (Node node : nodes) working += node.workingBytes();
+        for (OperatorNode node : nodes) working += node.workingBytes();
         // A window's tables have spare room, and are copied when they are sorted.
         meter.accept(stateBytes() + 2 * working);
     }

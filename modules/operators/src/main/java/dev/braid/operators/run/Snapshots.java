@@ -2,7 +2,7 @@ package dev.braid.operators.run;
 
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.history.LatestNode;
-import dev.braid.operators.node.Node;
+import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.StateReader;
 import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.node.WindowContext;
@@ -27,10 +27,10 @@ final class Snapshots {
 
     private final WindowContext context;
     private final IntConsumer loaded;
-    private final List<Node> nodes;
-    private final Map<Node, int[]> sliceKeys;
+    private final List<OperatorNode> nodes;
+    private final Map<OperatorNode, int[]> sliceKeys;
 
-    Snapshots(WindowContext context, List<Node> nodes, Map<Node, int[]> sliceKeys, IntConsumer loaded) {
+    Snapshots(WindowContext context, List<OperatorNode> nodes, Map<OperatorNode, int[]> sliceKeys, IntConsumer loaded) {
         this.loaded = loaded;
         this.context = context;
         this.nodes = nodes;
@@ -64,9 +64,10 @@ final class Snapshots {
         load(others(), List.of(newest));
     }
 
-    private FrozenState freeze(List<Node> chosen) {
+    private FrozenState freeze(List<OperatorNode> chosen) {
         long window = context.window;
-        List<Consumer<StateWriter>> states = chosen.stream().map(Node::freeze).toList();
+        List<Consumer<StateWriter>> states =
+                chosen.stream().map(OperatorNode::freeze).toList();
         List<int @Nullable []> keys = chosen.stream().map(sliceKeys::get).toList();
         return (slice, slices, pause) -> {
             WireWriter out = new WireWriter().u8(SNAPSHOT).signedVarint(window);
@@ -76,7 +77,7 @@ final class Snapshots {
         };
     }
 
-    private void load(List<Node> chosen, List<byte[]> snapshots) {
+    private void load(List<OperatorNode> chosen, List<byte[]> snapshots) {
         List<WireReader> readers = snapshots.stream().map(WireReader::new).toList();
         var windows = new TreeSet<Long>();
         for (WireReader in : readers) {
@@ -85,7 +86,7 @@ final class Snapshots {
         }
         if (windows.size() != 1) throw new MalformedException("the snapshots are of the windows " + windows);
         context.window = windows.first();
-        for (Node node : chosen) node.load(new StateReader(readers, sliceKeys.containsKey(node), loaded));
+        for (OperatorNode node : chosen) node.load(new StateReader(readers, sliceKeys.containsKey(node), loaded));
         for (WireReader in : readers)
             if (in.remaining() > 0) throw new MalformedException("the snapshot is of another stage");
     }
@@ -102,7 +103,7 @@ final class Snapshots {
                 .toList();
     }
 
-    private List<Node> others() {
+    private List<OperatorNode> others() {
         return nodes.stream().filter(node -> !(node instanceof LatestNode)).toList();
     }
 

@@ -63,7 +63,7 @@ public final class Costs {
                             + "or a prefix on its right that CONTAINS an address on its left, "
                             + "or a side with at most " + FEW_ROWS + " rows");
         List<Expr> left = join.left().columnRefs();
-        if (match.keys().stream().allMatch(key -> Lineage.isCoarse(join.left(), left.get(key.left()))))
+        if (match.keys().stream().allMatch(key -> RelLineage.isCoarse(join.left(), left.get(key.left()))))
             throw join.at()
                     .refuse("this join's keys take only a few values, so it pairs nearly every row with every other; "
                             + "add a key, or GROUP BY those keys on one side first");
@@ -94,6 +94,6 @@ public final class Costs {
     }
 
     private static boolean areCoarse(Rel rel, List<Expr> keys) {
-        return keys.stream().allMatch(key -> Lineage.isCoarse(rel, key));
+        return keys.stream().allMatch(key -> RelLineage.isCoarse(rel, key));
     }
 }

@@ -40,7 +40,7 @@ final class JoinMatcher {
     /** How well the right side suits being indexed. */
     int merit() {
         return (containment != null && keys.isEmpty() ? 8 : 0)
-                + (Lineage.streams(right.rows()).isEmpty() ? 4 : 0)
+                + (RelLineage.streams(right.rows()).isEmpty() ? 4 : 0)
                 + (right.isState() ? 2 : 0)
                 + (Costs.hasFewRows(right.rows()) ? 1 : 0);
     }
@@ -79,8 +79,8 @@ final class JoinMatcher {
     }
 
     private boolean sameWindowBound(Expr a, Expr b) {
-        OptionalLong first = Lineage.offsetMillis(a);
-        OptionalLong second = Lineage.offsetMillis(b);
+        OptionalLong first = RelLineage.offsetMillis(a);
+        OptionalLong second = RelLineage.offsetMillis(b);
         if (first.isEmpty() || second.isEmpty()) return false;
         if (first.equals(second)) return true;
         throw join.at()

@@ -7,9 +7,9 @@ import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.sql.algebra.Costs;
 import dev.braid.sql.algebra.Delay;
 import dev.braid.sql.algebra.Exprs;
-import dev.braid.sql.algebra.Lineage;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
+import dev.braid.sql.algebra.RelLineage;
 import dev.braid.sql.script.Position;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,8 +114,8 @@ final class JoinBinder {
             if (Exprs.isConstant(sides.getLast())
                     || !Exprs.readsOnly(sides.getFirst(), column -> column < width)
                     || !Exprs.readsOnly(sides.getLast(), column -> column >= width)) continue;
-            OptionalLong now = Lineage.offsetMillis(both, sides.getFirst());
-            OptionalLong then = Lineage.offsetMillis(both, sides.getLast());
+            OptionalLong now = RelLineage.offsetMillis(both, sides.getFirst());
+            OptionalLong then = RelLineage.offsetMillis(both, sides.getLast());
             if (now.isEmpty() || then.isEmpty() || then.getAsLong() <= now.getAsLong()) continue;
             return Delay.of(right.rel(), WindowBinder.seconds(then.getAsLong() - now.getAsLong(), right.rel(), at), at);
         }

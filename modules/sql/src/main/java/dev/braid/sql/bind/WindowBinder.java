@@ -5,10 +5,10 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.sql.algebra.Costs;
 import dev.braid.sql.algebra.Exprs;
-import dev.braid.sql.algebra.Lineage;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
+import dev.braid.sql.algebra.RelLineage;
 import dev.braid.sql.script.Position;
 import dev.braid.wire.Windows;
 import java.util.HashMap;
@@ -63,7 +63,7 @@ final class WindowBinder {
     Relation bind() {
         List<Integer> time = columns("TIMECOL");
         if (time.size() != 1
-                || !Lineage.isRowTime(input.rel(), input.rel().columnRefs().get(time.getFirst())))
+                || !RelLineage.isRowTime(input.rel(), input.rel().columnRefs().get(time.getFirst())))
             throw SqlNodes.refuse(
                     argument("TIMECOL"), "a window goes by a stream's own ts, or by a column that holds THIS_SECOND()");
         if (SqlNodes.name(call).equals(LATEST))
@@ -107,7 +107,7 @@ final class WindowBinder {
 
     /** Checks that a relation can be kept for so long. */
     static int seconds(long millis, Rel kept, Position at) {
-        if (Lineage.streams(kept).isEmpty()) throw at.refuse("a window needs the rows of a stream");
+        if (RelLineage.streams(kept).isEmpty()) throw at.refuse("a window needs the rows of a stream");
         if (millis <= 0 || millis % Windows.LENGTH_MILLIS != 0 || Windows.of(millis) > Costs.MAX_WINDOW_SECONDS)
             throw at.refuse("windows are measured in whole seconds, from 1 to " + Costs.MAX_WINDOW_SECONDS);
         return (int) Windows.of(millis);

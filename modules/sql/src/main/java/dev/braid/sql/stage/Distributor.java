@@ -8,9 +8,9 @@ import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Stage.Scope;
 import dev.braid.sql.algebra.Exprs;
-import dev.braid.sql.algebra.Lineage;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
+import dev.braid.sql.algebra.RelLineage;
 import dev.braid.sql.script.RankingMode;
 import java.util.Collections;
 import java.util.HashSet;
@@ -185,8 +185,8 @@ final class Distributor {
                     && origin == right.origins().get(key.right()))
                 return joined(join, left.movedTo(Scope.REGION), right.movedTo(Scope.REGION));
         // With no statistics: a side that is looked up by address, or is the past of another stream, is the small one.
-        boolean otherStreams = Collections.disjoint(Lineage.streams(join.left()), Lineage.streams(join.right()));
-        boolean small = join.match().keys().isEmpty() || (otherStreams && Lineage.isLagged(join.right()));
+        boolean otherStreams = Collections.disjoint(RelLineage.streams(join.left()), RelLineage.streams(join.right()));
+        boolean small = join.match().keys().isEmpty() || (otherStreams && RelLineage.isLagged(join.right()));
         if (full || !small || left.scope() == Scope.GLOBAL)
             return joined(join, left.movedTo(Scope.GLOBAL), right.movedTo(Scope.GLOBAL));
         PlanStep everywhere =

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Where a relation's rows and columns come from. */
-public final class Lineage {
-    private Lineage() {}
+public final class RelLineage {
+    private RelLineage() {}
 
     public static Set<String> streams(Rel rel) {
         var streams = new TreeSet<String>();
@@ -27,7 +27,7 @@ public final class Lineage {
         if (rel instanceof Rel.Latest
                 || (rel instanceof Rel.Span span && span.newest() > 0)
                 || (rel instanceof Rel.Aggregate aggregate && aggregate.newest() > 0)) return true;
-        return !(rel instanceof Rel.Scan) && rel.inputs().stream().allMatch(Lineage::isLagged);
+        return !(rel instanceof Rel.Scan) && rel.inputs().stream().allMatch(RelLineage::isLagged);
     }
 
     /** Whether a timestamp always lies in the window of the row that it is computed from. */

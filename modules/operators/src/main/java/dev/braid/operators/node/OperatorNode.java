@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** A running operator. Its inputs push rows into it as they get them, and it pushes to its consumers in turn. */
-public abstract class Node implements Sink {
+public abstract class OperatorNode implements Sink {
     private Sink[] consumers = {};
 
     /** Told of all rows that it emits, which is how its consumers grow. */
@@ -17,7 +17,7 @@ public abstract class Node implements Sink {
     public boolean finished;
 
     /** The nodes that feed it. */
-    public Node[] sources = {};
+    public OperatorNode[] sources = {};
 
     /** Whether it is the left side of a join, or its rows come to one. */
     public boolean leadsToProbe;
