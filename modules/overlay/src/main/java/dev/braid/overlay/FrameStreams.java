@@ -76,9 +76,6 @@ public interface FrameStreams {
         /** Frames below this window travel as catch-up, because a twin of the receiver has passed them. */
         void neededFrom(long window);
 
-        /** Says that catch-up is not gaining. Senders then add to their live bursts as much of it as still fits into a second. */
-        void insist(boolean insists);
-
         /** Puts the stream's large frames ahead of those of other streams, at their senders and at full relays. */
         void protect(boolean isProtected);
 

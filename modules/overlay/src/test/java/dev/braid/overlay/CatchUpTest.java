@@ -8,12 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
-/** Replicas that are 30 s behind pull their backlog over a capped cable, beside live traffic. */
+/** Replicas that are 30 s behind pull their backlog over a capped cable, beside live traffic. Nodes relay nothing, so there is no way round. */
 class CatchUpTest {
     private record Outcome(long smallP99, long largeP99, long seconds) {}
 
     private static Outcome run(double timesUsual, int laggards, long seconds) {
-        var job = new Job(BadNetworkTest.SEED);
+        var job = new Job(new Globe(BadNetworkTest.SEED, 15, 3, 0), 2);
         Globe globe = job.globe;
         globe.cap(AMERICA, EUROPE, timesUsual * job.usualMegabits(AMERICA, EUROPE), 250);
         globe.run(15);
@@ -66,8 +66,8 @@ class CatchUpTest {
 
     /** One of the usual receivers needs more than the cable has to spare, just to keep up. */
     @Test
-    void aReceiverThatInsistsGainsWithoutCrowdingOthersOut() {
-        var job = new Job(BadNetworkTest.SEED);
+    void aUsualReceiverGainsWithoutCrowdingOthersOut() {
+        var job = new Job(new Globe(BadNetworkTest.SEED, 15, 3, 0), 2);
         Globe globe = job.globe;
         globe.cap(AMERICA, EUROPE, 1.3 * job.usualMegabits(AMERICA, EUROPE), 250);
         globe.run(15);
@@ -88,7 +88,6 @@ class CatchUpTest {
         laggard.end = Long.MAX_VALUE;
         globe.on(laggard.node, _ -> {
             laggard.subscription.neededFrom(Long.MAX_VALUE);
-            laggard.subscription.insist(true);
 
             laggard.subscription.allowBefore(laggard.next + laggard.ahead);
         });
@@ -98,7 +97,7 @@ class CatchUpTest {
         long smallAfter = Traffic.percentile(Traffic.delays(small, from), 99);
         long largeAfter = Traffic.percentile(Traffic.delays(large, from), 99);
         System.out.printf(
-                "insisting: small p99 %d to %d, large %d to %d, %d s (Mbit/s %.1f)%n",
+                "usual receiver: small p99 %d to %d, large %d to %d, %d s (Mbit/s %.1f)%n",
                 smallBefore, smallAfter, largeBefore, largeAfter, job.traffic.window() - from, job.megabits());
         assertThat(laggard.next).isGreaterThanOrEqualTo(job.traffic.window() - 2);
         assertThat(smallAfter).isLessThanOrEqualTo(smallBefore + 25);

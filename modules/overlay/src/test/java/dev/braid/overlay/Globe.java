@@ -44,10 +44,16 @@ final class Globe {
     final VirtualNetwork network;
     final Topology topology;
     final Map<String, Long> counters = new TreeMap<>();
+    private final long relayBytesPerSecond;
     private final Map<String, Overlay> overlays = new HashMap<>();
     private final Map<String, List<Consumer<Overlay>>> programs = new HashMap<>();
 
     Globe(long seed, int sites, int nodesPerSite) {
+        this(seed, sites, nodesPerSite, RELAY_BYTES_PER_SECOND);
+    }
+
+    Globe(long seed, int sites, int nodesPerSite, long relayBytesPerSecond) {
+        this.relayBytesPerSecond = relayBytesPerSecond;
         world = new World(seed);
         network = world.network();
         String[] cities = CITIES.split(",\\s+");
@@ -75,7 +81,7 @@ final class Globe {
                 id,
                 topology,
                 List.of(SECRET),
-                RELAY_BYTES_PER_SECOND);
+                relayBytesPerSecond);
         overlays.put(id.name(), overlay);
         programs.getOrDefault(id.name(), List.of()).forEach(program -> program.accept(overlay));
     }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Partition;
 import dev.braid.world.Bottleneck;
 import java.time.Duration;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A region's twin lies across an ocean, and its input is most of what the cable carries. */
 class NarrowCableTest {
@@ -14,22 +14,22 @@ class NarrowCableTest {
 
     private Rig rig;
 
-    @Test
-    void aWokenTwinCatchesUpWithoutDelayingConsoles() {
-        assertThat(riseOfTheWorstDelay(1)).isLessThanOrEqualTo(25);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
+    void aWokenTwinCatchesUpOverDetoursWithoutDelayingConsoles(long seed) {
+        catchUp(seed, Long.MAX_VALUE, 90);
     }
 
-    @Test
-    void andThatIsNoLuckOfTheSeed() {
-        assertThat(LongStream.rangeClosed(2, 16)
-                        .map(this::riseOfTheWorstDelay)
-                        .boxed()
-                        .toList())
-                .allMatch(rise -> rise <= 25);
+    /** Its input is about five eighths of the usual traffic, so even a cable that never idled would need over a minute. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void andOverThatCableIfNoNodeRelays(long seed) {
+        catchUp(seed, 0, 240);
     }
 
-    private long riseOfTheWorstDelay(long seed) {
+    private void catchUp(long seed, long relayBytesPerSecond, int withinSeconds) {
         rig = new Rig(seed);
+        rig.relayBytesPerSecond = relayBytesPerSecond;
         rig.knobs.values().forEach(knobs -> {
             knobs.stateBytes = 1_000_000;
             knobs.extraSiteBytes = 30_000;
@@ -50,15 +50,17 @@ class NarrowCableTest {
         rig.run(30);
         rig.world.machine("b2-3").resume();
         from = rig.now();
-        rig.run(10);
+        rig.run(4);
         assertThat(rig.report("b2-3", REGION_A).caughtUp()).isFalse();
-        rig.world.runUntil(() -> rig.report("b2-3", REGION_A).caughtUp(), Duration.ofSeconds(300));
+        rig.world.runUntil(() -> rig.report("b2-3", REGION_A).caughtUp(), Duration.ofSeconds(withinSeconds - 4));
 
         System.out.printf(
                 "worst %d ms, and %d while catching up for %d s%n",
                 healthy, rig.worstDelayFrom(from), rig.now() - from);
         assertThat(rig.report("b2-3", REGION_A).caughtUp()).isTrue();
-        return rig.worstDelayFrom(from) - healthy;
+        // The step back to live traffic counts too.
+        rig.run(5);
+        assertThat(rig.worstDelayFrom(from) - healthy).isLessThanOrEqualTo(25);
     }
 
     private long bytesOverTheCable() {

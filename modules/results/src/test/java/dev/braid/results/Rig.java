@@ -73,6 +73,9 @@ final class Rig {
     private final Map<String, String> expected = new HashMap<>();
     private long version;
 
+    /** What each node that starts from now on passes on for others. */
+    long relayBytesPerSecond = Long.MAX_VALUE;
+
     Rig(long seed) {
         world = new World(seed);
         random = world.forkRandom();
@@ -313,7 +316,7 @@ final class Rig {
     }
 
     private void boot(Platform platform, NodeId self) {
-        var overlay = new Overlay(platform, self, topology, List.of(new byte[32]));
+        var overlay = new Overlay(platform, self, topology, List.of(new byte[32]), relayBytesPerSecond);
         var ingest = new ClockworkIngest(world, platform.loop(), () -> oldestInput);
         Function<QueryPlan, CompiledQuery> compiler = plan -> new ToyQuery(plan, knobs.get(self.name()));
         programs.put(

@@ -7,7 +7,6 @@ import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 
 /**
  * A stretch of network that several of a node's paths share, such as the way straight to one region, or there through
@@ -15,7 +14,7 @@ import java.util.function.LongUnaryOperator;
  */
 public final class Bottleneck {
     private static final long OVERLOAD_NANOS = 1100 * Nanos.MILLI;
-    private static final long OVERLOAD_MEMORY_NANOS = 30 * Nanos.SECOND;
+    private static final long OVERLOAD_MEMORY_NANOS = 6 * Nanos.SECOND;
 
     public final Congestion congestion;
     final List<Pacer.Flow> flows = new ArrayList<>(2);
@@ -23,40 +22,37 @@ public final class Bottleneck {
     private final List<RelayShare> relays;
     private final BurstRate live;
     private final CatchUpRate catchUp;
-    private final CatchUpAllowance allowance;
     private final PacedLine liveLine;
     private final PacedLine catchUpLine;
 
+    private double loss;
     private long answeredAt;
+    private long queuedAt;
     private long limitedAt;
     private long overflowAt;
+    private long overflowBeganAt;
     private long overloadedAt;
     private long usedAt;
 
-    Bottleneck(Loop loop, Reach reach, QuietTime quiet, List<RelayShare> relays, long initialSpreadNanos) {
+    Bottleneck(Loop loop, Reach reach, List<RelayShare> relays, long initialSpreadNanos) {
         long now = loop.nanos();
 
         this.relays = relays;
         congestion = new Congestion(now);
-        catchUp = new CatchUpRate(loop, reach, this::narrow, quiet);
-        // Catch-up needs all the time that it can get, so beside it bulk waits only for as long as small frames are
-        // expected.
-        LongUnaryOperator headStartLimit = at -> catchUp.active(at)
-                ? quiet.remainingNanos(at)
-                : relays.isEmpty() ? Nanos.SECOND : quiet.mostRemainingNanos();
-        live = new BurstRate(initialSpreadNanos, !relays.isEmpty(), congestion, headStartLimit, loop.random(), now);
+        catchUp = new CatchUpRate(loop, reach, this::narrow);
+        live = new BurstRate(initialSpreadNanos, !relays.isEmpty(), congestion, loop, now);
 
         liveLine = new PacedLine(reach == Reach.SITE ? null : live, relays, now);
         catchUpLine = new PacedLine(reach == Reach.SITE ? null : catchUp, relays, now);
-        allowance = new CatchUpAllowance(loop);
+
         usedAt = now;
-        answeredAt = limitedAt = overflowAt = overloadedAt = now - Nanos.AGES;
+        answeredAt = queuedAt = limitedAt = overflowAt = overloadedAt = now - Nanos.AGES;
     }
 
     /** Sends the first packet in line if it is due. Returns when to call again, which is {@code now} after a packet. */
     long sendNext(long now) {
         boolean spareIsLive = hasRoom(now);
-        long insistedBytes = 0;
+
         liveLine.clear();
         catchUpLine.clear();
         for (int i = flows.size() - 1; i >= 0; i--) {
@@ -68,35 +64,22 @@ public final class Bottleneck {
                         .offer(flow, chunk);
             liveLine.add(flow.waitingBytes(Lane.BULK), flow.newestWindow());
             if (spareIsLive) liveLine.add(flow.waitingBytes(Lane.SPARE), Long.MIN_VALUE);
-            insistedBytes += flow.insistedBytes();
         }
-        boolean insists = insistedBytes > 0 && !catchUpLine.isEmpty();
-        if (insists) {
-            long second = allowance.renew(insistedBytes, live.spreadNanos(), narrow(now));
-            liveLine.add(allowance.leftBytes(), second - 1);
-        }
-        live.fillsSecond(allowance.active());
-        boolean borrows = insists && liveLine.isEmpty() && allowance.permits(live.recentQueueNanos());
-        if (borrows) liveLine.takeFirstOf(catchUpLine);
+        live.makeWayForCatchUp(catchUp.backlogged(now));
+        if (liveLine.isEmpty()) return catchUpLine.send(liveLine.freeAt(), now);
         long liveAt = liveLine.send(now, now);
-        if (liveAt == now) {
-            if (borrows) allowance.spend(liveLine.lastBytes());
-            reviewLoad(now);
-            return now;
-        }
-
-        if (insists) return Nanos.earlier(liveAt, allowance.renewsAt(now));
-        // Other catch-up waits for the live bulk, and for its queue to drain.
-        if (!liveLine.isEmpty()) return liveAt;
-        return catchUpLine.send(liveLine.freeAt() + (live.metQueue() ? live.targetNanos(live.spreadNanos()) : 0), now);
+        if (liveAt != now) return liveAt;
+        catchUp.yieldUntil(liveLine.freeAt());
+        reviewLoad(now);
+        return liveAt;
     }
 
     /** While detours take two thirds of the load, a link that needs a third of the time is still too narrow. */
     private void reviewLoad(long now) {
         if (!hasRoom(now)) limitedAt = now;
-        boolean relapse = now - overloadedAt < 2 * OVERLOAD_MEMORY_NANOS;
+        boolean relapse = now - overloadedAt < 10 * OVERLOAD_MEMORY_NANOS;
         long limit = overloaded(now) ? BurstRate.FULL_NANOS / 3 : relapse ? BurstRate.FULL_NANOS : OVERLOAD_NANOS;
-        if (live.spreadNanos() >= limit) overloadedAt = now;
+        if (live.spreadNanos() >= limit && queuedLately(now)) overloadedAt = now;
     }
 
     /** Whether it has lately needed more than a second for a second's traffic. */
@@ -117,7 +100,7 @@ public final class Bottleneck {
 
     /** Whether bytes that are sent for safety's sake would delay nothing. */
     boolean hasRoom(long now) {
-        return !congestion.present(now) && !(paced() && live.metQueue());
+        return !congestion.present(now) && !(paced() && queuedLately(now));
     }
 
     /** Whether it has shown its limit in the last minutes. */
@@ -125,7 +108,10 @@ public final class Bottleneck {
         return congestion.lately(now) || now - limitedAt < Congestion.REMEMBERED_NANOS;
     }
 
+    /** A link that goes on dropping much, however its bursts are spread, is overloaded too. */
     void overflowed(long now) {
+        if (now - overflowAt > 2 * Nanos.SECOND) overflowBeganAt = now;
+        else if (now - overflowBeganAt > 2 * Nanos.SECOND && loss > CongestionDetector.HEAVY_LOSS) overloadedAt = now;
         overflowAt = now;
     }
 
@@ -133,8 +119,22 @@ public final class Bottleneck {
         return now - overflowAt;
     }
 
-    void answered(long now) {
+    void answered(boolean queued, long now) {
         answeredAt = usedAt = now;
+        if (queued) queuedAt = now;
+    }
+
+    /** Whether a packet of this burst or the last came late. */
+    boolean queuedLately(long now) {
+        return now - queuedAt < 1500 * Nanos.MILLI;
+    }
+
+    void count(boolean lost) {
+        loss += ((lost ? 1 : 0) - loss) / 32;
+    }
+
+    double loss() {
+        return loss;
     }
 
     /** For how long no path through it has been answered. */

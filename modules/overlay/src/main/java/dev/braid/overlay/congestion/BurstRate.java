@@ -3,8 +3,8 @@ package dev.braid.overlay.congestion;
 import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.overlay.time.WindowedMax;
-import java.util.function.LongUnaryOperator;
-import java.util.random.RandomGenerator;
+import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
 
 /**
  * The rate for live bulk: what waits, divided by the time over which each second's burst is spread.
@@ -24,8 +24,9 @@ final class BurstRate implements RateController {
     private static final long DEMAND_STEP_BYTES = 16_000;
     private static final double LEAST_BYTES_PER_SECOND = 2_000;
 
+    private final Loop loop;
     private final Congestion congestion;
-    private final LongUnaryOperator headStartLimit;
+
     private final boolean detour;
     /** On a narrow link, one packet of each node at the same moment would fill the queue. */
     private final double phase;
@@ -49,41 +50,28 @@ final class BurstRate implements RateController {
 
     private int calmBursts;
     private boolean sawQueue;
-    private long recentQueueNanos;
     /** Whether the link is known to have no room for a sudden rise in the rate. */
     private boolean limited;
 
-    private boolean fillsSecond;
+    private boolean besideCatchUp;
     /** Whether packets were last dropped with no long queue before. */
     private boolean shortQueue;
 
-    BurstRate(
-            long initialNanos,
-            boolean detour,
-            Congestion congestion,
-            LongUnaryOperator headStartLimit,
-            RandomGenerator random,
-            long now) {
+    BurstRate(long initialNanos, boolean detour, Congestion congestion, Loop loop, long now) {
+
         this.congestion = congestion;
-        this.headStartLimit = headStartLimit;
+
         this.detour = detour;
-        phase = random.nextDouble();
+        this.loop = loop;
+        phase = loop.random().nextDouble();
         spreadNanos = initialNanos;
         demand = new WindowedMax(Nanos.SECOND, now);
         burstAt = opensAt = sentAt = now - Nanos.AGES;
     }
 
-    /** Catch-up makes bursts last until the next small frames, so they must leave no long queue behind. */
-    void fillsSecond(boolean fills) {
-        fillsSecond = fills;
-    }
-
-    long recentQueueNanos() {
-        return recentQueueNanos;
-    }
-
-    boolean metQueue() {
-        return sawQueue;
+    /** Catch-up needs all the time that it can get, so beside it bulk hardly waits for the small frames. */
+    void makeWayForCatchUp(boolean backlogged) {
+        besideCatchUp = backlogged;
     }
 
     /** How long the link needs for a second's traffic, as far as is known. */
@@ -99,9 +87,7 @@ final class BurstRate implements RateController {
 
         if (now - burstAt > (newWindow ? 300 : 1300) * Nanos.MILLI) {
             beginBurst(now);
-            if (newWindow
-                    && (sawQueue || detour || fillsSecond)
-                    && (now - sentAt > 100 * Nanos.MILLI || congestion.present(now)))
+            if (newWindow && (sawQueue || detour) && (now - sentAt > 100 * Nanos.MILLI || congestion.present(now)))
                 opensAt = now + headStartNanos(now);
         }
 
@@ -111,12 +97,16 @@ final class BurstRate implements RateController {
     /** Small frames are ready at about the same moment as the bulk, at other nodes too, and go first. */
     private long headStartNanos(long now) {
         long packetGap = (long) (Chunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond()));
-        if (fillsSecond) return Math.clamp(FULL_NANOS - spreadNanos, HEAD_START_NANOS / 8, HEAD_START_NANOS);
+        long offset = (long) (phase * Math.min(packetGap, spreadNanos / 5));
+        if (besideCatchUp) return HEAD_START_NANOS / 8 + offset;
         long spare = congestion.present(now)
                 ? HEAD_START_NANOS * 3 / 4
                 : Math.clamp(FULL_NANOS - spreadNanos, HEAD_START_NANOS / 4, HEAD_START_NANOS);
-        return Math.min(Math.min(4 * spreadNanos, headStartLimit.applyAsLong(now)), spare)
-                + (long) (phase * Math.min(packetGap, spreadNanos / 5));
+        // What moves onto a detour later in the second has no small frames to wait for.
+        long expected = detour
+                ? Math.max(0, 300 - Math.floorMod(loop.wallMillis(), Windows.LENGTH_MILLIS)) * Nanos.MILLI
+                : spare;
+        return Math.min(Math.min(4 * spreadNanos, expected), spare) + offset;
     }
 
     private void beginBurst(long now) {
@@ -126,9 +116,7 @@ final class BurstRate implements RateController {
         if (neededNanos >= 0) spreadNanos = Math.max(0, neededNanos - calmBursts / 2 * LEAST_TARGET_NANOS);
         // Loss that never came with a queue was probably no overflow.
         if (!detour && !sawQueue && calmBursts > 0 && !congestion.lately(now)) spreadNanos /= 2;
-        if (congestion.state(now) == Congestion.State.OVERFLOWING
-                && lastSpreadNanos < FULL_NANOS / 2
-                && deliveredBytes == 0) spreadNanos = Math.max(spreadNanos, FULL_NANOS);
+
         if (now - burstAt > OUTDATED_NANOS) {
             spreadNanos = congestion.present(now) ? FULL_NANOS : Math.min(spreadNanos, FULL_NANOS);
         }
@@ -173,9 +161,10 @@ final class BurstRate implements RateController {
     public void delivered(SentPacket packet, long queueNanos, long hiddenNanos, long now) {
 
         deliveredBytes += packet.bytes;
-        recentQueueNanos = queueNanos + Math.min(hiddenNanos, LEAST_TARGET_NANOS);
+
         sawQueue |= queueNanos > LEAST_TARGET_NANOS;
         shortQueue &= queueNanos < SHORT_QUEUE_NANOS && !congestion.lately(now);
+
         long spread = spreadOf(packet);
         double stretch = Math.max(1, (double) spread / Nanos.SECOND);
         long needed = Math.max(0, spread + (long) (stretch * (queueNanos - targetNanos(spread))));
@@ -213,10 +202,8 @@ final class BurstRate implements RateController {
     }
 
     /** The queue to aim at. It rises with the spread, so nodes that see the same queue come to the same spread. */
-    long targetNanos(long spreadNanos) {
-        long beyond =
-                Math.clamp(spreadNanos - (fillsSecond ? FULL_NANOS * 9 / 8 : FULL_NANOS * 7 / 8), 0, 300 * Nanos.MILLI);
-        return (shortQueue ? LEAST_TARGET_NANOS : LEAST_TARGET_NANOS + Math.min(spreadNanos, FULL_NANOS) / 32)
-                + beyond / 2;
+    private long targetNanos(long spreadNanos) {
+        long beyond = Math.clamp(spreadNanos - FULL_NANOS * 7 / 8, 0, 300 * Nanos.MILLI);
+        return LEAST_TARGET_NANOS + (shortQueue ? 0 : Math.min(spreadNanos, FULL_NANOS) / 32) + beyond / 2;
     }
 }

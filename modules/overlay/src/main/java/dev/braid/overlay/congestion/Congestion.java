@@ -20,7 +20,6 @@ public final class Congestion {
     /** Long, because a link looks wide for as long as a frozen receiver's share of it goes unused. */
     static final long REMEMBERED_NANOS = 300 * Nanos.SECOND;
 
-    private long beganAt;
     private long seenAt;
     private long longestNanos;
     private boolean overflowed;
@@ -31,7 +30,7 @@ public final class Congestion {
 
     void sawQueue(long nanos, long now) {
         if (!present(now)) {
-            beganAt = now;
+
             longestNanos = 0;
             overflowed = false;
         }
@@ -57,11 +56,6 @@ public final class Congestion {
 
     public boolean present(long now) {
         return now - seenAt < LASTS_NANOS;
-    }
-
-    /** Whether senders are still finding their rates. */
-    boolean isNew(long now) {
-        return present(now) && now - beganAt < LASTS_NANOS / 2;
     }
 
     boolean lately(long now) {

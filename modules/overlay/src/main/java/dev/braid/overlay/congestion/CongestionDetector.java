@@ -1,23 +1,19 @@
 package dev.braid.overlay.congestion;
 
 import dev.braid.overlay.geography.Reach;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.time.Nanos;
 import java.util.Queue;
 
 /** Reads one path's acknowledgements for its bottleneck: it tells a queue from a busy peer, and overflow from random loss. */
 public final class CongestionDetector {
     private static final long QUEUE_IN_SIGHT_NANOS = 30 * Nanos.MILLI;
-    /** A large packet takes this long at 1 Mbit/s. */
-    private static final long SLOW_PACKET_NANOS = 12 * Nanos.MILLI;
 
     private static final long STALLING_NANOS = 100 * Nanos.MILLI;
     private static final long MAX_ALLOWANCE_NANOS = 300 * Nanos.MILLI;
-    private static final int LEAST_TAIL_PACKETS = 3;
     /** More than this is taken for overflow even with no queue in sight, since some bottlenecks hardly buffer. */
     private static final double MAX_RANDOM_LOSS = 0.35;
 
-    private static final double HEAVY_LOSS = 0.08;
+    static final double HEAVY_LOSS = 0.08;
 
     private final Reach reach;
     private final DelayEstimator delays;
@@ -34,7 +30,7 @@ public final class CongestionDetector {
 
     /** An acknowledgement has come, and the delays know it. */
     public void answered(long now) {
-        bottleneck.answered(now);
+        bottleneck.answered(delays.newestQueueNanos() - delays.peerStallNanos() > QUEUE_IN_SIGHT_NANOS, now);
         if (reach != Reach.WORLD) return;
         long newest = believesDelay(now) ? delays.newestBurstQueueNanos() - delays.peerStallNanos() : 0;
         long queue = Math.max(
@@ -44,11 +40,11 @@ public final class CongestionDetector {
         bottleneck.congestion.sawQueue(queue, now);
     }
 
-    /** @param timed whether it is the packet whose delay the acknowledgement gives */
-    public void arrived(SentPacket packet, boolean timed, long now) {
+    public void arrived(SentPacket packet, long now) {
+        bottleneck.count(false);
         loss.count(false, queueInSight() || nodeCongested(now));
         if (reach != Reach.SITE) node.count(false, now);
-        if (timed && packet.bytes > Chunk.MAX_BYTES / 2) delays.wasLarge(now);
+
         if (packet.controller == null) return;
         long queue = queueInSight() && overflowedLately(now) ? delays.standingQueueNanos() : delays.burstQueueNanos();
         if (!believesDelay(now)) packet.controller.delivered(packet, 0, 0, now);
@@ -76,11 +72,13 @@ public final class CongestionDetector {
     public boolean lost(SentPacket packet, boolean alone, boolean timedOut, long now) {
         boolean queued = queueInSight();
         boolean refused = bottleneck.rationed(now) && bottleneck.congestion.present(now);
-        // A slow link's queue may hold only a packet or two, and overflow without ever showing as a delay.
-        boolean unseen = delays.packetNanos() > SLOW_PACKET_NANOS || loss.share() > MAX_RANDOM_LOSS;
-        boolean overflow = !refused && (queued || (unseen && !timedOut));
+        if (!refused) bottleneck.count(true);
+        // A short queue shows in single answers only, as a pause does. Beside heavy loss, one is believed.
+        boolean shortQueue = bottleneck.loss() > HEAVY_LOSS && bottleneck.queuedLately(now);
+        boolean overflow = !refused && (queued || shortQueue || (bottleneck.loss() > MAX_RANDOM_LOSS && !timedOut));
+
         if (!refused && (!timedOut || alone)) loss.count(true, overflow || timedOut || nodeCongested(now));
-        if (alone && reach != Reach.SITE && !queued && !unseen && !overflowedLately(now)) node.count(true, now);
+        if (alone && reach != Reach.SITE && !overflow && !overflowedLately(now)) node.count(true, now);
         if (reach == Reach.WORLD) node.congestion.sawLoss();
         bottleneck.congestion.sawLoss();
         if (!overflow) return false;
@@ -89,35 +87,15 @@ public final class CongestionDetector {
         return true;
     }
 
-    /**
-     * A short queue passes the head of a burst and drops the rest, so it shows in one answer and is then a silence. Either
-     * sign alone has other causes, but the two together are overflow.
-     */
-    public void timedOut(Queue<SentPacket> flight, boolean headPassed, long now) {
-        if (reach == Reach.WORLD && believesDelay(now)) {
+    /** A full queue drops the tail of a burst, so it shows in the last answers and is then a silence. */
+    public void timedOut(Queue<SentPacket> flight, long now) {
+        if (reach != Reach.WORLD) return;
+        if (believesDelay(now)) {
             node.congestion.sawLoss();
             bottleneck.congestion.sawLoss();
         }
-        long queue = delays.newestQueueNanos() - delays.peerStallNanos();
-        boolean tail =
-                flight.size() >= LEAST_TAIL_PACKETS && ((headPassed && !lossy()) || queue > QUEUE_IN_SIGHT_NANOS);
-        if (reach != Reach.WORLD || !(tail || nodeState(now) == Congestion.State.OVERFLOWING)) return;
-        for (SentPacket packet : flight) {
-            if (packet.controller == null) continue;
-            if (queue > QUEUE_IN_SIGHT_NANOS) bottleneck.overflowed(now);
-            packet.controller.dropped(packet, 0, now);
-        }
-    }
-
-    /** Several paced packets in a row were lost, in a silence too brief for a cut. */
-    public void lostTail(SentPacket packet, long now) {
-        if (reach == Reach.WORLD && packet.controller != null && !bottleneck.rationed(now) && !lossy())
-            packet.controller.dropped(packet, 0, now);
-    }
-
-    /** Whether random loss is a ready explanation for a gap. */
-    private boolean lossy() {
-        return node.lossy() || loss.randomShare() > 0.005;
+        if (!bottleneck.queuedLately(now) && nodeState(now) != Congestion.State.OVERFLOWING) return;
+        for (SentPacket packet : flight) if (packet.controller != null) packet.controller.dropped(packet, 0, now);
     }
 
     /** A delay that never drains may just be a longer path, unless it comes with heavy loss. */
@@ -133,10 +111,6 @@ public final class CongestionDetector {
     /** Whether any of this node's ways to other regions is congested, if this is one of them. */
     public boolean nodeCongested(long now) {
         return nodeState(now) != Congestion.State.CLEAR;
-    }
-
-    public boolean congestionIsNew(long now) {
-        return reach == Reach.WORLD && node.congestion.isNew(now);
     }
 
     public Congestion.State nodeState(long now) {

@@ -6,7 +6,6 @@ import dev.braid.overlay.time.WindowedMax;
 
 /** A path's round trip and queue. A paused process looks like one very slow packet, so no single sample is believed. */
 public final class DelayEstimator {
-    private static final long MAX_PACKET_NANOS = 60 * Nanos.MILLI;
     private static final long MAX_SPIKE_NANOS = 300 * Nanos.MILLI;
 
     private long newest;
@@ -20,7 +19,6 @@ public final class DelayEstimator {
     private WindowedMax recentBase;
     private WindowedMax lastingBase;
     private WindowedMax oldestBase;
-    private final WindowedMax fullPacketBase;
     private boolean hasOrigin;
     private int originMicros;
     private long newestOneWay;
@@ -34,7 +32,6 @@ public final class DelayEstimator {
         recentBase = new WindowedMax(2 * Nanos.SECOND, now);
         lastingBase = new WindowedMax(15 * Nanos.SECOND, now);
         oldestBase = new WindowedMax(90 * Nanos.SECOND, now);
-        fullPacketBase = new WindowedMax(15 * Nanos.SECOND, now);
     }
 
     public void add(Ack ack, long now) {
@@ -60,16 +57,6 @@ public final class DelayEstimator {
         recentBase.add(-oneWay, now);
         lastingBase.add(-oneWay, now);
         oldestBase.add(-oneWay, now);
-    }
-
-    /** The newest packet was a large one. */
-    void wasLarge(long now) {
-        fullPacketBase.add(-newestQueueNanos(), now);
-    }
-
-    /** How much longer than a small packet a large one takes with no queue. A narrow cable needs tens of milliseconds to send it. */
-    long packetNanos() {
-        return fullPacketBase.value() == Long.MIN_VALUE ? 0 : Math.min(-fullPacketBase.value(), MAX_PACKET_NANOS);
     }
 
     /** The peer has restarted, and its clock with it. */

@@ -19,7 +19,6 @@ final class PacedLine {
     private @Nullable Chunk head;
     private long waitingBytes;
     private long window;
-    private int lastBytes;
     private long freeAt;
     private long groupAt;
     /** When the pacer was told to come back. */
@@ -58,16 +57,6 @@ final class PacedLine {
         return head == null;
     }
 
-    void takeFirstOf(PacedLine other) {
-        first = other.first;
-        head = other.head;
-    }
-
-    /** The size of the last packet. */
-    int lastBytes() {
-        return lastBytes;
-    }
-
     long freeAt() {
         return freeAt;
     }
@@ -84,7 +73,7 @@ final class PacedLine {
             return readyAt;
         }
         SentPacket packet = first.send(head.queuedIn, now);
-        lastBytes = packet.bytes;
+
         for (RelayShare relay : relays) relay.spend(packet.bytes, now);
         if (controller == null) return now;
         packet.controller = controller;

@@ -32,9 +32,6 @@ public final class Pacer {
 
         long newestWindow();
 
-        /** This path's part of one window of the streams that insist on catching up. */
-        long insistedBytes();
-
         SentPacket send(Lane lane, long now);
     }
 
@@ -42,7 +39,6 @@ public final class Pacer {
     private record Key(Route route, Reach reach, String place) {}
 
     public final NodeConditions conditions;
-    public final QuietTime quiet;
     private final Loop loop;
     private final Alarm alarm;
     private final Runnable runTask = this::run;
@@ -54,7 +50,7 @@ public final class Pacer {
     public Pacer(Loop loop) {
         this.loop = loop;
         conditions = new NodeConditions(loop.nanos());
-        quiet = new QuietTime(loop);
+
         alarm = new Alarm(loop, runTask);
     }
 
@@ -64,7 +60,7 @@ public final class Pacer {
             if (route.relays() > 0) relays.add(share(route.first()));
             if (route.relays() > 1) relays.add(share(route.second()));
             long spread = reach != Reach.WORLD ? 0 : route.isDirect() ? DIRECT_SPREAD_NANOS : DETOUR_SPREAD_NANOS;
-            return new Bottleneck(loop, reach, quiet, relays, spread);
+            return new Bottleneck(loop, reach, relays, spread);
         });
     }
 

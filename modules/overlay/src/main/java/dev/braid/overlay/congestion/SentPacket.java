@@ -17,13 +17,9 @@ public final class SentPacket {
     public boolean copy;
 
     public List<Chunk> chunks;
-    /** The controller that paced it, if any, and how much that had sent by then. */
+    /** The controller that paced it, if any. */
     @Nullable
     public RateController controller;
-
-    long sentBytes;
-    /** When a catch-up packet was expected to leave the queue. */
-    long drainedAt;
 
     public SentPacket(PathHeader header, long sentAt, int bytes, List<Chunk> chunks, boolean copy) {
         this.sequence = header.sequence();

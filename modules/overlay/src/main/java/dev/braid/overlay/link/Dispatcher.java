@@ -23,9 +23,7 @@ final class Dispatcher {
     private final PacketWriter packets;
     private final Coalescer coalescer;
     private final Runnable afterPacedSend;
-    private List<Path> stripes = List.of();
-    /** What a window of the streams that insist on catching up comes to. */
-    long insistedBytes;
+    private List<Path> stripes = List.of(), catchUpStripes = List.of();
 
     private long sentBytes;
 
@@ -50,13 +48,15 @@ final class Dispatcher {
     long send(long now) {
         long dueAt = sendUrgent(now);
         stripes = sendQueue.nextPaced() == null ? List.of() : paths.selector.stripes(now);
+        catchUpStripes = sendQueue.bytes(Lane.CATCH_UP) == 0 ? List.of() : paths.selector.catchUpStripes(now);
         for (Path path : stripes) pacer.offer(path.bottleneck, new Stripe(this, path));
+        for (Path path : catchUpStripes) pacer.offer(path.bottleneck, new Stripe(this, path));
         return dueAt;
     }
 
     /** Takes the peer out of the pacer's lines until the next call of {@link #send}. */
     void hold() {
-        stripes = List.of();
+        stripes = catchUpStripes = List.of();
     }
 
     /** What it has sent since the last call. */
@@ -81,7 +81,7 @@ final class Dispatcher {
             boolean raced = guard != Guard.NONE;
             write(lead, Lane.URGENT, chunks, urgentAnswer(lead, raced), false, now);
             if (!raced) continue;
-            if (reach == Reach.WORLD) pacer.quiet.sentSmallFrames(now);
+
             for (Path path : paths.selector.copies(lead, guard, now))
                 write(path, Lane.URGENT, chunks, urgentAnswer(path, true), true, now);
         }
@@ -103,24 +103,16 @@ final class Dispatcher {
     private record Stripe(Dispatcher owner, Path path) implements Pacer.Flow {
         @Override
         public @Nullable Chunk next() {
-            Chunk chunk = owner.stripes.contains(path) ? owner.sendQueue.nextPaced() : null;
-            if (chunk == null || (chunk.queuedIn == Lane.CATCH_UP && overloaded())) return null;
-            return path.hasRoom(chunk.queuedIn) ? chunk : null;
-        }
-
-        /** A direct path that shares its flow with detours is too narrow for it, so catch-up takes only those. */
-        private boolean overloaded() {
-            return path.forward.isDirect() && owner.stripes.size() > 1;
+            Chunk chunk = owner.sendQueue.nextPaced();
+            if (chunk == null || !path.hasRoom(chunk.queuedIn)) return null;
+            return (chunk.queuedIn == Lane.CATCH_UP ? owner.catchUpStripes : owner.stripes).contains(path)
+                    ? chunk
+                    : null;
         }
 
         @Override
         public long waitingBytes(Lane lane) {
-            return owner.sendQueue.bytes(lane) / Math.max(1, owner.stripes.size());
-        }
-
-        @Override
-        public long insistedBytes() {
-            return owner.insistedBytes / Math.max(1, owner.stripes.size());
+            return owner.stripes.contains(path) ? owner.sendQueue.bytes(lane) / owner.stripes.size() : 0;
         }
 
         @Override

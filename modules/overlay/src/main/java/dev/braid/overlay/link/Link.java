@@ -16,9 +16,6 @@ public interface Link {
     /** Says that some queued chunks have changed their lane. */
     void sortAgain();
 
-    /** Adds a stream whose catch-up is not gaining. Call before each tick for as long as that lasts. */
-    void insist(long bytesPerWindow);
-
     /** For how long every path has been down, or zero. */
     long unreachableNanos();
 

@@ -51,9 +51,6 @@ final class Loopback implements Link {
     public void sortAgain() {}
 
     @Override
-    public void insist(long bytesPerWindow) {}
-
-    @Override
     public long unreachableNanos() {
         return 0;
     }

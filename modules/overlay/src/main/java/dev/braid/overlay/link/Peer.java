@@ -46,7 +46,6 @@ public final class Peer implements Link {
     private final Alarm alarm;
     private boolean flushDue;
     private boolean closed;
-    private long insistedBytes;
     private long usedAt;
     private long heardAt;
     private double bytesPerSecond;
@@ -106,11 +105,6 @@ public final class Peer implements Link {
     public boolean narrow() {
 
         return paths.primary.path().bottleneck.narrow(links.loop.nanos());
-    }
-
-    @Override
-    public void insist(long bytesPerWindow) {
-        insistedBytes += bytesPerWindow;
     }
 
     @Override
@@ -201,8 +195,7 @@ public final class Peer implements Link {
     /** Returns false once the link has been idle for long enough to forget it. */
     boolean tick(long now) {
         packets.tick();
-        dispatcher.insistedBytes = insistedBytes;
-        insistedBytes = 0;
+
         bytesPerSecond +=
                 (dispatcher.takeSentBytes() * ((double) Nanos.SECOND / Links.TICK_NANOS) - bytesPerSecond) / 8;
         if (inUse(now)) {

@@ -42,9 +42,9 @@ public final class Path {
     private static final int SIZE_TOLERANCE_BYTES = 48;
     private static final int MAX_OVERDUE = 1024;
     private static final long BACKOFF_NANOS = 50 * Nanos.MILLI;
-    private static final long BRIEF_SILENCE_NANOS = 900 * Nanos.MILLI;
     private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
     private static final long CUT_SILENCE_NANOS = 2500 * Nanos.MILLI;
+    private static final long EXCUSED_NANOS = 5 * Nanos.SECOND;
     private static final long QUEUE_MEMORY_NANOS = 10 * Nanos.SECOND;
 
     final int id;
@@ -53,16 +53,16 @@ public final class Path {
     public final DelayEstimator delays;
     public final CongestionDetector feedback;
     public final Bottleneck bottleneck;
-    /** The straight way to its first hop, which is the bottleneck itself on a direct path. */
-    private final Bottleneck firstHop;
 
     /** Null unless it was chosen from route reports, to fail apart from the direct path. */
     Detours.@Nullable Purpose nominatedFor;
 
+    /** Whether it passes a third region. */
+    boolean avoidsDirectLink;
+
     private final TimeoutBackoff backoff;
     private final SendQueue sendQueue;
     private final SendWindow window;
-    private final OverflowLosses overflowLosses = new OverflowLosses();
     private final ArrayDeque<SentPacket> flight = new ArrayDeque<>();
     /** Given up on, though a late acknowledgement can still save their resending. */
     private final ArrayDeque<SentPacket> overdue = new ArrayDeque<>();
@@ -70,6 +70,8 @@ public final class Path {
     private long flightBytes;
     private long nextSequence;
     private int strikes;
+    private boolean doubted;
+    private long doubtedAt;
     private int doubtedBytes;
     private boolean proven;
 
@@ -91,7 +93,6 @@ public final class Path {
             DelayEstimator delays,
             Reach reach,
             Bottleneck bottleneck,
-            Bottleneck firstHop,
             NodeConditions conditions,
             TimeoutBackoff backoff,
             SendQueue sendQueue,
@@ -103,7 +104,7 @@ public final class Path {
         this.backoff = backoff;
         this.delays = delays;
         this.bottleneck = bottleneck;
-        this.firstHop = firstHop;
+
         feedback = new CongestionDetector(reach, delays, bottleneck, conditions);
         window = new SendWindow(reach);
         struckAt = answeredSendAt =
@@ -131,17 +132,17 @@ public final class Path {
         answeredAt = now;
         answeredSendAt = now - delays.newestRoundTripNanos();
         boolean steady = wasMeasured && strikes < 2;
-        if (doubtedBytes == 0 || (overrun(now) && overflowLosses.cover(doubtedBytes, now))) prove(now);
-        int tail = 0;
+        if (doubtedBytes == 0) prove(now);
+        else if (excused(now)) strikes = 0;
+
         while (!overdue.isEmpty() && overdue.element().sequence <= ack.newest()) {
             SentPacket packet = overdue.remove();
             if (!ack.covers(packet.sequence)) {
-                if (packet.controller != null && now - packet.sentAt < BRIEF_SILENCE_NANOS + expected && ++tail >= 3)
-                    feedback.lostTail(packet, now);
+
                 feedback.lost(packet, steady && ack.lacksOnly(packet.sequence), true, now);
                 continue;
             }
-            feedback.arrived(packet, packet.sequence == ack.newest(), now);
+            feedback.arrived(packet, now);
             // A jam, there and back, explains some lateness without a busy peer.
             if (wasMeasured && packet.sequence == ack.newest())
                 backoff.answeredLate(2 * (now - packet.sentAt - expected - 2 * feedback.allowanceNanos(now)), now);
@@ -153,7 +154,7 @@ public final class Path {
             SentPacket packet = flight.remove();
             flightBytes -= packet.bytes;
             if (ack.covers(packet.sequence)) {
-                feedback.arrived(packet, packet.sequence == ack.newest(), now);
+                feedback.arrived(packet, now);
                 window.arrived(packet.bytes, before);
                 arrived(packet, now);
                 if (unexplained != null && packet.bytes >= unexplained.bytes - SIZE_TOLERANCE_BYTES) unexplained = null;
@@ -169,13 +170,14 @@ public final class Path {
 
     private void arrived(SentPacket packet, long now) {
         for (int i = 0; i < packet.chunks.size(); i++) packet.chunks.get(i).settle();
-        overflowLosses.arrived(packet.bytes + SIZE_TOLERANCE_BYTES);
+
         if (packet.bytes >= doubtedBytes - SIZE_TOLERANCE_BYTES) prove(now);
     }
 
     private void prove(long now) {
         if (strikes > 1 || !proven) upSince = now;
         proven = true;
+        doubted = false;
         strikes = 0;
         doubtedBytes = 0;
     }
@@ -183,7 +185,7 @@ public final class Path {
     /** Whether the path still delivers, but through a jam. */
     public boolean jammed(long now) {
         long silence = forward.isDirect() && back.isDirect() ? bottleneck.silenceNanos(now) : now - answeredAt;
-        return congested(now) && silence < CUT_SILENCE_NANOS && !(suspect() && overflowLosses.wornOut(now));
+        return congested(now) && silence < CUT_SILENCE_NANOS && !(suspect() && now - doubtedAt > EXCUSED_NANOS);
     }
 
     /** The same, and the jam loses packets. */
@@ -192,9 +194,7 @@ public final class Path {
     }
 
     private boolean congested(long now) {
-        return bottleneck.congestion.present(now)
-                || firstHop.congestion.present(now)
-                || (feedback.nodeCongested(now) && queuedLately(now));
+        return bottleneck.congestion.present(now) || (feedback.nodeCongested(now) && queuedLately(now));
     }
 
     /** Whether it offers no way out of a jam. */
@@ -208,13 +208,18 @@ public final class Path {
 
     private void strike(SentPacket missed, long now) {
         if (feedback.nodeCongested(now)) lostInJamAt = now;
-        int bytes = missed.bytes > SAFE_BYTES ? missed.bytes : 0;
-        // A full queue explains the loss, and a detour would load two more cables.
-        if (overrun(now) && overflowLosses.cover(bytes, now)) return;
+        if (!doubted) doubtedAt = now;
+        doubted = true;
+        if (missed.bytes > SAFE_BYTES) doubtedBytes = Math.max(doubtedBytes, missed.bytes);
+        if (excused(now)) return;
         if (strikes++ == 0) firstMissAt = missed.sentAt;
         lastMissAt = missed.sentAt;
         struckAt = now;
-        doubtedBytes = Math.max(doubtedBytes, Math.max(bytes, overflowLosses.largestBytes()));
+    }
+
+    /** A full queue explains a loss, and a detour would load two more links. But some packet of that size must get through. */
+    private boolean excused(long now) {
+        return overrun(now) && now - doubtedAt < EXCUSED_NANOS;
     }
 
     private void resend(SentPacket packet) {
@@ -246,11 +251,7 @@ public final class Path {
     public void timeOut(long now) {
         SentPacket largest = flight.element();
         for (SentPacket packet : flight) if (packet.bytes > largest.bytes) largest = packet;
-        // A cut seldom comes in the middle of a burst.
-        boolean headPassed = strikes == 0
-                && flight.element().sentAt - answeredSendAt < 10 * Nanos.MILLI
-                && flight.element().controller != null;
-        feedback.timedOut(flight, headPassed, now);
+        feedback.timedOut(flight, now);
         strike(largest, now);
         abandon();
     }
@@ -343,11 +344,6 @@ public final class Path {
 
     boolean suspect() {
         return strikes > 0;
-    }
-
-    /** Whether it has missed only one answer, at a time when a full queue is a likelier cause than a cut. */
-    boolean probablyQueued(long now) {
-        return strikes == 1 && feedback.congestionIsNew(now);
     }
 
     boolean missedOnce() {

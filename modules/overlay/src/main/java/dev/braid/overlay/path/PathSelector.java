@@ -94,7 +94,7 @@ public final class PathSelector {
         // The twin and the standby are farther, so a lost packet would cost the difference.
         if (lead.feedback.wantsDoubles(now)) copies.add(lead);
         // A direct path that comes and goes is the fastest whenever it is there.
-        if (lead != direct && direct.hasRoom(Lane.URGENT) && !direct.jammed(now)) copies.add(direct);
+        if (lead != direct && direct.hasRoom(Lane.URGENT) && !direct.overrun(now)) copies.add(direct);
         if (guard != Chunk.Guard.CUTS) return copies;
         guardedAt = now;
         boolean jam = lead.feedback.nodeCongested(now);
@@ -118,6 +118,17 @@ public final class PathSelector {
         return carriers(now);
     }
 
+    /** The paths for catch-up. Nobody waits for it, so it leaves a narrow direct link to live traffic if some detour has room. */
+    public List<Path> catchUpStripes(long now) {
+        List<Path> roomy = all.stream()
+                .filter(path -> path.avoidsDirectLink
+                        && path.sound()
+                        && !path.bottleneck.narrow(now)
+                        && !path.bottleneck.rationed(now))
+                .toList();
+        return direct.bottleneck.narrow(now) && !roomy.isEmpty() ? roomy : carriers(now);
+    }
+
     /** A standby has had too few packets to tell, so each of its hops is taken to lose what the direct path does. */
     public double randomLoss(long now) {
         double most = 0;
@@ -131,7 +142,7 @@ public final class PathSelector {
     /** The primary, then the other detours that share its load. */
     public List<Path> carriers(long now) {
         boolean spills = spills(now);
-        if ((well() || (primary.isDirect() && direct.probablyQueued(now))) && !spills) return justDirect;
+        if (well() && !spills) return justDirect;
         Path lead = lead(now);
         if (lead == null) return List.of();
         boolean straight = lead == primary.path() && lead.forward.isDirect();

@@ -154,8 +154,7 @@ public final class PathSet {
 
     private void widen(long now) {
         troubledAt = now;
-        if (now - nominatedAt < RENOMINATE_NANOS
-                || (primary.isDirect() && (direct.overrun(now) || direct.probablyQueued(now)))) return;
+        if (now - nominatedAt < RENOMINATE_NANOS || (primary.isDirect() && direct.overrun(now))) return;
         // One silence is more often loss than a cut, and one detour will tell which.
         if (reach == Reach.WORLD && primary.isDirect() && direct.missedOnce() && !selector.carriesBulk(now)) {
             if (all.size() == 1) nominate(1, purpose(now), now);
@@ -248,8 +247,6 @@ public final class PathSet {
 
     private Path create(Route forward, Route back, long now) {
         long guess = (geography.guessNanos(forward, peer) + geography.guessNanos(back.reversed(), peer)) / 2;
-        List<Node> relays = geography.relays(forward);
-        Bottleneck firstHop = bottleneck(Route.DIRECT, relays.isEmpty() ? peer : relays.getFirst());
 
         var path = new Path(
                 nextId++ & 0xfffff,
@@ -258,12 +255,14 @@ public final class PathSet {
                 new DelayEstimator(guess, now),
                 reach,
                 bottleneck(forward, peer),
-                firstHop,
                 pacer.conditions,
                 backoff,
                 sendQueue,
                 now);
         if (forward.isDirect() && !all.isEmpty()) path.shareDoubt(all.getFirst());
+        path.avoidsDirectLink = geography.relays(forward).stream()
+                .anyMatch(relay -> geography.reach(relay) == Reach.WORLD
+                        && !geography.region(relay).equals(geography.region(peer)));
         all.add(path);
         return path;
     }

@@ -31,7 +31,7 @@ public final class Survey {
     /** Long enough for a handshake, or three strikes, over the longest path. */
     private static final long VISIT_NANOS = 2500 * Nanos.MILLI;
 
-    private static final int TICKS_PER_VISIT = 4;
+    private static final int TICKS_PER_VISIT = 6;
     /** The first visits follow each other at every tick, so that the placer soon has its matrix. */
     private static final long HURRY_NANOS = 60 * Nanos.SECOND;
 

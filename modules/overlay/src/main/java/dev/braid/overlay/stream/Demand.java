@@ -28,14 +28,7 @@ record Demand(long feed, long version, StreamKey key, int strand, Terms terms) {
      * @param neededFrom earlier windows travel as catch-up
      * @param hedged whether to send the rest of each frame too, as a spare, because another sender is late with it
      */
-    record Terms(
-            long cursor,
-            long limit,
-            long neededFrom,
-            Share share,
-            boolean hedged,
-            boolean insists,
-            boolean isProtected) {}
+    record Terms(long cursor, long limit, long neededFrom, Share share, boolean hedged, boolean isProtected) {}
 
     static Demand read(WireReader in) {
         long feed = in.varint();
@@ -45,10 +38,9 @@ record Demand(long feed, long version, StreamKey key, int strand, Terms terms) {
         int allowed = in.bounded(MAX_WINDOWS_AHEAD);
         long neededFrom = cursor + in.bounded(allowed);
         Share share = in.oneOf(SHARES);
-        int flags = in.bounded(8 * STRANDS - 1);
-        var terms = new Terms(
-                cursor, cursor + allowed, neededFrom, share, (flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0);
-        return new Demand(feed, version, key, flags >> 3, terms);
+        int flags = in.bounded(4 * STRANDS - 1);
+        var terms = new Terms(cursor, cursor + allowed, neededFrom, share, (flags & 1) != 0, (flags & 2) != 0);
+        return new Demand(feed, version, key, flags >> 2, terms);
     }
 
     Note toNote() {
@@ -56,6 +48,6 @@ record Demand(long feed, long version, StreamKey key, int strand, Terms terms) {
                 Note.begin(Chunk.Type.SUBSCRIBE).varint(feed).varint(version).text(key.name());
         out.signedVarint(terms.cursor).varint(terms.limit - terms.cursor).varint(terms.neededFrom - terms.cursor);
         return new Note(out.u8(terms.share.ordinal())
-                .varint(strand << 3 | (terms.isProtected ? 4 : 0) | (terms.insists ? 2 : 0) | (terms.hedged ? 1 : 0)));
+                .varint(strand << 2 | (terms.isProtected ? 2 : 0) | (terms.hedged ? 1 : 0)));
     }
 }

@@ -59,7 +59,6 @@ public final class Publications {
     public void tick() {
         long now = loop.nanos();
         removeIf(subscriber -> now - subscriber.heardAt() > LEASE_NANOS);
-        for (Subscriber subscriber : subscribers.values()) subscriber.insist();
     }
 
     private void subscribe(Link from, Demand demand) {

@@ -60,7 +60,6 @@ final class RacingSubscription implements FrameStreams.Subscription {
     private long reportedGone = Long.MIN_VALUE;
     private long waitingSince;
     private long symbolAt;
-    private boolean insists;
     private boolean isProtected;
     private boolean small;
     private boolean roundDue;
@@ -99,12 +98,6 @@ final class RacingSubscription implements FrameStreams.Subscription {
     public void neededFrom(long window) {
         if (Math.max(window, cursor) != Math.max(neededFrom, cursor)) settleSoon();
         neededFrom = window;
-    }
-
-    @Override
-    public void insist(boolean insists) {
-        if (insists != this.insists) settleSoon();
-        this.insists = insists;
     }
 
     @Override
@@ -210,10 +203,9 @@ final class RacingSubscription implements FrameStreams.Subscription {
             // load.
             boolean standsIn = !small && share != Share.NONE && senderSet.hasLiveNearer(feed, cursor, now);
             boolean hedged = standsIn || (share != Share.WHOLE && hedgeTimer.hedges(cursor));
-            var terms =
-                    new Demand.Terms(cursor, end, needed, standsIn ? Share.NONE : share, hedged, insists, isProtected);
+            var terms = new Demand.Terms(cursor, end, needed, standsIn ? Share.NONE : share, hedged, isProtected);
             boolean doubt = stuck || !feed.keepsUp(cursor);
-            boolean routine = small && !doubt && !insists && feed.canWait(cursor, end) && feed.wasTold(terms);
+            boolean routine = small && !doubt && needed == cursor && feed.canWait(cursor, end) && feed.wasTold(terms);
             // Asking again is also what uncovers a sender's restart.
             long repeatNanos = doubt && !subscriptions.jammed() ? REPEAT_NANOS : roundDue ? Nanos.SECOND : Nanos.AGES;
             if (roundDue || !routine) feed.tell(key, terms, repeatNanos, now);

@@ -22,8 +22,6 @@ final class Subscriber {
     private Demand demand;
     private long firstWanted;
     private long heardAt;
-    /** The mean of the last few. */
-    private long frameBytes;
 
     private boolean closed;
 
@@ -75,21 +73,10 @@ final class Subscriber {
         return window >= demand.terms().neededFrom();
     }
 
-    void insist() {
-        Link link = demand.terms().insists() ? links.to(node) : null;
-        if (link != null)
-            link.insist(
-                    demand.terms().share() == Share.WHOLE || frameBytes <= Chunk.SMALL_BYTES
-                            ? frameBytes
-                            : frameBytes / 2);
-    }
-
     void offer(Frame frame) {
         Link link = linkToAnswer(frame.window());
         if (link == null) return;
-        long bytes = frame.bytes().length
-                + (long) Transfer.SYMBOL_HEADER_BYTES * frame.layout().symbols();
-        frameBytes = frameBytes == 0 ? bytes : (7 * frameBytes + bytes) / 8;
+
         var transfer = new Transfer(this, frame);
         answered.put(frame.window(), Optional.of(transfer));
         transfer.send(link);

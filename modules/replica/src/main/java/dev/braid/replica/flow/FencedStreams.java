@@ -106,7 +106,6 @@ public final class FencedStreams implements FrameStreams {
         private long next;
         private long allowedBefore;
         private long neededFrom;
-        private boolean insists;
         private boolean isProtected;
 
         Fenced(long job, StreamKey key, long from, List<NodeId> senders, Sink sink) {
@@ -126,7 +125,7 @@ public final class FencedStreams implements FrameStreams {
             current.close();
             current = streams.subscribe(new StreamKey(token + key.name()), next, senders, this);
             current.neededFrom(neededFrom);
-            current.insist(insists);
+
             current.protect(isProtected);
             if (allowedBefore > next) current.allowBefore(allowedBefore);
         }
@@ -147,12 +146,6 @@ public final class FencedStreams implements FrameStreams {
         public void neededFrom(long window) {
             neededFrom = window;
             current.neededFrom(window);
-        }
-
-        @Override
-        public void insist(boolean changed) {
-            insists = changed;
-            current.insist(changed);
         }
 
         @Override

@@ -3,8 +3,7 @@ package dev.braid.replica.recovery;
 import dev.braid.replica.run.Pace;
 
 /**
- * Notices that a replica is not gaining on its twin. The catch-up lane takes jitter for a queue, and on such a path it
- * carries less than the live rate, so a replica that kept to it would never arrive.
+ * Notices that a replica is not gaining on its twin. The catch-up lane may carry less than the live rate.
  */
 final class CatchUpProgress {
     /** Long enough for the catch-up lane to gather speed across an ocean. */
@@ -16,6 +15,7 @@ final class CatchUpProgress {
     private static final long BREAK_NANOS = 1_000_000_000;
 
     private long observedNanos;
+    private long beganNanos;
     private long sinceNanos;
     private long lagThen;
     private boolean starved;
@@ -27,6 +27,7 @@ final class CatchUpProgress {
     void observe(long lag, long now) {
         if (now - observedNanos > BREAK_NANOS) {
             starved = jumped = false;
+            beganNanos = now;
             lagThen = 0;
         }
         observedNanos = now;
@@ -36,7 +37,7 @@ final class CatchUpProgress {
         }
         starved |= now - sinceNanos > PATIENCE_NANOS;
         if (lag >= CatchUpPolicy.SLACK_WINDOWS) farBehindNanos = now;
-        easing = starved
+        easing = (starved || now - beganNanos > 2 * PATIENCE_NANOS)
                 && lag > 0
                 && (easing || lag >= CatchUpPolicy.SLACK_WINDOWS)
                 && now - farBehindNanos < EASING_NANOS;

@@ -27,6 +27,8 @@ public final class InputBudget {
         if (bytesPerWindow == 0) return LIVE_WINDOWS;
         long bytes = (pace.wide() && pilingUp ? STALLED_BYTES : FLOWING_BYTES) / Math.max(2, wideRuns);
         if (pace.background()) bytes = Math.min(bytes, BACKGROUND_BYTES);
-        return Math.clamp(bytes / bytesPerWindow, LEAST_WINDOWS, pace.wide() ? MOST_WINDOWS : LIVE_WINDOWS);
+        // In the background, inputs that ran far ahead would take turns at leaving a narrow link idle.
+        return Math.clamp(
+                bytes / bytesPerWindow, LEAST_WINDOWS, pace == Pace.URGENT_CATCH_UP ? MOST_WINDOWS : LIVE_WINDOWS);
     }
 }

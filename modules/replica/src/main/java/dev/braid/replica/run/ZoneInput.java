@@ -160,7 +160,7 @@ final class ZoneInput {
 
         void tellPace() {
             subscription.neededFrom(pace.urgent() ? 0 : Long.MAX_VALUE);
-            subscription.insist(pace == Pace.BOOSTED_CATCH_UP);
+
             subscription.protect(isProtected.getAsBoolean());
         }
 

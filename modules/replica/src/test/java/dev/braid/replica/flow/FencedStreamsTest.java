@@ -169,9 +169,6 @@ class FencedStreamsTest {
         public void neededFrom(long window) {}
 
         @Override
-        public void insist(boolean insists) {}
-
-        @Override
         public void protect(boolean isProtected) {}
 
         @Override

@@ -21,8 +21,9 @@ class InputBudgetTest {
 
     @Test
     void aRunThatNobodyWaitsForHoldsLittle() {
-        assertThat(WINDOW_BYTES * budget.lookAhead(Pace.BACKGROUND_CATCH_UP, WINDOW_BYTES, false))
-                .isBetween(3L << 20, 4L << 20);
+        assertThat(budget.lookAhead(Pace.BACKGROUND_CATCH_UP, WINDOW_BYTES, false))
+                .isEqualTo(InputBudget.LIVE_WINDOWS);
+        assertThat(budget.lookAhead(Pace.BACKGROUND_CATCH_UP, 1 << 20, false)).isEqualTo(4);
     }
 
     @Test
