@@ -13,5 +13,5 @@ steps:
   - {at: 20, do: braid, run: routes, prints: the direct path is silent}
 phases:
   calm: {from: 0, until: 10}
-  cut: {from: 10, until: 40, at_least: {refused_bytes: 1}, at_most: {route_changes: 4}}
+  cut: {from: 10, until: 40, at_least: {refused_claims: 1}, at_most: {route_changes: 4}}
 expect: {checked_windows: 3}
