@@ -1,8 +1,6 @@
-about: The ocean drops packets of over 600 bytes. Probes pass, and the frames of q1 don't.
+about: The ocean drops packets of over 600 bytes. Probes pass, and the frames of worst_prefixes don't.
 extends: base.yaml
 duration: 45
-# Lanternet's own queries send no large frames over this ocean.
-queries: {generated: 1}
 steps:
   - {at: 3.3, do: impair, lasting: 32, paths: {between: [europe, oceania], largest_packet: 600}}
   - {at: 10, do: braid, run: routes, prints: '(syd|akl)-\d +(ams|lon)-\d +via .*the direct path', within: 5}

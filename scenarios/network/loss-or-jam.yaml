@@ -5,8 +5,6 @@ extends: base.yaml
 duration: 75
 probes: {rows_per_second: 40000}
 data: {prefixes: 100000}
-# Only large frames get repair symbols, and since worst_prefixes ranks first it sends none over this ocean. q1 takes its place.
-queries: {lanternet: [anomalies], generated: 1}
 steps:
   - {at: 12, do: impair, lasting: 25, paths: {between: [oceania, europe], times_usual: 1.5, queue_ms: 50}}
   - {at: 45, do: impair, lasting: 30, paths: {between: [oceania, europe], loss_pct: 5}}

@@ -15,6 +15,9 @@ public final class InputBudget {
     /** What a run that nobody waits for may have under way. Its producers hold as much, until it has arrived. */
     private static final long BACKGROUND_BYTES = 4 << 20;
 
+    /** Inputs that ran further ahead of each other would take turns at leaving a narrow link idle. */
+    private static final long IN_STEP_BYTES = 64 << 10;
+
     private int wideRuns;
 
     /** A run counts as steady before its first pace and after its last. */
@@ -26,9 +29,8 @@ public final class InputBudget {
     int lookAhead(Pace pace, long bytesPerWindow, boolean pilingUp) {
         if (bytesPerWindow == 0) return LIVE_WINDOWS;
         long bytes = (pace.wide() && pilingUp ? STALLED_BYTES : FLOWING_BYTES) / Math.max(2, wideRuns);
-        if (pace.background()) bytes = Math.min(bytes, BACKGROUND_BYTES);
-        // In the background, inputs that ran far ahead would take turns at leaving a narrow link idle.
-        return Math.clamp(
-                bytes / bytesPerWindow, LEAST_WINDOWS, pace == Pace.URGENT_CATCH_UP ? MOST_WINDOWS : LIVE_WINDOWS);
+        if (pace.background())
+            bytes = Math.min(bytes, Math.clamp(LIVE_WINDOWS * bytesPerWindow, IN_STEP_BYTES, BACKGROUND_BYTES));
+        return Math.clamp(bytes / bytesPerWindow, LEAST_WINDOWS, pace.wide() ? MOST_WINDOWS : LIVE_WINDOWS);
     }
 }

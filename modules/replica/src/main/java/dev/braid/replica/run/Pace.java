@@ -8,7 +8,7 @@ public enum Pace {
     PROBING,
     /** Behind, and somebody is waiting for it: many windows at once. */
     URGENT_CATCH_UP,
-    /** Behind, and nobody is waiting for it: a few windows ahead, in the bandwidth that is left over. */
+    /** Behind, and nobody is waiting for it: many windows at once if they are small, in the bandwidth that is left over. */
     BACKGROUND_CATCH_UP,
     /** Nobody is waiting for it, but it is not gaining: its tables travel as live traffic. */
     BOOSTED_CATCH_UP;
