@@ -69,6 +69,36 @@ class RecoveryTest {
     }
 
     @Test
+    void newSlicesWaitForTheStateOfAStageThatLacksInputAndReplayNothing() {
+        rig.start(HISTORY).run(70);
+        Runnable heal = rig.isolate("b2");
+        rig.run(5);
+        for (int slice = 0; slice < 2; slice++)
+            rig.place(new Partition(1, ToyQuery.REGION_STAGE, "b", slice, 2), "a2-3", false);
+        rig.publish();
+        rig.run(8);
+        heal.run();
+        rig.run(15);
+        assertThat(rig.knobs.get("a2-3").restores).isEqualTo(2);
+        assertThat(rig.knobs.get("a2-3").freshStarts).isZero();
+    }
+
+    @Test
+    void aReplayThatBeganWhileTheTwinLackedInputGivesWayToItsSnapshot() {
+        rig.knobs.values().forEach(knobs -> knobs.frameBytes = 20_000);
+        rig.start(HISTORY).run(70);
+        Runnable heal = rig.isolate("b2");
+        rig.run(5);
+        rig.place(new Partition(1, ToyQuery.REGION_STAGE, "b", 0, 1), "a2-3", false);
+        rig.publish();
+        rig.run(8);
+        assertThat(rig.knobs.get("a2-3").freshStarts).isEqualTo(1);
+        heal.run();
+        rig.run(15);
+        assertThat(rig.knobs.get("a2-3").restores).isEqualTo(1);
+    }
+
+    @Test
     void aSnapshotOfManyPiecesArrivesWhole() {
         rig.knobs.values().forEach(knobs -> {
             knobs.stateBytes = 700_000;

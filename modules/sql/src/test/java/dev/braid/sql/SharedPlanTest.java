@@ -148,6 +148,11 @@ class SharedPlanTest {
                 member -> new ReferenceRun(
                         member.plan(), Engine.compile(member.plan()), TestData.REGIONS, member.first(), slices));
         for (long window = first; window < TestData.FIRST + TestData.WINDOWS; window++) {
+            if (window % 3 == 0) {
+                int count = 1 + (int) (window % 4);
+                together.reslice(count);
+                for (ReferenceRun own : alone) own.reslice(count);
+            }
             together.next(data.inputs(window));
             for (int i = 0; i < family.size(); i++) {
                 if (alone.get(i).window() != window) continue;

@@ -22,7 +22,7 @@ public sealed interface ReplicaMessage {
      * @param next the first window that it has not finished, or 0 while it is still building its history
      * @param holds whether it has the frame of the window that was asked about
      * @param snapshotWindows how many windows of input weigh as much as its snapshot
-     * @param divides whether it can give a snapshot to the replicas of other slices
+     * @param divides whether it gives snapshots to the replicas of other slices, now or once it has its input again
      * @param waitingFor the sites that hold it up
      */
     record Status(

@@ -104,18 +104,19 @@ public final class RecoveryController {
             long target = twins.next() > 0 ? twins.next() : wanted;
             if (target == Outlets.NONE) target = Math.max(reached, spool.end());
             if (target == 0 && isUnreadJob()) target = assignment.context.liveEdge();
-            // Nobody reads a joiner yet, so it can wait until every donor has answered.
+            // Nobody reads a joiner yet, so it can wait until every donor has answered, and for slices that lack their
+            // own input.
             boolean mayWait = twins.donors().isEmpty()
-                    && !twins.settled()
+                    && (!twins.settled() || twins.slicesWillGive())
                     && !assignment.dataflow().isServed(assignment.partition);
             if (target > 0 && policy.decided(twins) && !(mayWait && twins.next() > 0))
-                moveTo(Math.max(target, restartPoints.checkpointWindow()), Long.MAX_VALUE, twins);
+                moveTo(Math.max(target, restartPoints.checkpointWindow()), Long.MAX_VALUE, 0, twins);
             return;
         }
         long target = wanted == Outlets.NONE ? twins.next() : wanted;
         // A replay that starts slowly would be begun again and again for a gain of a few windows.
-        long slack = SLACK_WINDOWS + (before.right() ? 0 : before.gives() - restartPoints.startFor(before.gives()));
-        if (policy.decided(twins)) moveTo(target, target - before.next() - slack, twins);
+        long replayHandicap = before.right() ? 0 : before.gives() - restartPoints.startFor(before.gives());
+        if (policy.decided(twins)) moveTo(target, target - before.next() - SLACK_WINDOWS, replayHandicap, twins);
         if (before.equals(live))
             before.pace(progress.adjust(policy.pace(before.next(), before.gives(), twins, progress.eases())));
     }
@@ -183,7 +184,7 @@ public final class RecoveryController {
     }
 
     /** Takes the cheaper way to the target, if that costs no more than {@code budget} windows of input. */
-    private void moveTo(long wish, long budget, TwinStatus twins) {
+    private void moveTo(long wish, long budget, long replayHandicap, TwinStatus twins) {
         long first = Horizons.firstNeeded(assignment.query(), assignment.partition.stage());
         long target = restartPoints.firstReachable(Math.max(first, Math.min(wish, assignment.limit())));
         if (live != null && target <= live.next()) return;
@@ -206,7 +207,9 @@ public final class RecoveryController {
                     assignment,
                     donors.stream().map(TwinStatus.Donor::node).toList());
             fetch = new StateCopy(assignment, donors, this::partFetched);
-        } else if (replayCost != Long.MAX_VALUE && replayCost <= budget && (live == null || !live.seeding())) {
+        } else if (replayCost != Long.MAX_VALUE
+                && replayCost <= budget - replayHandicap
+                && (live == null || !live.seeding())) {
             if (live != null) progress.jump();
             replayTo(target, progress.adjust(policy.pace(restartPoints.startFor(target), target, twins, false)));
         }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param servingNext the same among those that consumers read
  * @param holder a twin that has the frame that was asked about
  * @param donors those whose snapshots together are the shortest way to the front: a twin, some other slices, or none
+ * @param slicesWillGive whether some serving slice with this replica's keys has state to give, if not just now
  * @param answering those that answer at all
  */
 public record TwinStatus(
@@ -30,6 +31,7 @@ public record TwinStatus(
         long servingNext,
         @Nullable NodeId holder,
         List<Donor> donors,
+        boolean slicesWillGive,
         List<NodeId> answering) {
     private static final int MOST_ASKED = 3;
 
@@ -39,6 +41,7 @@ public record TwinStatus(
     public static TwinStatus ask(Assignment assignment, long window) {
         StatusPoller poller = assignment.context.poller();
         boolean settled = true;
+        boolean slicesWillGive = false;
         NodeId holder = null;
         long next = 0;
         long servingNext = 0;
@@ -53,6 +56,7 @@ public record TwinStatus(
             next = Math.max(next, status.next());
             if (twin.serving()) servingNext = Math.max(servingNext, status.next());
             boolean same = twin.partition().equals(assignment.partition);
+            slicesWillGive |= !same && status.divides();
             if (same && holder == null && status.holds()) holder = twin.node();
             if (status.snapshotWindows() != ReplicaMessage.Status.NO_SNAPSHOT && (same || status.divides()))
                 best.merge(
@@ -67,12 +71,13 @@ public record TwinStatus(
                 servingNext,
                 holder,
                 donors(assignment.partition, asked, best),
+                slicesWillGive,
                 answering);
     }
 
     /** The same, for a replica that knows that the silent ones are gone. */
     public TwinStatus withoutTheSilent() {
-        return new TwinStatus(true, true, next, servingNext, holder, donors, answering);
+        return new TwinStatus(true, true, next, servingNext, holder, donors, slicesWillGive, answering);
     }
 
     private static List<Donor> donors(Partition own, List<Replica> asked, Map<Partition, Donor> best) {

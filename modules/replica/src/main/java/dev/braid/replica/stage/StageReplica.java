@@ -291,16 +291,15 @@ public final class StageReplica {
         StageRun live = recovery.live();
         boolean right = live != null && live.right();
         StageRun responsible = live != null && window < live.gives() ? backfill.rebuild() : live;
-        boolean moving = live != null
-                && right
-                && live.next() < assignment.limit()
-                && (recovery.onTime() || !live.stalled() || live.working());
+        boolean goesOn = live != null && right && live.next() < assignment.limit();
+        int cost = donor.costInWindows(asker);
+        boolean moving = live != null && goesOn && (recovery.onTime() || !live.stalled() || live.working());
         return new ReplicaMessage.Status(
                 assignment.partition,
                 live != null && right ? live.next() : 0,
                 spool.has(window),
-                moving ? donor.costInWindows(asker) : ReplicaMessage.Status.NO_SNAPSHOT,
-                assignment.dividesState(),
+                moving ? cost : ReplicaMessage.Status.NO_SNAPSHOT,
+                goesOn && assignment.dividesState() && cost != ReplicaMessage.Status.NO_SNAPSHOT,
                 responsible == null || window == Outlets.NONE ? List.of() : responsible.holdUps());
     }
 
