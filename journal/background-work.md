@@ -44,6 +44,6 @@ that touched the new pages. There was no log of collections to prove it. A backg
 At 4 million rows/s one crash broke the deadline through its repair. The replacement asked its twin for a snapshot of 230 MB of state,
 and the only live replica stood still for 3.6 s. The choice between snapshot and replay had counted bytes on the wire, and not the
 twin's time. A twin now offers none above 32 MiB, about half a second's work. The replay that takes its place moves more bytes, and
-was not timed at that size.
+was not timed at that size. The limit went when [encoding left the live path](key-ranges.md).
 
 The rests and the two lanes have since been replaced by [one scheduler](overload.md).

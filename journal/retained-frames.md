@@ -11,7 +11,7 @@ rows from the log and aggregate them again, on the nodes whose load had caused t
 | --- | --- |
 | Spool site frames to disk, like a placed stage's | Not built. Segments live for minutes, so every frame would be written back beside the log's syncs, for each query. |
 | **Keep the consumer's history of frames in memory** | Chosen. It is 46 frames for `anomalies`, within an eighth of the heap for the node. A restarted member has none, and its mate has. |
-| Lay frames and state out by key group, and copy pieces | Not built. It needs a new encoding and a way to split every operator's state. A split still replays frames, and divides each once. |
+| Lay frames and state out by key group, and copy pieces | Not built then. It needs a way to split every operator's state, which [came later](key-ranges.md). Retained frames now serve a replica that has nobody to copy from. |
 
 ## What it took
 
@@ -39,8 +39,15 @@ the moment that it takes to divide them. The bytes must equal those made from a 
 So the gain, if there is one, is below the noise. I had guessed that decoding was most of the cost. It must be in gathering the rows and encoding them a second time. Skipping the whole frame would save
 that, but the next split needs it. Key groups in the encoding would remove both.
 
-## Not yet shown on real nodes
+## A surge on real nodes
 
-`scenarios/surge.yaml`, cut to 50 s, with its twelve nodes on only three cores, is overloaded: even `region_health` is up to 17 s late. The worst window of `anomalies` took 36, 39 and 42 s with these
-changes and no ahead-of-time cache, against 22 s in one run of 0.2 with its cache, on a quieter machine. Every answer was right. With 224 MB heaps only about eight large frames fit, so most of the history
-was computed again. That run can't show a gain, and it doesn't rule out a loss.
+`scenarios/surge.yaml` has twelve nodes, and on three cores it is overloaded. The worst window of `anomalies` first took 36 to 42 s with these changes, against 22 s for 0.2. That was not a fair
+comparison: only 0.2 had its ahead-of-time cache, and the machine was quieter. With both caches, the same three cores and the same seed, one run each:
+
+| Code | Worst window | On time |
+| --- | --- | --- |
+| 0.2 | 16.4 s | 75% |
+| With retained frames (0f7268e) | 23.3 s | 70% |
+| And with an outgrown stage split 3 s sooner (06b48320) | 16.2 s | 81% |
+
+Every answer was right. With 224 MB heaps only about eight large frames fit, so most of the history is computed again, and retention gains nothing here.
