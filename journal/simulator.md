@@ -203,7 +203,37 @@ in a cut of 60 ms, and waited 3 s; it now resends after 200 and 600 ms, as TCP d
 All seven were found with `--sites 2 --storms 1`, and CI now repeats the search. The first failing seeds were 3 (a skipped input, and a late replay), 6 (an unconfirmed end of a version), 22 (no wait for a sync),
 53 (a receipt on one copy), 143 (an earlier vote ignored) and 168 (no merge after a restart). Seeds change with every change to the nodes, so the search goes on until one fails, and then checks that it passes without the patch.
 
-## Still failing at 46a6e05
+Seeds that fail with the patch are rarer than they look from those numbers, so the search now has 10,000 to go on with. It used to start fourteen JVMs, and
+now swaps each patched class into one, which takes 23 CPU-minutes for seven bugs. An eighth bug makes the waits for dead probes add up. It fails 9 seeds of 60, by a check that
+times every window once a storm is over. Until then only single faults had been timed.
 
-Of 865 fresh seeds from 900000, with `--sites 2 --storms 1`, three fail as `gave-up-wrongly`: 900553, 900630 and 900675. In each, a window's `missing_sources` counts one source more than were dead or late for it.
-No seed gave a wrong row or lost a batch. They have not been traced, so it is open whether the nodes or the check are wrong.
+## Why a seed seemed five times dearer
+
+A default seed had been measured at 10 CPU-s against 2.2, and we suspected polling or timers in the nodes. There is no such cause.
+
+| Small seeds, 200 of them, side by side on one busy machine | `c73b1ab` | `0f7268e` |
+| --- | --- | --- |
+| The JIT, once for each JVM | 220 CPU-s | 340 CPU-s |
+| The seeds' own threads, for each seed | 1.5 CPU-s | 3.5 CPU-s |
+| Events in a seed (12 seeds) | 189,000 | 293,000 |
+| Windows delivered in a seed | 375 | 1,137 |
+
+So the old release too costs three times what this journal says, when the machine is busy and the run is short. The rest is that a seed does more: three more queries, probes that come and
+go, TCP within a site, and two preludes of about two virtual minutes (a quarter of the seeds' CPU). No method has over 4%, and datagrams and their timers are as many as before.
+
+| Tried, 50 small seeds on one core | CPU-s |
+| --- | --- |
+| A young generation of 1 GB | 376 |
+| One of 64 MB, huge pages and compact headers | 375 |
+| That, with only the first compiler | 305 |
+
+We kept what the seeds draw. A long sweep costs 3 CPU-s for a small seed and 9 for a default one. Closing bugs are ten times cheaper to find in `RandomFaultsTest`, which
+runs a trio alone, so its probes now die too.
+
+## Sweeps after endorsements
+
+SWEEPS
+
+All the `gave-up-wrongly` failures, with seeds 900553, 900630 and 900675 of `46a6e05`, were the nodes' fault: one member awaited a source that had gone, often for 10 s. The causes are in
+[closing on evidence](closing-on-evidence.md#what-failed-on-the-way). The `no-progress` was the simulator's. A probe died at a site that had yet to begin, the run ended, and a site whose only source is
+missing rightly waits for minutes. No source was late in any of these sweeps, so the untraced seeds 1033, 1039 and 1066 stay untraced.
