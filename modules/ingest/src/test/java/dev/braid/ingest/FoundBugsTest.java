@@ -204,6 +204,16 @@ class FoundBugsTest {
     }
 
     @Test
+    void aCutOfTheWholeSiteThatOutlastsTcpsRetriesIsNoticedThoughMostSourcesHadJustSent() {
+        site.addProbes(4, false);
+        site.addProbe(0, true).queueMillis = 2;
+        site.run(3000).runToPhase(1);
+        for (int node = 0; node < 3; node++) site.cutFromClients(node);
+        site.run(618).heal();
+        Promises.check(site.run(6000));
+    }
+
+    @Test
     void aFirstBatchHeldUpByALongOutageStillMakesItsSourceAwaited() {
         site.run(3000).world.machines().forEach(Machine::kill);
         site.addProbe(0, true);

@@ -29,20 +29,24 @@ final class OutageDetector {
     /** Call just after a marker has passed, with the first window that is not judged. */
     void survey(long window, long endedAt) {
         long at = availability.readThrough.at();
+        long quiet = at - availability.requestAt();
         int missing = 0, heldUp = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
         for (Source source : roster.awaited()) {
             long grace = source.stream.graceMillis();
             // A source that is far ahead may be silent because the wait for this window has filled the index.
             boolean isFarAhead = source.newestUntil > Windows.startMillis(window + Page.WINDOWS);
             long overdue = isFarAhead ? 0 : Math.min(source.overdueMillis(at), at - availability.refusedDueAt());
-            if (Math.min(overdue, at - availability.requestAt()) > grace / 5) heldUp++;
-            // While requests still come here, a peer's queue is the likelier cause of a brief silence.
-            if (overdue > 2 * grace || Math.min(overdue, at - availability.requestAt()) > grace - grace / 5) silent++;
+            if (Math.min(overdue, quiet) > grace / 5) heldUp++;
+            // While requests still come here, a peer's queue is the likelier cause of a brief silence. A cut that began
+            // just
+            // after this source had sent has lasted a batch longer than the source is overdue.
+            boolean cut = Math.min(overdue, quiet) > grace - grace / 5 || (overdue > grace / 2 && quiet > grace);
+            if (overdue > 2 * grace || cut) silent++;
             if (at > endedAt && source.newestUntil < Windows.endMillis(window) && !source.covers(window)) missing++;
             if (!source.reliesOn(Roster.SELF)) continue;
             own++;
             // Those that stay silent for longer are the other members' to hear, or they have died.
-            if (overdue > grace / 5 && overdue <= grace + grace / 5 && at - availability.requestAt() > grace / 5) {
+            if (overdue > grace / 5 && overdue <= grace + grace / 5 && quiet > grace / 5) {
                 ownHeldUp++;
                 if (overdue > grace - grace / 5) ownShutOut++;
             }

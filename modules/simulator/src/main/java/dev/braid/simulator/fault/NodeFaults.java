@@ -5,6 +5,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.operators.plan.Stage;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
@@ -13,9 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,6 +33,7 @@ final class NodeFaults {
     private final RandomGenerator random;
     private final Dice dice;
     private final List<NodeId> unlucky;
+    private final Set<NodeId> harmedDisks = new HashSet<>();
 
     private final Map<NodeId, SortedMap<String, byte[]>> backups = new HashMap<>();
 
@@ -76,7 +80,7 @@ final class NodeFaults {
 
     Fault restartBesideADeadMember(NodeId node) {
         Fault fault = stop("restart beside a dead member", List.of(node), Machine::losePower);
-        if (unlucky.contains(node))
+        if (unlucky.contains(node) && spendDisk(node))
             cluster.machine(node)
                     .disk()
                     .restore(random.nextBoolean() ? Map.of() : Objects.requireNonNull(backups.get(node)));
@@ -101,6 +105,7 @@ final class NodeFaults {
         groups.add(cluster.catalog().members());
         cluster.topology.trios().forEach(trio -> groups.add(trio.members()));
         unlucky.clear();
+        harmedDisks.clear();
         for (NodeId node : dice.some(everyNode(), 20))
             if (groups.stream()
                     .noneMatch(group -> group.contains(node) && unlucky.stream().anyMatch(group::contains)))
@@ -159,8 +164,28 @@ final class NodeFaults {
             cluster.census.add("victim", "a replica that is catching up");
     }
 
-    private Fault harmDisk(String how, BiConsumer<NodeId, VirtualDisk> harm) {
-        return harmDisk(how, dice.one(unlucky), harm);
+    private @Nullable Fault harmDisk(String how, BiConsumer<NodeId, VirtualDisk> harm) {
+        NodeId node = dice.one(unlucky);
+        return spendDisk(node) ? harmDisk(how, node, harm) : null;
+    }
+
+    /** False if the node shares a table that can't be computed again with one whose disk this storm has harmed. */
+    private boolean spendDisk(NodeId node) {
+        Catalog catalog = cluster.catalog();
+        for (Replica own : catalog.replicas())
+            if (cluster.inputHasExpired && own.node().equals(node) && isCheckpointed(own.partition()))
+                for (Replica twin : catalog.replicas())
+                    if (twin.partition().equals(own.partition())
+                            && !twin.node().equals(node)
+                            && harmedDisks.contains(twin.node())) return false;
+        harmedDisks.add(node);
+        return true;
+    }
+
+    private boolean isCheckpointed(Partition partition) {
+        return cluster.catalog().queriesAndJobs().stream()
+                .anyMatch(query -> query.id() == partition.query()
+                        && query.plan().stages().get(partition.stage()).historyWindows() == Stage.UNBOUNDED);
     }
 
     private Fault harmDisk(String how, NodeId node, BiConsumer<NodeId, VirtualDisk> harm) {
@@ -169,8 +194,9 @@ final class NodeFaults {
         return fault;
     }
 
-    private Fault flipBitWhileRunning() {
+    private @Nullable Fault flipBitWhileRunning() {
         NodeId node = dice.one(unlucky);
+        if (!spendDisk(node)) return null;
         cluster.machine(node).disk().flipBit("");
         return new Fault("flipped bit while running", node.name(), () -> {});
     }
