@@ -1,6 +1,7 @@
 package dev.braid.gateway;
 
 import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * unparsed, before its sender would give up on it.
  *
  * <p>Within a window the newest go first, a few to a pass. Sources hedge when a receipt is slow, so taking all in turn
- * would make every source send every batch twice. This way most receipts stay quick, and only the rest are hedged.
+ * would make every source send every batch twice. This way most receipts stay quick, and only the rest are hedged. A
+ * backlog is hedged in any order, so it is taken in turn and in bulk, which shares more syncs and refuses fewer requests.
  */
 final class BatchQueue {
     /** Some 500 rows of JSON, which take about as long as two thread hand-offs. */
@@ -48,7 +50,8 @@ final class BatchQueue {
 
     private static final class Waiting implements Comparable<Waiting> {
         final long window;
-        final long number;
+        final boolean backlog;
+        final long rank;
         final long sinceNanos;
 
         /** Null once it has been started or refused. */
@@ -57,16 +60,17 @@ final class BatchQueue {
 
         boolean over;
 
-        Waiting(Job job, long window, long number, long sinceNanos) {
+        Waiting(Job job, long window, boolean backlog, long number, long sinceNanos) {
             this.job = job;
             this.window = window;
-            this.number = number;
+            this.backlog = backlog;
+            rank = backlog ? number : -number;
             this.sinceNanos = sinceNanos;
         }
 
         @Override
         public int compareTo(Waiting other) {
-            return window != other.window ? Long.compare(window, other.window) : Long.compare(other.number, number);
+            return window != other.window ? Long.compare(window, other.window) : Long.compare(rank, other.rank);
         }
     }
 
@@ -107,7 +111,7 @@ final class BatchQueue {
     }
 
     void add(int bodyBytes, long window, Job job) {
-        var waiting = new Waiting(job, window, added++, loop.nanos());
+        var waiting = new Waiting(job, window, window < Windows.of(loop.wallMillis()) - 1, added++, loop.nanos());
         (bodyBytes <= MOST_BYTES_ON_LOOP ? small : bodyBytes <= LARGE_BYTES ? medium : large).byWindow.add(waiting);
         unstarted.add(waiting);
         unfinished.add(waiting);
@@ -136,7 +140,8 @@ final class BatchQueue {
         addedAtLastDrain = added;
         if (!held.getAsBoolean())
             for (SizeClass sizeClass : classes)
-                while (startNext(sizeClass) && --quota > 0 && loop.nanos() - startNanos < sliceNanos) {}
+                for (Waiting next; (next = startNext(sizeClass)) != null; )
+                    if ((!next.backlog && --quota <= 0) || loop.nanos() - startNanos >= sliceNanos) break;
         draining = false;
         if (quota <= 0 || loop.nanos() - startNanos >= sliceNanos) drainSoon();
         watch();
@@ -157,11 +162,12 @@ final class BatchQueue {
         for (SizeClass sizeClass : classes) sizeClass.byWindow.removeIf(waiting -> waiting.over);
     }
 
-    private boolean startNext(SizeClass sizeClass) {
+    /** Returns the body whose turn it was, if any. */
+    private @Nullable Waiting startNext(SizeClass sizeClass) {
         Waiting next = sizeClass.freePlaces == 0 ? null : sizeClass.byWindow.poll();
-        if (next == null) return false;
+        if (next == null) return null;
         Job job = next.job;
-        if (job == null) return true;
+        if (job == null) return next;
         next.job = null;
         sizeClass.freePlaces--;
         job.run(sizeClass != small, () -> {
@@ -169,7 +175,7 @@ final class BatchQueue {
             finish(next);
             if (!sizeClass.byWindow.isEmpty()) drainSoon();
         });
-        return true;
+        return next;
     }
 
     private void finish(Waiting waiting) {

@@ -33,7 +33,7 @@ class BatchQueueTest {
 
         @Override
         public long wallMillis() {
-            return 0;
+            return 8000;
         }
 
         @Override
@@ -116,10 +116,25 @@ class BatchQueueTest {
 
     @Test
     void withinAWindowTheNewestGoFirstAndOnlyAFewInAPass() {
+        List<Integer> order = addTwenty(7);
+        loop.pass();
+        assertThat(order).hasSize(16).startsWith(19, 18);
+        loop.pass();
+        assertThat(order).hasSize(20).endsWith(0);
+    }
+
+    @Test
+    void aBacklogGoesInTurnAndInBulk() {
+        List<Integer> order = addTwenty(6);
+        loop.pass();
+        assertThat(order).hasSize(20).isSorted();
+    }
+
+    private List<Integer> addTwenty(long window) {
         var order = new ArrayList<Integer>();
         for (int i = 0; i < 20; i++) {
             int number = i;
-            queue.add(1000, 7, new BatchQueue.Job() {
+            queue.add(1000, window, new BatchQueue.Job() {
                 @Override
                 public void run(boolean elsewhere, Runnable done) {
                     order.add(number);
@@ -132,10 +147,7 @@ class BatchQueueTest {
                 }
             });
         }
-        loop.pass();
-        assertThat(order).hasSize(16).startsWith(19, 18);
-        loop.pass();
-        assertThat(order).hasSize(20).endsWith(0);
+        return order;
     }
 
     @Test
