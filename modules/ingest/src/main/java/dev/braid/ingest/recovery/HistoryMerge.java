@@ -6,9 +6,14 @@ import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Page;
 import dev.braid.platform.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the kept windows from each peer in the background, after a start, a lost session or another member's failure.
@@ -17,6 +22,8 @@ import java.util.function.Consumer;
 public final class HistoryMerge {
     private static final long REST_NANOS = 1_000_000_000;
     private static final long VOUCH_NANOS = 3_000_000_000L;
+
+    private record Pages(long first, long last) {}
 
     private final Loop loop;
     private final Peers peers;
@@ -36,6 +43,7 @@ public final class HistoryMerge {
 
     private final Set<Long> mergedPages = new HashSet<>();
     private boolean mergingAhead;
+    private final Map<Pages, Vouching> vouchings = new HashMap<>();
 
     public HistoryMerge(Loop loop, Peers peers, Ledger ledger, Reconciler reconciler) {
         this.loop = loop;
@@ -98,11 +106,15 @@ public final class HistoryMerge {
 
     /**
      * Makes sure that this member holds every acknowledged batch of some windows. Each is on two members, so one peer is
-     * enough, unless either of the two may have lost its copy.
+     * enough, unless either of the two may have lost its copy. Callers that come while the same pages are being compared
+     * share the next comparison, or each would fetch the same batches.
      */
     public void vouch(long first, long last, Consumer<Boolean> done) {
-        new Vouching(first, last, done)
-                .ask(peers.get(peers.get(0).isPrompt() || !peers.get(1).isPrompt() ? 0 : 1));
+        var pages = new Pages(Page.of(first), Page.of(last));
+        Vouching running = vouchings.get(pages);
+        if (running == null) new Vouching(pages, done).start();
+        else if (running.next == null || running.next.ended) running.next = new Vouching(pages, done);
+        else running.next.callers.add(done);
     }
 
     private boolean isAlone() {
@@ -130,23 +142,30 @@ public final class HistoryMerge {
     }
 
     private final class Vouching {
-        private final long first;
-        private final long last;
+        private final Pages pages;
         private final boolean whole = isWhole();
-        private final Consumer<Boolean> done;
+        private final List<Consumer<Boolean>> callers = new ArrayList<>();
         private final Loop.Timer timer = loop.schedule(VOUCH_NANOS, () -> end(false));
         private int asked;
         private int compared;
+        private boolean started;
         private boolean ended;
+        private @Nullable Vouching next;
 
-        Vouching(long first, long last, Consumer<Boolean> done) {
-            this.first = first;
-            this.last = last;
-            this.done = done;
+        Vouching(Pages pages, Consumer<Boolean> done) {
+            this.pages = pages;
+            callers.add(done);
         }
 
-        void ask(Peer peer) {
+        void start() {
+            started = true;
+            vouchings.put(pages, this);
+            ask(peers.get(peers.get(0).isPrompt() || !peers.get(1).isPrompt() ? 0 : 1));
+        }
+
+        private void ask(Peer peer) {
             asked++;
+            long first = pages.first * Page.WINDOWS, last = pages.last * Page.WINDOWS;
             reconciler.compare(peer, Reconciler.Purpose.LIVE, first, last, result -> {
                 if (result != Reconciler.Result.FAILED) compared++;
                 if (result != Reconciler.Result.FAILED
@@ -161,12 +180,14 @@ public final class HistoryMerge {
             if (ended) return;
             ended = true;
             timer.cancel();
-            done.accept(vouched);
+            if (next != null && !next.ended) next.start();
+            else if (started) vouchings.remove(pages);
+            for (Consumer<Boolean> caller : callers) caller.accept(vouched);
         }
 
         private void noteMerged() {
             if (isWhole()) return;
-            for (long page = Page.of(first); page <= Page.of(Math.min(last, mergedFrom)); page++) mergedPages.add(page);
+            for (long page = pages.first; page <= Math.min(pages.last, Page.of(mergedFrom)); page++) mergedPages.add(page);
         }
     }
 }
