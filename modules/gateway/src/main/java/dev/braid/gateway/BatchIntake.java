@@ -142,6 +142,12 @@ final class BatchIntake {
 
         @Override
         public void run(boolean offLoop, Runnable done) {
+            // A pause leaves thousands of these, whose sources have long since gone to other members.
+            if (exchange.abandoned() && backend.ingest().hasJustWoken()) {
+                exchange.refuse(new Refusal(503, "the client left while this node stood still"));
+                done.run();
+                return;
+            }
             long fingerprint = binary || body.length < LEAST_LOOKED_UP_BYTES ? 0 : BodyPreview.fingerprint(body);
             String site = siteInAddress != null ? siteInAddress : ownSite;
             Batch known = fingerprint == 0 ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);

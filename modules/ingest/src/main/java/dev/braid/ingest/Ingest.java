@@ -45,6 +45,11 @@ public interface Ingest {
         return false;
     }
 
+    /** Whether this node has just stood still for so long that its trios take it to have lost requests. */
+    default boolean hasJustWoken() {
+        return false;
+    }
+
     /** The first window that some trio here has yet to close. */
     default long oldestOpenWindow() {
         return 0;

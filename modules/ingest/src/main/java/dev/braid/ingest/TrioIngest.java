@@ -133,6 +133,12 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public boolean hasJustWoken() {
+        for (TrioMember member : members.values()) if (member.hasJustWoken()) return true;
+        return false;
+    }
+
+    @Override
     public long oldestOpenWindow() {
         long oldest = Long.MAX_VALUE;
         for (TrioMember member : members.values()) oldest = Math.min(oldest, member.ledger.closedBefore());

@@ -238,6 +238,11 @@ final class TrioMember implements Peer.Handler {
         return availability.failedAt();
     }
 
+    boolean hasJustWoken() {
+        peerWatch.wake();
+        return availability.wasStoppedLately();
+    }
+
     /** Stops waiting for silent sources, here and at the peers, and returns how many this member was waiting for. */
     int release() {
         for (Peer peer : peers) peer.send(Item.RELEASE);

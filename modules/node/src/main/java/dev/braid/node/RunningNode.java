@@ -86,7 +86,11 @@ public final class RunningNode implements AutoCloseable {
             // Only now, since a probe that is refused moves on sooner than one that is kept waiting.
             listen(
                     httpAddress,
-                    () -> server.bind(loop.eventLoop(), shell.sockets().serverChannels(), httpAddress));
+                    () -> server.bind(
+                            loop.eventLoop(),
+                            loop::socketThread,
+                            shell.sockets().serverChannels(),
+                            httpAddress));
             listenForSiteMates(network, peerAddress);
         } catch (IOException refusal) {
             loop.close();

@@ -48,6 +48,14 @@ public interface Loop {
     default void allowLongRest() {}
 
     /**
+     * Runs a task once all that has reached the machine's sockets by now has been read. A timer that is due at once runs
+     * after the next look at them, so this takes three: to finish this pass, to accept a connection, and to read it.
+     */
+    default void afterPendingInput(Runnable task) {
+        schedule(0, () -> schedule(0, () -> schedule(0, task)));
+    }
+
+    /**
      * Runs heavy work on another thread, then hands its result to {@code done} on this one. The work must touch nothing
      * that the loop uses meanwhile. Tasks may overlap and finish in any order.
      */

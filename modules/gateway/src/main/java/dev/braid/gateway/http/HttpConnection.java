@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final HttpServer server;
     private final HttpLimits limits;
     private final Channel channel;
+    private final Executor loop;
     private final Queue<HttpObject> waiting = new ArrayDeque<>(2);
     private final Deque<Exchange> exchanges = new ArrayDeque<>(2);
     private boolean flushing;
@@ -51,7 +53,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private int stalledSeconds;
 
-    HttpConnection(HttpServer server, HttpLimits limits, Channel channel) {
+    HttpConnection(HttpServer server, HttpLimits limits, Channel channel, Executor loop) {
+        this.loop = loop;
         this.server = server;
         this.limits = limits;
         this.channel = channel;
@@ -78,12 +81,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (!(event instanceof ChannelInputShutdownEvent)) return;
+        for (Exchange exchange : List.copyOf(exchanges)) exchange.clientLeft();
         if (posting) reset(channel);
         else channel.close();
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
+        server.forget(this);
         closing = true;
         for (Exchange exchange : List.copyOf(exchanges)) exchange.clientLeft();
         proceed();
@@ -204,7 +209,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         flushing = true;
-        channel.eventLoop().execute(() -> {
+        loop.execute(() -> {
             flushing = false;
             channel.flush();
         });

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
@@ -21,9 +20,14 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts connections on the node's loop, and holds them to their limits. */
+/**
+ * Accepts connections on the node's loop, and holds them to their limits. Every request is handled there too, but a node
+ * with many clients leaves their system calls, and TLS, to a second thread.
+ */
 public final class HttpServer {
     private static final int TICK_SECONDS = 2;
 
@@ -31,6 +35,9 @@ public final class HttpServer {
     private static final int BACKLOG = 16_384;
 
     private static final int ACCEPTS_PER_PASS = 1024;
+
+    /** Fewer clients cost the loop less than the hand-offs between two threads would. */
+    private static final int MOST_SOCKETS_ON_LOOP = 256;
 
     /** How many clients past the limit get a 429 at a time, before further ones are just closed. */
     private static final int MOST_TURNED_AWAY = 256;
@@ -74,7 +81,12 @@ public final class HttpServer {
         this.handler = handler;
     }
 
-    public Future<Void> bind(EventLoop loop, ChannelFactory<ServerChannel> channels, InetSocketAddress address) {
+    /** @param socketThread gives the second thread, or the loop itself if the machine has one core */
+    public Future<Void> bind(
+            EventLoop loop,
+            Supplier<EventLoop> socketThread,
+            ChannelFactory<ServerChannel> channels,
+            InetSocketAddress address) {
         loop.scheduleWithFixedDelay(this::tick, TICK_SECONDS, TICK_SECONDS, TimeUnit.SECONDS);
         return new ServerBootstrap()
                 .group(loop)
@@ -88,15 +100,9 @@ public final class HttpServer {
                         new ServerChannelRecvByteBufAllocator()
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(ACCEPTS_PER_PASS))
-                .handler(new AcceptCounter())
-                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, UNSENT_BYTES)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        admit(channel);
-                    }
-                })
+                .handler(new Acceptor(loop, socketThread))
+                // The bootstrap insists on one, but the acceptor passes it no connection.
+                .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(address);
     }
 
@@ -111,6 +117,11 @@ public final class HttpServer {
 
     void trust(HttpConnection connection) {
         if (strangers.remove(connection)) trusted.add(connection);
+    }
+
+    void forget(HttpConnection connection) {
+        strangers.remove(connection);
+        trusted.remove(connection);
     }
 
     boolean secure() {
@@ -130,19 +141,20 @@ public final class HttpServer {
     }
 
     /** The oldest connection without a token makes way, so that strangers can't shut out a probe. */
-    private void admit(Channel channel) {
+    @SuppressWarnings("deprecation") // Netty offers no other way to run a handler off its channel's thread.
+    private void admit(Channel channel, EventLoop loop, EventLoop socketLoop, ReadAheadLimit readAhead) {
         if (trusted.size() + strangers.size() >= limits.connections() + MOST_TURNED_AWAY) {
             strangers.removeFirst().evict();
             handler.overloaded();
         }
-        var connection = new HttpConnection(this, limits, channel);
+        var connection = new HttpConnection(this, limits, channel, loop);
         strangers.add(connection);
-        channel.closeFuture().addListener(_ -> {
-            strangers.remove(connection);
-            trusted.remove(connection);
-        });
+        channel.config().setWriteBufferWaterMark(UNSENT_BYTES).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         if (certificate != null) channel.pipeline().addLast(certificate.newHandler(channel.alloc()));
-        channel.pipeline().addLast(new HttpServerCodec(DECODING), connection);
+        if (socketLoop.equals(loop)) channel.pipeline().addLast(new HttpServerCodec(DECODING), connection);
+        else
+            channel.pipeline().addLast(readAhead, new HttpServerCodec(DECODING)).addLast(loop, connection);
+        socketLoop.register(channel);
     }
 
     private void tick() {
@@ -151,13 +163,33 @@ public final class HttpServer {
     }
 
     /** A pass that accepts all it may leaves others in the kernel's backlog, which drops them in silence once it is full. */
-    private final class AcceptCounter extends ChannelInboundHandlerAdapter {
+    private final class Acceptor extends ChannelInboundHandlerAdapter {
+        private final EventLoop loop;
+        private final Supplier<EventLoop> socketThread;
+        private final ReadAheadLimit readAhead;
+        private final AtomicInteger descriptors = new AtomicInteger();
         private int accepted;
+
+        Acceptor(EventLoop loop, Supplier<EventLoop> socketThread) {
+            this.loop = loop;
+            this.socketThread = socketThread;
+            readAhead = new ReadAheadLimit(loop);
+        }
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object connection) {
             accepted++;
-            context.fireChannelRead(connection);
+            var channel = (Channel) connection;
+            // An evicted connection keeps its descriptor until the second thread gets round to closing it.
+            if (descriptors.get() >= limits.connections() + 2 * MOST_TURNED_AWAY) {
+                channel.unsafe().closeForcibly();
+                handler.overloaded();
+                return;
+            }
+            descriptors.incrementAndGet();
+            boolean crowded = trusted.size() + strangers.size() >= MOST_SOCKETS_ON_LOOP;
+            admit(channel, loop, crowded ? socketThread.get() : loop, readAhead);
+            channel.closeFuture().addListener(_ -> descriptors.decrementAndGet());
         }
 
         @Override

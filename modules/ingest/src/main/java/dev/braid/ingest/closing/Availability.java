@@ -13,6 +13,9 @@ public final class Availability {
     /** After a cut this long a request may be left to its source's timeout. */
     private static final long LONG_CUT_MILLIS = 400;
 
+    /** Less than a source's timeout, so a request that is abandoned within it came before the member woke. */
+    private static final long WAKING_MILLIS = 2000;
+
     final ReadThrough readThrough;
 
     private final Gaps downtime;
@@ -43,6 +46,11 @@ public final class Availability {
     /** The last moment at which a request may have been refused or lost here. */
     public long failedAt() {
         return Math.max(Math.max(refusedAt, stoppedAt), shutOutAt);
+    }
+
+    /** Whether the member is still reading what came while its process stood still. */
+    public boolean wasStoppedLately() {
+        return nowAt() - stoppedAt < WAKING_MILLIS;
     }
 
     long nowAt() {

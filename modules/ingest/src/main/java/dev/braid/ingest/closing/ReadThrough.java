@@ -14,9 +14,6 @@ import java.util.function.LongSupplier;
 public final class ReadThrough {
     static final long NEVER = Long.MIN_VALUE / 2;
 
-    /** One to finish the pass under way, one to accept a connection, and one to read it. */
-    private static final int PASSES = 3;
-
     private static final int MOST_MARKERS = 256;
 
     /** All that had reached the machine when a marker started had been read from the sockets when it ended. */
@@ -80,15 +77,10 @@ public final class ReadThrough {
         markingSinceNanos = loop.nanos();
         List<Runnable> callbacks = waiting;
         waiting = new ArrayList<>();
-        pass(PASSES, callbacks);
+        loop.afterPendingInput(() -> passed(callbacks));
     }
 
-    /** A timer that is due at once runs after the loop's next look at its sockets. */
-    private void pass(int left, List<Runnable> callbacks) {
-        if (left > 0) {
-            loop.schedule(0, () -> pass(left - 1, callbacks));
-            return;
-        }
+    private void passed(List<Runnable> callbacks) {
         long now = loop.nanos();
         lastMarkerNanos = now - markingSinceNanos;
         if (markers.size() == MOST_MARKERS) markers.removeLast();

@@ -187,7 +187,8 @@ public final class HistoryMerge {
 
         private void noteMerged() {
             if (isWhole()) return;
-            for (long page = pages.first; page <= Math.min(pages.last, Page.of(mergedFrom)); page++) mergedPages.add(page);
+            for (long page = pages.first; page <= Math.min(pages.last, Page.of(mergedFrom)); page++)
+                mergedPages.add(page);
         }
     }
 }

@@ -3,6 +3,8 @@ package dev.braid.node.shell;
 import dev.braid.platform.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -15,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real loop. It also serves the node's sockets, so a small batch goes from request to datagram on one thread. A pass
@@ -23,6 +26,12 @@ import java.util.random.RandomGenerator;
 public final class NettyLoop implements Loop, AutoCloseable {
     /** Tasks that keep deferring others get this long before the sockets are served again. */
     private static final long DEFERRED_SLICE_NANOS = 200_000;
+
+    /** The same for other threads' tasks, which a flood of requests on the second thread would never let run out. */
+    private static final long TASK_SLICE_NANOS = 10_000_000;
+
+    /** One to finish the pass under way, which may register a connection, one to read that, and one to spare. */
+    private static final int SECOND_THREAD_PASSES = 3;
 
     /** How often the scheduler hears from the loop while there are tasks. */
     private static final long TICK_NANOS = 10_000_000;
@@ -41,6 +50,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final RandomGenerator random = new BufferedRandom(new SecureRandom());
     private final PassPacer pacer = new PassPacer(System.nanoTime());
     private Runnable endOfPass = () -> {};
+    private volatile @Nullable EventLoop socketThread;
     private boolean schedulerTicking;
     private boolean longRestAllowed;
     private boolean hurried;
@@ -62,6 +72,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     public EventLoop eventLoop() {
         return io;
+    }
+
+    /** A second thread for clients' sockets, which starts when first asked for. With one core it is the loop itself. */
+    public EventLoop socketThread() {
+        if (cores() == 1) return io;
+        EventLoop started = socketThread;
+        if (started == null)
+            socketThread = started = new MultiThreadIoEventLoopGroup(
+                            1, new DefaultThreadFactory("sockets", true), sockets.ioHandler())
+                    .next();
+        return started;
     }
 
     public Sockets sockets() {
@@ -92,6 +113,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
     public Timer schedule(long delayNanos, Runnable task) {
         var future = io.schedule(() -> guard(task), Math.max(0, delayNanos), TimeUnit.NANOSECONDS);
         return () -> future.cancel(false);
+    }
+
+    @Override
+    public void afterPendingInput(Runnable task) {
+        // The loop still accepts the connections, so the second thread can read them only after that.
+        Loop.super.afterPendingInput(() -> {
+            if (socketThread instanceof EventLoop second)
+                afterPasses(second, SECOND_THREAD_PASSES, () -> execute(task));
+            else task.run();
+        });
     }
 
     @Override
@@ -146,6 +177,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void close() {
         scheduler.close();
+        EventLoop second = socketThread;
+        if (second != null)
+            second.parent().shutdownGracefully(100, 1000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
         io.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
@@ -167,6 +201,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
             T result = work.get();
             execute(() -> done.accept(result));
         });
+    }
+
+    private static void afterPasses(EventLoop loop, int passes, Runnable task) {
+        if (passes == 0) task.run();
+        else if (!loop.isShuttingDown())
+            loop.schedule(() -> afterPasses(loop, passes - 1, task), 100, TimeUnit.MICROSECONDS);
     }
 
     private void tickSchedulerSoon() {
@@ -197,7 +237,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     private void pass() {
-        io.run(0);
+        io.run(0, TASK_SLICE_NANOS);
         if (!deferred.isEmpty()) runDeferred();
         endOfPass.run();
         if (!deferred.isEmpty()) return;

@@ -6,6 +6,7 @@ import dev.braid.gateway.http.HttpLimits;
 import dev.braid.gateway.http.HttpServer;
 import dev.braid.gateway.metrics.NodeMetrics;
 import dev.braid.platform.FreePorts;
+import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
@@ -41,14 +42,40 @@ class BacklogTest {
         var server = new HttpServer(HttpLimits.forThisProcess(), null, new NodeMetrics());
         server.serveWith(_ -> take());
         CompletableFuture.supplyAsync(
-                        () -> server.bind(loop.eventLoop(), loop.sockets().serverChannels(), address), loop::execute)
+                        () -> server.bind(
+                                loop.eventLoop(),
+                                loop::eventLoop,
+                                loop.sockets().serverChannels(),
+                                address),
+                        loop::execute)
                 .join()
                 .syncUninterruptibly();
-        assertTakenAtOnce(() -> {
-            var client = new Socket(address.getAddress(), address.getPort());
-            client.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
-            return client;
+        assertTakenAtOnce(this::request);
+    }
+
+    @Test
+    void aMarkerFollowsEveryRequestThatHadArrivedOnEitherThread() {
+        var server = new HttpServer(HttpLimits.forThisProcess(), null, new NodeMetrics());
+        server.serveWith(_ -> taken++);
+        CompletableFuture.supplyAsync(
+                        () -> server.bind(
+                                loop.eventLoop(),
+                                loop::socketThread,
+                                loop.sockets().serverChannels(),
+                                address),
+                        loop::execute)
+                .join()
+                .syncUninterruptibly();
+        var takenAtMarker = new CompletableFuture<Integer>();
+        loop.execute(() -> {
+            try {
+                for (int i = 0; i < 600; i++) clients.add(request());
+            } catch (IOException e) {
+                takenAtMarker.completeExceptionally(e);
+            }
+            loop.afterPendingInput(() -> takenAtMarker.complete(taken));
         });
+        assertThat(takenAtMarker.orTimeout(60, TimeUnit.SECONDS).join()).isEqualTo(600);
     }
 
     @Test
@@ -63,6 +90,12 @@ class BacklogTest {
             client.send(new DatagramPacket(new byte[10], 10, address));
             return client;
         });
+    }
+
+    private Socket request() throws IOException {
+        var client = new Socket(address.getAddress(), address.getPort());
+        client.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+        return client;
     }
 
     private void assertTakenAtOnce(Callable<AutoCloseable> arrival) {
