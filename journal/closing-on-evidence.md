@@ -38,7 +38,7 @@ for ever, so short gaps are subtracted, and only a long one restarts the count, 
 | 1 of 600 seeds | A failure stops excusing a source after 10 s, but its 3 s of failing over still counted then | The count starts again when a source reappears after more than its grace |
 | 1 of 240 simulator seeds | A site with five sources lost its clients for 995 ms, just under the test for an outage | A member that hears no request at all needs only 400 ms |
 | 1 of 1,200 simulator seeds | A site with four sources lost its clients for 447 ms, and no member had two sources of its own to miss | A member that hears no request also looks at its peers' sources |
-| About 1 of 1,000 | A site lost its clients for 618 ms, just after most sources had sent. They were only 368 ms overdue, but TCP had lost all three tries of the last one's request. | With no request for a whole grace, half of that is overdue enough |
+| About 1 of 1,000 | A site lost its clients for 618 ms, just after most sources had sent. They were only 368 ms overdue, but TCP had lost all three tries of the last one's request. | With no request for a whole grace, two fifths of that is overdue enough |
 | 2 of 160 simulator seeds | After a power cut, a resend of a dead source's last batch passed for its announcement, and cost 10 s | A starting member reads who was given up on from the seals |
 | A test written from the trace of such a seed | The same at a member with an empty disk, which gets the older seals only after it has started | It looks at the seal that follows a batch before it takes that for an announcement |
 | 1 of 1,300 simulator seeds | A release reached one member alone, which lacked a new source's later batches. The seal had them all, but counted the source as missing since they began in mid-window. | A source that only one member gave up on, and that has no batch in the window before, owes nothing before its first batch |

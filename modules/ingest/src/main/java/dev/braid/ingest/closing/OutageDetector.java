@@ -40,7 +40,7 @@ final class OutageDetector {
             // While requests still come here, a peer's queue is the likelier cause of a brief silence. A cut that began
             // just
             // after this source had sent has lasted a batch longer than the source is overdue.
-            boolean cut = Math.min(overdue, quiet) > grace - grace / 5 || (overdue > grace / 2 && quiet > grace);
+            boolean cut = Math.min(overdue, quiet) > grace - grace / 5 || (overdue > 2 * grace / 5 && quiet > grace);
             if (overdue > 2 * grace || cut) silent++;
             if (at > endedAt && source.newestUntil < Windows.endMillis(window) && !source.covers(window)) missing++;
             if (!source.reliesOn(Roster.SELF)) continue;
