@@ -67,6 +67,21 @@ class PlacementTest {
                 .isEqualTo(unhindered);
     }
 
+    @Test
+    void aSplitGoesNoFurtherThanTheNodesWithRoomCanUse() {
+        Topology topology = Maps.topology(15, 3, 6);
+        ClusterState state = first(topology, "stream:pings regional:q");
+        var loads = new HashMap<NodeId, Double>();
+        topology.nodes().forEach(node -> loads.put(node.id(), 0.9));
+        loads.put(new NodeId("europe1-3"), 0.1);
+        loads.put(new NodeId("europe2-3"), 0.1);
+        var europe = new Partition(1, 1, "europe", 0, 1);
+        var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.4), loads);
+        Move split = new MovePlanner(survey, 0)
+                .reslice(state.catalog().queries().getFirst(), europe, 8, "hot", MovePlanner.Hosts.WITH_ROOM);
+        assertThat(split.partition().slices()).isEqualTo(2);
+    }
+
     private static ClusterState first(Topology topology, String sql) {
         List<NodeId> members = Members.founding(topology);
         return InitialCatalog.plan(ClusterFile.of(topology, new byte[32], sql), new Plans(), members.getFirst())

@@ -37,6 +37,9 @@ final class NodeChooser {
     /** Slices on one node take turns at its core and share its heap, which undoes their split. */
     private static final double WITH_ANOTHER_SLICE = 100;
 
+    /** When few nodes have room, more slices than this on each add streams at every producer and no speed. */
+    private static final int MOST_SLICES_ON_A_NODE = 2;
+
     /** The final replicas of one job have the same producers and consumers, so on one node they share their packets. */
     private static final double BESIDE_ITS_JOBS_FINALS = -5;
 
@@ -83,7 +86,9 @@ final class NodeChooser {
     Choice chooseWithRoom(List<NodeId> kept) {
         return choose(
                 kept,
-                candidates(node -> present.contains(node) || layout.loads().hasRoom(node, slot.partition())));
+                candidates(node -> present.contains(node)
+                        || (layout.loads().hasRoom(node, slot.partition())
+                                && Collections.frequency(otherSlices, node) < MOST_SLICES_ON_A_NODE)));
     }
 
     /** The best nodes that have no other slice of the zone, or if there are too few, the best of all. */
