@@ -3,6 +3,7 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Warning;
+import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -63,6 +64,21 @@ class DeclaredFailoverTest {
         site.machine(0).pause();
         for (int dead = 0; dead < 30; dead++) site.run(400).probes.get(dead).die();
         assertThat(site.run(3000).worstDelayMillis(window)).isBetween(1000L, 1030L);
+    }
+
+    @Test
+    void aMemberThatWakesToOldRequestsDoesNotProlongTheWaitForADeadSource() {
+        for (long wakeMillis = 600; wakeMillis < 900; wakeMillis += 100) {
+            TestSite site = declaring(wakeMillis, 30);
+            long window = site.runToPhase(450).window();
+            site.machine(0).pause();
+            site.run(70).probes.getFirst().die();
+            site.machine(0).disk().syncNanos = 100_000_000;
+            site.run(480 + wakeMillis).machine(0).resume();
+            assertThat(site.run(4000).windows().get(window).atMillis() - Windows.endMillis(window))
+                    .as("woken %d ms after the window's end", wakeMillis)
+                    .isLessThan(1030);
+        }
     }
 
     @Test

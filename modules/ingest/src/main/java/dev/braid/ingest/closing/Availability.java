@@ -53,6 +53,10 @@ public final class Availability {
         return nowAt() - stoppedAt < WAKING_MILLIS;
     }
 
+    long stoppedAt() {
+        return stoppedAt;
+    }
+
     long nowAt() {
         return readThrough.nowAt();
     }

@@ -62,12 +62,18 @@ public final class Witness {
         if (forwarder != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
         long arrivedAt = availability.nowAt() - availability.readThrough.lagNanos() / 1_000_000;
         boolean isNew = batch.until() > source.progress(ledger.judgedBefore());
+        // A source that declares has offered others whatever it made while this member stood still.
+        boolean wasOfferedElsewhere = failoverMillis > 0
+                && roster.at(batch.until(), peers.siteMillis()) + failoverMillis < availability.stoppedAt();
         return outcome -> {
             answered(source, outcome, availability.nowAt() - arrivedAt, forwarder);
             // The peers can't see how long the source waited here, and would take that for its own delay.
             long heldMillis = availability.uptimeMillisSince(arrivedAt);
-            if (isNew && heldMillis > NOTABLE_HOLD_MILLIS && source.awaited && source.idle.isLagging())
-                for (Peer peer : peers) share(source, peer, heldMillis);
+            if (isNew
+                    && !wasOfferedElsewhere
+                    && heldMillis > NOTABLE_HOLD_MILLIS
+                    && source.awaited
+                    && source.idle.isLagging()) for (Peer peer : peers) share(source, peer, heldMillis);
             reply.accept(outcome);
         };
     }
