@@ -65,7 +65,7 @@ hedge. Every batch is then sent twice, most second requests are abandoned with t
 
 | Option | p99, one run of 30 s each, same seed | Time that the machine's host withheld |
 | --- | --- | --- |
-| A second thread for clients' sockets (`experiments/socket-thread.patch`) | 24.9 s | 436 CPU-s |
+| A second thread for clients' sockets ([adopted later](hedging-storm.md)) | 24.9 s | 436 CPU-s |
 | That, and the next | 11.0 s | 181 |
 | A window's newest bodies first, 16 to a pass (chosen) | 0.77 s | 2.5 |
 

@@ -1,0 +1,98 @@
+# A storm of hedges on a busy machine
+
+## The problem
+
+The outside checker's `busy-site-faults` has 1,000 probes at one site that send 8,000 batches a second, and offer each to a second node after
+50 ms. It passed on a quiet machine. With the cores 80% busy, the site fell behind in the cold start and stayed 20 to 38 s late.
+
+## What a storm costs
+
+Once receipts take over 50 ms, every batch is sent twice. A probe has room for 14 connections, so it closes the slower request's to make
+its next hedge. We counted 1.2 new connections for each saved batch. One profile of a node in that state, as shares of its loop:
+
+| Writing replies | Accepting | Closing | Parsing and storing its own batches | Peers' copies |
+| --- | --- | --- | --- | --- |
+| 14% | 12% | 10% | 12% | 7% |
+
+The kernel had 39% of the loop's time, and the interpreter 1%. A saved batch cost the three nodes about 320 µs, and the checker 460.
+
+**Our wrong guess** was cold code. A new node compiles about 230 more methods in its first 4 s of load, but the storm was as deep a minute later.
+It ends only if the site saves faster than the probes send while everything is hedged, and the loops could not.
+
+## Orders of the queue
+
+We switched the order every 8 s within one run, with six nodes and the checker on six shared cores. Thousands of rows saved a second, for each 4 s:
+
+| Order | Saved |
+| --- | --- |
+| Oldest window, then newest request, 16 to a pass (as it was) | 78, 69, 67, 66, 97 |
+| The same, skipping abandoned requests | 57, 69 |
+| Newest request, whatever its window | 73, 69 |
+| Requests on connections that had been used before, first | 72, 83; by groups of four windows 84, 90 |
+| Oldest window, then oldest request, 16 to a pass | 76, 92 |
+| The same in bulk, waiting up to 2.9 s and skipping abandoned requests | 93, 81 |
+| Oldest request whatever its window, likewise | 75, 83, 92, 88, 80 |
+
+Taking requests in turn gains about an eighth, which is near the noise. We chose it, in bulk, for windows that ended over a second ago. Those are
+hedged in any order. Live windows keep the newest first.
+
+We also tried to end the churn of connections, by having a source's usual member go first and the hedge answered just after it, once by the
+ordinary path and once by a notice from the first member. The prototype crashed one node early in its only run, and the other two still took about one
+connection a batch. The second answer must come within 50 ms of the first, and a starved loop's pass is longer than that. It was not kept.
+
+## A second thread for sockets
+
+[It had lost once](closing-on-evidence.md#a-storm-of-hedges), on a machine with no CPU left. But a machine that is 80% busy has cores to spare, and then
+the loop is the limit. Beyond 256 connections, new ones are now read, decoded, written and closed on a second thread. Requests are still handled on the loop.
+
+One run each on 32 cores. *Busy* means 20 busy loops beside the scenario.
+
+| | Without | With |
+| --- | --- | --- |
+| Busy, seed 767228499: on time | 0%, and behind from the cold start | 94%; late only as the long pause ended |
+| The same: requests that got no reply | 896,000 | 81,000 |
+| On 16 quiet cores, side by side, seed 582751167: requests that got no reply | 105,000 | 26,000 |
+| The same: p99 of receipts, and the nodes' cores | 1,039 ms; 3.06 | 282 ms; 3.03 |
+
+The busy pair overstates the gain: in the first run the machine's host withheld 5% of the CPU, and the young generation's least size changed
+too. The quiet pair differs only in the thread. With well-behaved probes, `lab cost` holds a fifth more rows with it, at 7 to 12% more CPU for each.
+With 400 probes on shared cores it gained nothing.
+
+It needed three guards. The marker of the read-through time passes through both threads. The loop gives the other thread's tasks 10 ms a pass. And
+the loop counts descriptors itself: it accepted faster than the other thread closed, and one node ran out.
+
+The collector had shrunk the young generation to 15 MB in a storm, where pauses of 50 to 150 ms took 10 to 15% of the time. It now has at least 30% of
+the heap. The training for the JVM's cache now pauses the recorded node, so that it sees a backlog. Neither change was measured by itself.
+
+## The end of a long pause
+
+One window, just before a 12 s pause ended, took 1.7 to 2.9 s where 1.3 was due. In all such runs it was waiting for a dead probe.
+
+- **The woken member took time off that probe's count.** A member tells its peers how long it has held a source's request. The woken one did so for
+  requests that had been answered elsewhere long before, and a trace showed 1,395 ms being taken off twice. It now says nothing about a batch that a
+  declaring source made while it stood still.
+- **Thousands of abandoned requests waited in its kernel.** For 2 s after a pause, those whose client has left are dropped unparsed. At other times
+  they are still saved, since dropping one would have to stop the member's count of idle time.
+- Each request about old windows started its own comparison with a peer, up to 64 at once for the same pages. They now share one. We found this by reading,
+  and didn't see it in a run.
+
+## Listening only after the merge
+
+A restarted trio reads thousands of requests while it merges, and each round trip of the merge waits for them. So we tried keeping the port closed until it had merged
+(`experiments/late-listening.patch`). A busy site was off for 2 s, twice in each run, on 16 cores:
+
+| | Merged after the restart, s | Worst window, s |
+| --- | --- | --- |
+| Listening at once (**kept**) | 2.8, 2.3 | 6.5, 5.7 |
+| Listening after the merge | 2.1, 2.2 | 7.5, 6.1 |
+
+The requests have to be read anyway, and reading them early has that code compiled by the time it matters. Refused probes also retry, which took three cores
+of the shared machine. On separate one-core machines it might win, and it was not tried there.
+
+## What remains
+
+- **A restart is bound by the compilers.** In its first 5 s, they took 54% of a node's CPU, the loop 19%, replays 15% and the JVM's start 11%. No timer holds it up.
+- **The warm-up can still take a starved compiler for an idle one.** Asking the JVM for its queue is exact, but the first call costs 0.3 s on the loop.
+- **The tail of `healthy` is not the collector's.** Of the four slowest windows in one run, none met a pause of over 6 ms or a lag of the checker over 14 ms, and
+  they were late at every console. That points to a sync or the host stalling one site, which we didn't confirm.
+- On cores that are full, the checker alone takes three of them in a storm, at a higher priority, and no order of ours ended it.
