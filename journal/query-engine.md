@@ -127,7 +127,9 @@ differs from itself by 3%. So only the ratios count.
 | One table for all five site stages, so that it stays in the cache | | | 100 to 94; 107 to 104 | Not built: a real node's stages have different shapes |
 
 The first two rows bundle several changes, which were not timed one by one. In the drawn fifty, `COUNT(DISTINCT site)` over sliding windows had been 36% of everything: it walked, copied and sorted every group's values each second, only to count them.
-Their poor gain from sharing was partly that.
+All three kept rows together, against the build before them: the lab's fifty 1,067 to 941, and the drawn fifty 3,972 to 2,823 and 3,672 to 2,321. Nearly all of that is above the sites, whose share fell by 4% in the
+first set, and rose by 8% and by nothing in the second. Sharing now takes the drawn fifty from 3,101 to 2,772, which is still only 11%, and ten queries with nothing in common from 672 to 631.
+A cold JVM's first window, four runs each before the last kept row: the site stage took 938 to 1,363 ns a row before and 947 to 1,157 after.
 
 Single loops over 1,024 rows in the cache, at best: hashing 0.12 ns a row, reading a slot 0.38, comparing the key and listing misses 1.24, a comparison of two lanes 0.12, a masked sum 0.08. `Math.min` over longs takes 0.91, as it is not
 vectorised, and a branch 0.34. So a look-up's floor is 2 ns, and in the engine it takes over twice that, because each table has left the cache since its last window. A fused loop would save passes of 0.1 ns each, which is why generated code has little to win.

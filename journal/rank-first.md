@@ -86,6 +86,9 @@ The last won on bytes: full-size Lanternet was at 5.1 Mbit/s against a target of
 That stage also saves bytes, since five regions no longer each send to every console site. Small inputs are back at one pass's bytes, so `'always'` stays for very narrow links.
 They are also back at one pass's worst window just after a cut, about 700 ms, whose cause we did not look into.
 
+On nine real nodes sharing two busy cores, the checker found no wrong window while the load crossed the limit both ways, and a node was then killed. At a small steady load the median `worst_prefixes` came 92 ms after
+`anomalies`, and 84 ms after it with `'off'`. Two other such runs, one of `'auto'` and one of `'always'`, were seconds late for every query, with nodes standing still for want of CPU. The full scenarios were not run again for this entry.
+
 ## Not done
 
 When the ranking needs most of the aggregates and none is bulky, as in the lab's generated queries, the rewrite would save under half of the bytes and is not made. A threshold algorithm, in which regions send their
