@@ -232,8 +232,26 @@ runs a trio alone, so its probes now die too.
 
 ## Sweeps after endorsements
 
-SWEEPS
+| Commit | Shape | First seed | Seeds | Failures |
+| --- | --- | --- | --- | --- |
+| `0f7268e`, before them | Default | 10,000 | 144 | 1 `gave-up-wrongly`, 1 `no-progress` |
+| `0f7268e`, before them | Small | 20,000 | 200 | 1 `gave-up-wrongly` |
+| `37a2741` | Small | 30,000 and 100,000 | 1,004 | None |
+| That, with every wait timed | Small | 200,000 | 188 | None |
+| `f79adf9`, less its journal | Default | 300,000 | 378 | 2 `gave-up-wrongly` |
+| `be36dd7`, before a rebase | Small | 400,000 | 1,131 | None |
+| `76d4bbd` | Default | 500,000 | 324 | 1 `no-progress` |
+| `76d4bbd`, changed to draw more second trios and sources that use one node at a time | 2 or 3 sites, 3 storms, one query | 600,000 | 623 | None |
+| `1840fd6` | Small | 700,000 | 805 | 1 `waited-too-long` |
 
 All the `gave-up-wrongly` failures, with seeds 900553, 900630 and 900675 of `46a6e05`, were the nodes' fault: one member awaited a source that had gone, often for 10 s. The causes are in
-[closing on evidence](closing-on-evidence.md#what-failed-on-the-way). The `no-progress` was the simulator's. A probe died at a site that had yet to begin, the run ended, and a site whose only source is
-missing rightly waits for minutes. No source was late in any of these sweeps, so the untraced seeds 1033, 1039 and 1066 stay untraced.
+[closing on evidence](closing-on-evidence.md#what-failed-on-the-way). So is that of a late source, default seed 9113 of `6993621`, which someone's own check
+met. Seeds 1033, 1039 and 1066 had its symptom, and no longer replay.
+
+The other three were the simulator's own:
+
+| Seed | What | Now |
+| --- | --- | --- |
+| 10034 | A probe died at a site that had yet to begin, and the run ended. A site whose only source is missing rightly waits for minutes. | Probes die only once their trio has begun |
+| 500022 | One storm wiped both replicas of a checkpointed table whose input had expired, which [loses it](../docs/replicas.md#checkpointed-tables) | A storm harms at most one of those disks |
+| 700472 | A deaf member held a dead probe's request for 930 ms. That stops its idle time, so `failover_grace` ended 257 ms later than the check allowed. | That wait is timed from the receipt |

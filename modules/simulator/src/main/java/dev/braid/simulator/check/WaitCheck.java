@@ -30,6 +30,9 @@ public final class WaitCheck {
     /** For the seal, and for noticing a failure. */
     private static final long SLACK_MILLIS = 250;
 
+    /** For a member that was cut off to tell its peers how long it held a request. */
+    private static final long RECONNECT_MILLIS = 500;
+
     /** Polls, votes and catching up with a member that has returned, in a trio that borrows a distant node. */
     private static final int SLACK_TRIPS = 12;
 
@@ -81,11 +84,15 @@ public final class WaitCheck {
         long allowedMillis = !memberFails
                 ? stream.graceMillis()
                 : declared ? stream.graceMillis() + probe.failoverMillis : stream.failoverGraceMillis();
-        watch(trio, allowedMillis + SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio), probe);
+        watch(
+                trio,
+                allowedMillis + SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio),
+                probe,
+                memberFails && !declared);
         cluster.census.add("wait checked", !memberFails ? "grace" : declared ? "declared failover" : "failover grace");
     }
 
-    private void watch(Trio trio, long allowedMillis, Source probe) {
+    private void watch(Trio trio, long allowedMillis, Source probe, boolean byIdleTime) {
         long sealedBefore = 0;
         for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
             for (NodeId member : trio.members()) {
@@ -94,7 +101,10 @@ public final class WaitCheck {
                         running == null ? null : running.member().ingest().sealedLog(trio.name());
                 if (log != null) sealedBefore = Math.max(sealedBefore, log.sealedBefore());
             }
-            if (world.millis() - Windows.endMillis(sealedBefore) > allowedMillis)
+            // A member that holds the probe's request stops its idle time, which is what failover_grace is measured in.
+            long sinceMillis = Math.max(
+                    Windows.endMillis(sealedBefore), byIdleTime ? probe.heldUntilMillis + RECONNECT_MILLIS : 0);
+            if (world.millis() - sinceMillis > allowedMillis)
                 throw new Violation(
                         "waited-too-long",
                         "window " + sealedBefore + " of " + trio.name() + " has waited over " + allowedMillis

@@ -51,6 +51,9 @@ public final class Source {
 
     public final List<SentBatch> batches = new ArrayList<>();
 
+    /** When a node last gave a receipt that it had long kept this source waiting for. */
+    public long heldUntilMillis;
+
     final int number;
 
     private final SimulatedCluster cluster;
@@ -234,8 +237,13 @@ public final class Source {
             }
             if (busy[member]) return;
             busy[member] = true;
+            long sentMillis = world.millis();
             send(sent, member, settled -> {
                 busy[member] = false;
+                if (settled && world.millis() - sentMillis > PROMPT_MILLIS) {
+                    heldUntilMillis = world.millis();
+                    LOG.debug("{} was held by member {} for {} ms", sent, member, heldUntilMillis - sentMillis);
+                }
                 if (settled && !done) {
                     done = true;
                     preferred = member;
