@@ -110,6 +110,17 @@ class LivenessTest {
     }
 
     @Test
+    void aHotStageIsNotSplitWhileItWaitsForLateInput() {
+        Runnable heal = rig.isolate("oceania3");
+        rig.run(5);
+        cost(zone -> zone.equals("europe") ? 250_000_000 : LIGHT_NANOS);
+        rig.run(60);
+        assertThat(slices("europe")).isOne();
+        heal.run();
+        rig.await("a split once it is on time", 30, () -> slices("europe") == 2);
+    }
+
+    @Test
     void oneSlowNewReplicaDoesNotHoldUpASplit() {
         rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"zone\": \"europe\", \"slices\": 4}");
         rig.await(

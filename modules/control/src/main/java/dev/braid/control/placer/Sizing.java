@@ -11,6 +11,7 @@ import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.catalog.StageZone;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.messaging.Seconds;
@@ -65,7 +66,7 @@ public final class Sizing {
     /** A zone, named by its first slice, that should run as so many slices. */
     record Resize(Query query, Partition zone, int slices, Motive motive, double heat, String reason) {}
 
-    private record Effort(long workNanos, long stateBytes, long heapBytes) {
+    private record Effort(long workNanos, long stateBytes, long heapBytes, boolean awaitsLateInput) {
         double heat() {
             return Math.max(
                     (double) workNanos / HOT_NANOS, (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP);
@@ -151,6 +152,8 @@ public final class Sizing {
                 && !isOnProbation(query);
         double heat = Math.max(trend.expected(), overloaded ? trend.least(OVERLOADED_FOR_SECONDS) : 0);
         int slices = zone.slices();
+        // Its producers are then the bottleneck, and more slices would only give them more to do.
+        if (heat > 1 && !overloaded && effort.awaitsLateInput()) return null;
         if (heat > 1) {
             int factor = 2;
             while (factor < heat && factor < LARGEST_SPLIT_FACTOR) factor *= 2;
@@ -255,7 +258,8 @@ public final class Sizing {
             if (node != null && report != null && (report.workNanosPerWindow() > 0 || report.caughtUp()))
                 slices.merge(
                         replica.partition(),
-                        new Effort(report.workNanosPerWindow(), report.stateBytes(), node.heapBytes()),
+                        new Effort(report.workNanosPerWindow(), report.stateBytes(), node.heapBytes(),
+ report.caughtUp() && view.windowsBehind(replica.node(), report.nextWindow()) > Lag.ON_TIME_WINDOWS),
                         (a, b) -> a.heat() <= b.heat() ? a : b);
         }
         var zones = new LinkedHashMap<Partition, Effort>();
