@@ -121,6 +121,23 @@ class LivenessTest {
     }
 
     @Test
+    void aSplitTakesThePlaceOfAMoveForAGainInItsZone() {
+        rig.catchUpMillis = _ -> 200_000;
+        rig.machine(rig.serving(EUROPE).getFirst()).load = 0.97;
+        rig.await(
+                "a move",
+                90,
+                () -> rig.catalog().placement().ofPartition(EUROPE).size() > 2);
+        rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"zone\": \"europe\", \"slices\": 2}");
+        rig.await(
+                "the split to begin",
+                10,
+                () -> rig.catalog().replicas().stream()
+                        .anyMatch(replica -> replica.partition().slices() == 2));
+        assertThat(rig.catalog().placement().ofPartition(EUROPE)).hasSize(2);
+    }
+
+    @Test
     void oneSlowNewReplicaDoesNotHoldUpASplit() {
         rig.ok("PUT", "slices/anomalies", "{\"stage\": 1, \"zone\": \"europe\", \"slices\": 4}");
         rig.await(

@@ -187,6 +187,9 @@ final class Reconciler {
                 state.describe(move.partition()),
                 Migrations.nodes(move.joiners()),
                 move.reason());
+        // The new slices will replace that move's joiners, which meanwhile would load the same donors.
+        for (Move other : List.copyOf(draft.moves))
+            if (other.cause() == Move.Cause.IMPROVEMENT && move.reslices(other.partition())) draft.cancel(other);
         draft.begin(move);
         return true;
     }

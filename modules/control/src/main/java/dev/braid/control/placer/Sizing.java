@@ -258,8 +258,13 @@ public final class Sizing {
             if (node != null && report != null && (report.workNanosPerWindow() > 0 || report.caughtUp()))
                 slices.merge(
                         replica.partition(),
-                        new Effort(report.workNanosPerWindow(), report.stateBytes(), node.heapBytes(),
- report.caughtUp() && view.windowsBehind(replica.node(), report.nextWindow()) > Lag.ON_TIME_WINDOWS),
+                        new Effort(
+                                report.workNanosPerWindow(),
+                                report.stateBytes(),
+                                node.heapBytes(),
+                                report.caughtUp()
+                                        && view.windowsBehind(replica.node(), report.nextWindow())
+                                                > Lag.ON_TIME_WINDOWS),
                         (a, b) -> a.heat() <= b.heat() ? a : b);
         }
         var zones = new LinkedHashMap<Partition, Effort>();
