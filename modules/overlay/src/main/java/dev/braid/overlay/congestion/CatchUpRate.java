@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatchUpRate implements RateController {
     private static final long TARGET_NANOS = 35 * Nanos.MILLI;
-    private static final long ENDS_EARLY_NANOS = 60 * Nanos.MILLI;
+    private static final long ENDS_EARLY_NANOS = 25 * Nanos.MILLI;
     private static final long LEAST_SLOT_NANOS = 100 * Nanos.MILLI;
     private static final long FORGET_NANOS = 30 * Nanos.SECOND;
     private static final double LEAST_GAIN = 0.03, MOST_GAIN = 2;
