@@ -36,3 +36,17 @@ failing every 8 s. All six of its tests failed before the change.
   With 16 new replicas among 24 nodes that is the usual case. Hence "one for each slice", for losses as well as for readiness.
 - We first let a cost alone keep slices apart. A stage that has outgrown its heap then still got two slices on one node, so those keep their hard rule.
 - We planned a new kind of move to relieve an overloaded node. It wasn't needed: the search for gains already prices overload, and had only been waiting for a calm that never came.
+
+## What the real runs then showed
+
+On [159 nodes](scale.md#a-fifth-of-the-target-and-beyond), starting from one slice, the placer split most zones a step ahead of the ramp. The by-prefix job's p99 at the last step fell from 3.5 s to 1.7. Splits had also
+begun to copy state by then, but that job has none. On [390 nodes](scale.md#half-of-the-target) no split was called off and no node was called limping, yet the load didn't hold. A placer that never waits has faults of its own.
+
+| Seen | Rule |
+| --- | --- |
+| Past its capacity, the smaller cluster went on to 16 slices, about five of them on each of the few nodes with room | A split that isn't urgent gives a node two slices of a zone at most, and is halved or dropped if that doesn't fit. |
+| With the hot trios behind, their consumers went to 16 and 32 slices, and reported as much work as before | A stage that has caught up with its input and is late all the same isn't split, unless it needs half a second a window. Its producers are the bottleneck. |
+| A move for a gain and a split of the same zone fetched state from the same two replicas | The split cancels the move. |
+
+Each has a test in the virtual world, and none has been run on real machines. We don't know why the slices' work didn't fall. Windows that a new slice recomputes for a late consumer may be counted with its live ones.
+Merging was tested only in the virtual world, since no run had five cool minutes.

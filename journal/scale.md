@@ -1,7 +1,93 @@
 # Scale: what held on separate machines, and what did not
 
-Release 0.3 holds a fifth of the target: 159 nodes, 50 queries and 3.9 million rows a second, through faults. Release 0.2 collapsed there.
-**The whole target, on 1,000 machines, did not hold.** The sections from [Release 0.2](#release-02) on are older.
+Release 0.3 holds a fifth of the target: 159 nodes, 50 queries and 3.9 million rows a second, and 5.4 million too. Release 0.2 collapsed there.
+**Half of the target, on 390 nodes, did not hold, and nor did the whole, on 1,000 machines.** The newest runs come first.
+
+## With a placer that doesn't wait
+
+Each run was made once, with probes coming and going and no stage sliced beforehand, on machines like those of [the next section](#release-03). See [the placer's changes](placer-liveness.md).
+Delays are in ms. The slowest query is nearly always one of the ten by prefix, which share a job.
+
+### The slice with 50 queries
+
+| Million rows/s | Commit | What went on | `anomalies`: p50 | Worst | Slowest query's p99 | Cores | Mbit/s between regions |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.48 | 0f7268e | | 285 | 831 | 1,034 | 7.6 | 29 |
+| 0.97 | 0f7268e | Two splits | 306 | 1,049 | **2,201** | 9.3 | 54 |
+| 2.0 | 0f7268e | A split that replayed for 104 s | 525 | 1,433 | **3,037** | 14.2 | 80 |
+| 2.8 | 0f7268e | | 607 | 1,698 | 1,957 | 16.1 | 104 |
+| 0.97 | 83244f0 | The first splits and moves | 477 | 874 | **3,923** | | |
+| 1.4 | 83244f0 | The same | 340 | **2,777** | | | |
+| 2.0 | 83244f0 | Three splits by the placer | 409 | 1,390 | **3,115** | 12.5 | 96 |
+| 2.0 | 83244f0 | An operator split two stages | 345 | 891 | 1,473 | | |
+| 2.0 | 83244f0 | Power loss of a node with a slice of `anomalies`, repaired in 12 s | 349 | 921 | 1,565 | | |
+| 2.8 | 83244f0 | | 382 | 873 | 1,282 | 12.3 | 101 |
+| 3.5 | 83244f0 | Eight nodes over 90% busy | 960 | **3,049** | **4,295** | 16.4 | 126 |
+
+The first run is `slice-fifty.yaml`, and the second `slice-fifty-faults.yaml`. So the slice holds 2.8 million rows a second once it is sized, and not 3.5. **Neither run kept 99% of the by-prefix windows
+on time on the way up,** and `lab check` failed both. In the second, one node stood still for 1 s and another sent no status for 1.7 s in those spells. We didn't find out why.
+In that run 100 answers equalled DuckDB's and 45,672 exported batches were right. The first compared none.
+
+At 2 million, the JVM of a hot node used 41% of its core and the whole machine 78%. Site stages took 16 points, dividing their frames into slices 3 more, and the loop 15.
+With no rows, the median node made 55 UDP sends a second with three queries and 67 with fifty. That leaves out TCP inside a site, which we couldn't tell from the tunnels' own.
+
+### A fifth of the target, and beyond
+
+`fifth-and-beyond.yaml`, at 83244f0, on 159 nodes.
+
+| Seconds | Million rows/s | What went on | `anomalies`: p50 | p99 | Worst | Slowest query's p99 | Cores | Mbit/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0 to 90 | 1.1 to 2.6 | The ramp | 291 | 1,720 | 1,731 | 1,773 | | |
+| 90 to 144 | 3.9 | The last step, with six splits | 607 | 1,062 | 1,135 | 1,702 | 30 | 181 |
+| 144 to 176 | 3.9 | An ocean cut of 20 s, with 60 Mbit/s on Europe's other links | 618 | 1,035 | 1,151 | **2,165** | 30 | 175 |
+| 181 to 213 | 3.9 | Power loss of three nodes in three regions | 319 | 912 | 974 | 1,147 | | |
+| 214 to 244 | 3.9 | A node paused for 30 s | 310 | 819 | 841 | 1,271 | | |
+| 244 to 278 | 3.9 | Its return, capped at 40 Mbit/s | 651 | 940 | 963 | 1,178 | | |
+| 280 to 320 | 5.4 | | 484 | 963 | 1,025 | 1,620 | 30 | 177 |
+| 320 to 360 | 7.7 | | 663 | 1,578 | 1,641 | **3,033** | 43 | 350 |
+| 360 to 400 | 10.8 | 28 nodes over 90% busy | 3,557 | **8,719** | **8,823** | **42,527** | 57 | 458 |
+
+The first row has the worst of its three steps. Over the first 280 s the slowest query's p99 was 1,744, so every query had 99% of its windows on time. The step that had made the by-prefix job 3.5 s late cost it 1.7 s,
+since most of its zones had been split ahead. No node was called limping. 100 answers from the cut equalled DuckDB's, and 185,436 exported batches were right. `lab check` fails the run for its last two steps.
+
+**The power losses and the pause hit trio members, but no region or global replica.** We had chosen nodes that held those, and splits had moved them off by then. The busiest sites' trios are the limit: at 7.7 million,
+site stages were 17 of the 38 points that their JVMs used. The records of an earlier run of this scenario were lost in collecting them.
+
+### Half of the target
+
+`half.yaml`, at 92759eb: 390 nodes at 120 sites, 19,200 probes and 2,400 consoles. We stopped it at 225 s.
+
+| Million rows/s | `anomalies`: p50 | Worst | On time | Slowest query's p99 | Cores | Median machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2.8 | 754 | 4,151 | 90% | 4,107 | 60 | 31% |
+| 4.2 | 753 | 1,107 | 100% | 1,735 | | |
+| 6.3 | 969 | 6,807 | 71% | 6,763 | 65 | 32% |
+| 9.5, the target's share | 15,463 | 30,271 | 0% | 86,719 | 110 | 55% |
+| 9.5, with an ocean cut, two power losses and a pause | 46,847 | 48,319 | 0% | 88,063 | 110 | 76% |
+
+No split was called off and no node was called limping. 100 answers from the second step equalled DuckDB's, and 198,752 exported batches were right. Two requests for an export timed out, 649,338 windows that consoles
+were due had not come when we stopped, and probes were given up on 29 times while they were still sending. The faults came to a cluster that was already behind.
+
+- **New replicas of `anomalies` didn't catch up.** In North America a snapshot of about 165 MiB took 11 to 16 s. The new slices had still not caught up 55 s later, and fetched another. Five of that query's six splits
+  never finished. One old replica's node was then saturated, and windows were late while the median machine was a third busy. We didn't find why the catch-up was so slow. **This is still open.**
+- **Once the hot trios were behind, the placer made it worse.** The by-prefix job's slices reported as much work after each split as before, and it went on to 16 and 32 slices, which the trios had to divide and send.
+  [Three rules](placer-liveness.md#what-the-real-runs-then-showed) came from that, and have not been run on real machines.
+- **The cluster's size costs nothing by itself.** Early in the warm-up, before any split, the median console node was 35% busy and other nodes 22%, against 36% and 24% among 159 nodes. At the same share of the full load they were at 74% and 52%, against 47% and 38%.
+  That came with the slices and the catching up, which we didn't separate. The slices that each trio feeds grow with its region's load, so its packets do too.
+
+### The simulator at 1,000 nodes with 50 queries
+
+By [experiments/cluster-size](../experiments/cluster-size/README.md), seed 2, with next to no rows, through an ocean cut. Both runs kept every promise. The p99 was 323 ms, healthy and in the cut.
+
+| Mean packets a second to other sites | Before | With a job's final replicas kept together |
+| --- | --- | --- |
+| A node with final replicas, and how many there are | 162, 80 | 118, 61 |
+| A node with a region or global replica | 164 | 146 |
+| A node that only ingests | 25 | 23 |
+| Mbit/s between regions, in all | 37.6 | 34.5 |
+
+The median node held 3.8 MiB, and the placer 13. A profile showed 7% of the simulator's time in looking sites up by name in a tree, which is now a hash table. A query whose final stage reads every site directly
+took the busiest nodes from 290 packets a second to 1,400.
 
 ## Release 0.3
 
