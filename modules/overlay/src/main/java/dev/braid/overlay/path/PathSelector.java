@@ -98,13 +98,14 @@ public final class PathSelector {
         if (guard != Chunk.Guard.CUTS) return copies;
         guardedAt = now;
         boolean jam = lead.feedback.nodeCongested(now);
+        // Jitter on a detour looks like a queue, so its copy stops only if the lead has met one too.
         Path spare = null;
         for (Path path : all) {
             if (path == lead
                     || path.forward.isDirect()
                     || path.down()
                     || !path.hasRoom(Lane.URGENT)
-                    || (jam && path.full(now))) continue;
+                    || (jam && path.full(now) && lead.queuedLately(now))) continue;
             if (path.sound()) spare = spare == null || path.cost() < spare.cost() ? path : spare;
             else if (lead.suspect() && !jam && !backoff.noticeable(now)) copies.add(path);
         }
