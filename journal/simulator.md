@@ -204,7 +204,7 @@ All seven were found with `--sites 2 --storms 1`, and CI now repeats the search.
 53 (a receipt on one copy), 143 (an earlier vote ignored) and 168 (no merge after a restart). Seeds change with every change to the nodes, so the search goes on until one fails, and then checks that it passes without the patch.
 
 Seeds that fail with the patch are rarer than they look from those numbers, so the search now has 10,000 to go on with. It used to start fourteen JVMs, and
-now swaps each patched class into one, which takes 23 CPU-minutes for seven bugs. An eighth bug makes the waits for dead probes add up. It fails 9 seeds of 60, by a check that
+now swaps each patched class into one, which took 23 CPU-minutes for seven bugs, and later 18 for eight. An eighth bug makes the waits for dead probes add up. It fails 9 seeds of 60, by a check that
 times every window once a storm is over. Until then only single faults had been timed.
 
 ## Why a seed seemed five times dearer
@@ -227,7 +227,7 @@ go, TCP within a site, and two preludes of about two virtual minutes (a quarter 
 | One of 64 MB, huge pages and compact headers | 375 |
 | That, with only the first compiler | 305 |
 
-We kept what the seeds draw. A long sweep costs 3 CPU-s for a small seed and 9 for a default one. Closing bugs are ten times cheaper to find in `RandomFaultsTest`, which
+We kept what the seeds draw. A long sweep costs 2.5 to 3 CPU-s for a small seed and 8 or 9 for a default one. Closing bugs are ten times cheaper to find in `RandomFaultsTest`, which
 runs a trio alone, so its probes now die too.
 
 ## Sweeps after endorsements
@@ -243,10 +243,12 @@ runs a trio alone, so its probes now die too.
 | `76d4bbd` | Default | 500,000 | 324 | 1 `no-progress` |
 | `76d4bbd`, changed to draw more second trios and sources that use one node at a time | 2 or 3 sites, 3 storms, one query | 600,000 | 623 | None |
 | `1840fd6` | Small | 700,000 | 805 | 1 `waited-too-long` |
+| `1840fd6` | Default | 800,000 | 285 | None |
+| `9dfab94` | Small | 1,000,000 | 1,770 | None |
 
 All the `gave-up-wrongly` failures, with seeds 900553, 900630 and 900675 of `46a6e05`, were the nodes' fault: one member awaited a source that had gone, often for 10 s. The causes are in
-[closing on evidence](closing-on-evidence.md#what-failed-on-the-way). So is that of a late source, default seed 9113 of `6993621`, which someone's own check
-met. Seeds 1033, 1039 and 1066 had its symptom, and no longer replay.
+[closing on evidence](closing-on-evidence.md#what-failed-on-the-way). So is that of a late source, default seed 9113 of `6993621`.
+ Seeds 1033, 1039 and 1066 had its symptom, and no longer replay.
 
 The other three were the simulator's own:
 
