@@ -23,7 +23,19 @@ A merge needs several donors' states as of one window. They are asked for a wind
 
 ## What it gained
 
-RESULTS
+`scenarios/split-at-peak.yaml`: six nodes and the lab on three cores of a busy machine, a million rows a second, and 84 MB of state split in two. Then a node with a new slice is killed.
+Every answer that was checked was right.
+
+| Code | Seed | The split took | Worst window in it | Cores of the nodes, before and in those 30 s | Worst window in the repair |
+| --- | --- | --- | --- | --- | --- |
+| Replay (0f7268e) | 1 | 35 s | 2,125 ms | 1.19, 2.20 | 573 ms |
+| | 2 | 23 s | 991 ms | 1.01, 1.95 | 454 ms |
+| Copy, sorted and never yielding | 1 | 20 s | 3,723 ms | 1.20, 1.99 | 435 ms |
+| **Copy** | 1 | 16 s | 2,071 ms | 1.35, 1.79 | 575 ms |
+| | 2 | 6 s | 713 ms | 0.92, 1.20 | 485 ms |
+
+So a split takes a quarter to a half of the time, and less than half of the extra CPU. The worst window is hardly better. With seed 1 it misses 1.5 s, in a second that also waits for a probe that has died.
+Two runs of each are too few, the machine was quieter for seed 2, and nodes that share cores also pay for each other's compilers.
 
 ## What went wrong on the way
 
