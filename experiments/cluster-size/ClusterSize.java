@@ -3,7 +3,7 @@ package dev.braid.simulator;
 import dev.braid.simulator.client.Traffic;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.world.Bottleneck;
+import dev.braid.world.CappedLink;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualPath;
 import dev.braid.world.World;
@@ -118,10 +118,10 @@ public final class ClusterSize {
 
     /** Each direction between two regions shares one link. */
     private void cap(int mbit) {
-        var links = new HashMap<String, Bottleneck>();
+        var links = new HashMap<String, CappedLink>();
         world.network().change(path -> {
             if (mbit > 0 && crossesRegions(path))
-                path.bottleneck = links.computeIfAbsent(regions(path), _ -> new Bottleneck(mbit, Duration.ofMillis(100)));
+                path.bottleneck = links.computeIfAbsent(regions(path), _ -> new CappedLink(mbit, Duration.ofMillis(100)));
         });
     }
 

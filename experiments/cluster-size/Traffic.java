@@ -3,7 +3,7 @@ package dev.braid.simulator.client;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.wire.Windows;
 import java.util.random.RandomGenerator;
 
@@ -28,7 +28,7 @@ public final class Traffic {
 
     Rows rows(StreamDefinition stream, long from, long until, RandomGenerator random) {
         var rows = new Rows(stream.schema());
-        boolean measurements = stream.name().equals(Geography.MEASUREMENTS);
+        boolean measurements = stream.name().equals(DrawnGeography.MEASUREMENTS);
         for (int left = (int) ((measurements ? rowsPerBatch : changesPerBatch) + random.nextDouble()); left > 0; left--) {
             long rank = (long) Math.exp(random.nextDouble() * LOG_PREFIXES);
             long traits = mix(rank);

@@ -5,9 +5,9 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.gateway.http.Request;
-import dev.braid.gateway.live.Subscriber;
 import dev.braid.gateway.live.Subscription;
-import dev.braid.gateway.live.Subscriptions;
+import dev.braid.gateway.live.WindowSubscriber;
+import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.platform.Metrics;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
@@ -25,7 +25,7 @@ final class EventStreams {
 
     private final Backend backend;
     private final Doorkeeper doorkeeper;
-    private final Subscriptions subscriptions;
+    private final WindowSubscriptions subscriptions;
     private final Map<ResultFeed, EventEncoder> encoders = new WeakHashMap<>();
     private final Metrics.Counter windowsOnTime;
     private final Metrics.Counter windowsLate;
@@ -33,7 +33,7 @@ final class EventStreams {
     EventStreams(Backend backend, Doorkeeper doorkeeper, Metrics metrics) {
         this.backend = backend;
         this.doorkeeper = doorkeeper;
-        subscriptions = new Subscriptions(backend.loop());
+        subscriptions = new WindowSubscriptions(backend.loop());
         metrics.gauge("braid_console_streams", "Open subscriptions to queries", subscriptions::size);
         String help = "Windows handed to consoles, replays included";
         windowsOnTime = metrics.counter("braid_console_windows_total", help, "late", "false");
@@ -68,7 +68,7 @@ final class EventStreams {
     private Start start(String query, OptionalLong asked) {
         ResultFeed feed = findFeed(query);
         if (asked.isEmpty() && !backend.results().ready()) throw backend.notReady();
-        long from = asked.orElse(Subscriptions.newest(feed));
+        long from = asked.orElse(WindowSubscriptions.newest(feed));
         if (from < feed.oldestKept())
             throw backend.onceReady(gone("window " + from + " is no longer kept", feed.oldestKept()));
         return new Start(query, feed, from);
@@ -156,7 +156,7 @@ final class EventStreams {
             else reply.flush();
         }
 
-        private final class QuerySubscriber implements Subscriber {
+        private final class QuerySubscriber implements WindowSubscriber {
             private final String query;
             private final ResultFeed feed;
             private final EventEncoder encoder;

@@ -7,7 +7,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Platform;
-import dev.braid.world.Bottleneck;
+import dev.braid.world.CappedLink;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualNetwork;
 import dev.braid.world.VirtualPath;
@@ -116,7 +116,7 @@ final class Globe {
 
     /** One bottleneck for all paths from one place to another. */
     void cap(String from, String to, double megabits, int queueMillis) {
-        var cable = new Bottleneck(megabits, Duration.ofMillis(queueMillis));
+        var cable = new CappedLink(megabits, Duration.ofMillis(queueMillis));
         network.change(in(from), in(to), path -> path.bottleneck = cable);
     }
 

@@ -4,7 +4,7 @@ import static dev.braid.overlay.Globe.AMERICA;
 import static dev.braid.overlay.Globe.EUROPE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.world.Bottleneck;
+import dev.braid.world.CappedLink;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ class HerdTest {
                 .toList();
         for (String relay : others) {
             own.add(traffic.stream(900, "ams-1", relay));
-            var port = new Bottleneck(50, Duration.ofMillis(250));
+            var port = new CappedLink(50, Duration.ofMillis(250));
             globe.network.change(globe.in(relay), _ -> true, path -> path.bottleneck = port);
         }
         globe.run(12.3);

@@ -4,7 +4,7 @@ import dev.braid.catalog.Query;
 import dev.braid.operators.Result;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
-import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.wire.WireReader;
@@ -44,7 +44,7 @@ final class ResultStore {
 
     /** What is stored, and passed between nodes, for a frame of the final stage. Any thread may call it. */
     static byte[] render(QueryCode code, byte[] frame) {
-        Envelope envelope = Envelope.decode(frame);
+        FrameEnvelope envelope = FrameEnvelope.decode(frame);
         Result result = Result.of(code.get(), envelope.payload());
         WireWriter out = new WireWriter(result.rowsJson().length + 16)
                 .varint(envelope.coverage().totalMissing());

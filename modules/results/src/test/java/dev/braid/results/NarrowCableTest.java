@@ -3,7 +3,7 @@ package dev.braid.results;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Partition;
-import dev.braid.world.Bottleneck;
+import dev.braid.world.CappedLink;
 import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,7 +39,7 @@ class NarrowCableTest {
         rig.run(20);
         long before = bytesOverTheCable();
         rig.run(10);
-        var cable = new Bottleneck(1.3 * (bytesOverTheCable() - before) * 8e-7, Duration.ofMillis(250));
+        var cable = new CappedLink(1.3 * (bytesOverTheCable() - before) * 8e-7, Duration.ofMillis(250));
         rig.world.network().change(Rig.in("a"), Rig.in("b"), path -> path.bottleneck = cable);
         rig.run(20);
         long from = rig.now();

@@ -13,12 +13,12 @@ import dev.braid.simulator.check.WaitCheck;
 import dev.braid.simulator.client.Churn;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.client.Traffic;
 import dev.braid.simulator.cluster.CatalogCensus;
 import dev.braid.simulator.cluster.Census;
 import dev.braid.simulator.cluster.Dice;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import dev.braid.simulator.fault.Nemesis;
@@ -98,7 +98,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
     private final SplittableRandom random;
     private final SimulatedCluster cluster;
     private final Deliveries deliveries = new Deliveries();
-    private final List<Source> sources = new ArrayList<>();
+    private final List<SimulatedSource> sources = new ArrayList<>();
     private final Set<Long> followed = new HashSet<>();
     private final Map<Long, Query> endedFeeds = new TreeMap<>();
     private final Prelude prelude;
@@ -110,8 +110,8 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         world = new World(seed);
         world.traced = settings.traced();
         random = world.forkRandom();
-        Topology topology = Geography.draw(settings.sites() > 0 ? settings.sites() : random.nextInt(2, 6), random);
-        if (settings.storms() > 0 && random.nextInt(10) == 0) topology = Geography.withSecondTrio(topology);
+        Topology topology = DrawnGeography.draw(settings.sites() > 0 ? settings.sites() : random.nextInt(2, 6), random);
+        if (settings.storms() > 0 && random.nextInt(10) == 0) topology = DrawnGeography.withSecondTrio(topology);
         traffic = settings.storms() == 0 || settings.sites() > SMALL_SITES ? Traffic.USUAL : Traffic.draw(random);
         var secret = new byte[32];
         random.nextBytes(secret);
@@ -156,8 +156,11 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
             new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
         }
 
-        sources.forEach(Source::stop);
-        await("no-receipt", () -> sources.stream().allMatch(Source::finished), () -> "some batches are not saved");
+        sources.forEach(SimulatedSource::stop);
+        await(
+                "no-receipt",
+                () -> sources.stream().allMatch(SimulatedSource::finished),
+                () -> "some batches are not saved");
         awaitRecovery();
         new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
         new ResultCheck(cluster, sources, deliveries).run(endedFeeds.values());
@@ -179,19 +182,22 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         int first = sources.size();
         for (String name : site.streams()) {
             StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(name));
-            for (int number = 0; number < (name.equals(Geography.MEASUREMENTS) ? PROBES_PER_SITE : 1); number++)
-                sources.add(new Source(cluster, site, stream, number, manner(number), traffic));
+            for (int number = 0; number < (name.equals(DrawnGeography.MEASUREMENTS) ? PROBES_PER_SITE : 1); number++)
+                sources.add(new SimulatedSource(cluster, site, stream, number, manner(number), traffic));
         }
-        sources.subList(first, sources.size()).forEach(Source::start);
+        sources.subList(first, sources.size()).forEach(SimulatedSource::start);
     }
 
     /** Few sources fall silent, since a site waits for half of them; and none in a prelude, which needs calm. */
-    private Source.Manner manner(int number) {
+    private SimulatedSource.Manner manner(int number) {
         if (settings.storms() == 0
                 || prelude == Prelude.ROLLING_RESTART
                 || prelude == Prelude.ORDINARY_DAY
-                || random.nextInt(3) > 0) return number % 2 == 0 ? Source.Manner.DECLARING : Source.Manner.HEDGING;
-        return number == PROBES_PER_SITE - 1 && prelude == Prelude.NONE ? Source.Manner.FLAKY : Source.Manner.NAIVE;
+                || random.nextInt(3) > 0)
+            return number % 2 == 0 ? SimulatedSource.Manner.DECLARING : SimulatedSource.Manner.HEDGING;
+        return number == PROBES_PER_SITE - 1 && prelude == Prelude.NONE
+                ? SimulatedSource.Manner.FLAKY
+                : SimulatedSource.Manner.NAIVE;
     }
 
     private void followNewQueries() {

@@ -13,8 +13,8 @@ import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
@@ -48,11 +48,11 @@ class LostSiteTest {
     private static final Planner PLANNER = new RememberingPlanner();
 
     private final World world = new World(5);
-    private final Topology topology = Geography.draw(5, world.forkRandom());
+    private final Topology topology = DrawnGeography.draw(5, world.forkRandom());
     private final SimulatedCluster cluster =
             new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), PLANNER, 150);
     private final Deliveries deliveries = new Deliveries();
-    private final List<Source> sources = new ArrayList<>();
+    private final List<SimulatedSource> sources = new ArrayList<>();
     private final Set<String> followed = new HashSet<>();
     private final Predicate<Machine> inside = machine -> machine.name().startsWith("s0-");
 
@@ -66,8 +66,8 @@ class LostSiteTest {
 
     @AfterEach
     void checkEveryWindow() {
-        sources.forEach(Source::stop);
-        assertThat(world.runUntil(() -> sources.stream().allMatch(Source::finished), Duration.ofSeconds(30)))
+        sources.forEach(SimulatedSource::stop);
+        assertThat(world.runUntil(() -> sources.stream().allMatch(SimulatedSource::finished), Duration.ofSeconds(30)))
                 .isTrue();
         new ResultCheck(cluster, sources, deliveries).run();
     }
@@ -172,7 +172,7 @@ class LostSiteTest {
                         () -> cluster.catalog().topology().site("s0").streams().size() == 2, Duration.ofSeconds(30)))
                 .isTrue();
         for (int i = 0; i < 10; i++) startSource(site, "route_changes");
-        startSource(site, Geography.MEASUREMENTS);
+        startSource(site, DrawnGeography.MEASUREMENTS);
         run(15);
         assertThat(new String(newest("hops").rowsJson(), StandardCharsets.UTF_8))
                 .doesNotContain("null");
@@ -180,8 +180,8 @@ class LostSiteTest {
     }
 
     private void startSource(Site site, String stream) {
-        var source =
-                new Source(cluster, site, cluster.catalog().findStream(stream), sources.size(), Source.Manner.HEDGING);
+        var source = new SimulatedSource(
+                cluster, site, cluster.catalog().findStream(stream), sources.size(), SimulatedSource.Manner.HEDGING);
         sources.add(source);
         source.start();
     }

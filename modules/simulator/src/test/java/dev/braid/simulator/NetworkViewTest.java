@@ -9,7 +9,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.Planner;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
@@ -30,7 +30,7 @@ class NetworkViewTest {
     private static final Planner PLANNER = new RememberingPlanner();
 
     private final World world = new World(5);
-    private final Topology topology = Geography.draw(5, world.forkRandom());
+    private final Topology topology = DrawnGeography.draw(5, world.forkRandom());
     private final SimulatedCluster cluster =
             new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), PLANNER, 150);
     private NodeId placer;

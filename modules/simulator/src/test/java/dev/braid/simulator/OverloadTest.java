@@ -12,9 +12,9 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.client.Traffic;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
@@ -58,7 +58,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     private static final Planner PLANNER = new RememberingPlanner();
 
     private final Deliveries deliveries = new Deliveries();
-    private final List<Source> sources = new ArrayList<>();
+    private final List<SimulatedSource> sources = new ArrayList<>();
     private final List<Console> consoles = new ArrayList<>();
     private SimulatedCluster cluster;
     private World world;
@@ -103,7 +103,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         send("PUT", "retention", "{\"retention_s\": 160}");
         raiseLoad(600);
         world.runFor(Duration.ofSeconds(4));
-        sources.forEach(Source::stop);
+        sources.forEach(SimulatedSource::stop);
         world.runFor(Duration.ofSeconds(2));
         world.machines().forEach(Machine::kill);
         world.runFor(Duration.ofSeconds(50));
@@ -120,7 +120,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         raiseLoad(2500);
         await(() -> slices() > cluster.topology.nodes().size() / 2, 90);
         world.runFor(Duration.ofSeconds(5));
-        sources.forEach(Source::stop);
+        sources.forEach(SimulatedSource::stop);
         await(() -> consoles.stream().noneMatch(Console::isLagging), 120);
         assertCarriesOn();
     }
@@ -198,7 +198,7 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
 
     private void start(long seed, String costly, int sites, long heapBytes) {
         world = new World(seed);
-        var file = ClusterFile.of(Geography.draw(sites, world.forkRandom()), new byte[32], STREAMS + costly);
+        var file = ClusterFile.of(DrawnGeography.draw(sites, world.forkRandom()), new byte[32], STREAMS + costly);
         cluster = new SimulatedCluster(world, file, PLANNER, 150);
         cluster.heapBytes = heapBytes;
         world.machines().forEach(Machine::start);
@@ -213,9 +213,10 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     private void addSources(Traffic traffic) {
-        StreamDefinition stream = cluster.catalog().findStream(Geography.MEASUREMENTS);
+        StreamDefinition stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
         for (Site site : cluster.topology.sites()) {
-            sources.add(new Source(cluster, site, stream, sources.size(), Source.Manner.HEDGING, traffic));
+            sources.add(new SimulatedSource(
+                    cluster, site, stream, sources.size(), SimulatedSource.Manner.HEDGING, traffic));
             sources.getLast().start();
         }
     }
@@ -231,8 +232,8 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         assertThat(costly().stoppedBecause()).isNull();
         assertThat(slices()).isGreaterThan(1);
         assertThat(consoles).noneMatch(Console::isLagging);
-        sources.forEach(Source::stop);
-        await(() -> sources.stream().allMatch(Source::finished), 5);
+        sources.forEach(SimulatedSource::stop);
+        await(() -> sources.stream().allMatch(SimulatedSource::finished), 5);
         new ResultCheck(cluster, sources, deliveries).run();
     }
 

@@ -11,9 +11,9 @@ import dev.braid.operators.plan.Stage;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.client.Traffic;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
@@ -33,7 +33,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
 """;
     private static final Planner PLANNER = new RememberingPlanner();
 
-    private final List<Source> sources = new ArrayList<>();
+    private final List<SimulatedSource> sources = new ArrayList<>();
     private final List<Console> consoles = new ArrayList<>();
     private SimulatedCluster cluster;
     private World world;
@@ -79,8 +79,8 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         world.runFor(Duration.ofSeconds(10));
         assertThat(consoles).noneMatch(Console::isLagging);
         assertThat(deliveries.lateFrom(first)).isEmpty();
-        sources.forEach(Source::stop);
-        world.runUntil(() -> sources.stream().allMatch(Source::finished), Duration.ofSeconds(30));
+        sources.forEach(SimulatedSource::stop);
+        world.runUntil(() -> sources.stream().allMatch(SimulatedSource::finished), Duration.ofSeconds(30));
         new ResultCheck(cluster, sources, deliveries).run();
     }
 
@@ -115,14 +115,15 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
 
     private void start(Planner planner, String queries) {
         world = new World(1);
-        var file = ClusterFile.of(Geography.draw(7, world.forkRandom()), new byte[32], STREAMS + queries);
+        var file = ClusterFile.of(DrawnGeography.draw(7, world.forkRandom()), new byte[32], STREAMS + queries);
         cluster = new SimulatedCluster(world, file, planner, 150);
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(10));
-        StreamDefinition stream = cluster.catalog().findStream(Geography.MEASUREMENTS);
+        StreamDefinition stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
         for (Site site : cluster.topology.sites())
-            sources.add(new Source(cluster, site, stream, sources.size(), Source.Manner.HEDGING, Traffic.USUAL));
-        sources.forEach(Source::start);
+            sources.add(new SimulatedSource(
+                    cluster, site, stream, sources.size(), SimulatedSource.Manner.HEDGING, Traffic.USUAL));
+        sources.forEach(SimulatedSource::start);
         world.runFor(Duration.ofSeconds(3));
     }
 

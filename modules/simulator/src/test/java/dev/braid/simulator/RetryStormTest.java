@@ -9,7 +9,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.ingest.SaveOutcome;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.CpuCosts;
@@ -48,14 +48,14 @@ class RetryStormTest {
 
     @Test
     void theSiteRecoversFromAStallAtUnchangedLoad() {
-        var topology = Geography.withTrios(Geography.draw(2, world.forkRandom()), 4);
+        var topology = DrawnGeography.withTrios(DrawnGeography.draw(2, world.forkRandom()), 4);
         cluster =
                 new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), new RememberingPlanner(), 150);
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(8));
         site = cluster.topology.sites().getFirst();
         nodes = cluster.ingestNodes(site);
-        schema = cluster.catalog().findStream(Geography.MEASUREMENTS).schema();
+        schema = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS).schema();
         for (NodeId node : nodes) cluster.machine(node).costs = CpuCosts.MEASURED.times(SLOWDOWN);
         for (int number = 0; number < PROBES; number++) new Probe(number).start();
 
@@ -131,7 +131,7 @@ class RetryStormTest {
                 requests++;
                 cluster.<SaveOutcome>call(
                         nodes.get(turn % nodes.size()),
-                        (member, reply) -> member.ingest().save(site.name(), Geography.MEASUREMENTS, batch, reply),
+                        (member, reply) -> member.ingest().save(site.name(), DrawnGeography.MEASUREMENTS, batch, reply),
                         outcome -> answered(turn, outcome),
                         () -> open--);
             }

@@ -13,9 +13,9 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.client.Traffic;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
@@ -45,7 +45,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     private static final Planner PLANNER = new RememberingPlanner();
 
     private final Deliveries deliveries = new Deliveries();
-    private final List<Source> sources = new ArrayList<>();
+    private final List<SimulatedSource> sources = new ArrayList<>();
     private final List<Console> consoles = new ArrayList<>();
     private SimulatedCluster cluster;
     private World world;
@@ -139,7 +139,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
 
     private void start(String queries) {
         world = new World(1);
-        var file = ClusterFile.of(Geography.draw(5, world.forkRandom()), new byte[32], STREAMS + queries);
+        var file = ClusterFile.of(DrawnGeography.draw(5, world.forkRandom()), new byte[32], STREAMS + queries);
         cluster = new SimulatedCluster(world, file, PLANNER, 150);
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(10));
@@ -150,9 +150,10 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     }
 
     private void addSources(Traffic traffic) {
-        StreamDefinition stream = cluster.catalog().findStream(Geography.MEASUREMENTS);
+        StreamDefinition stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
         for (Site site : cluster.topology.sites()) {
-            sources.add(new Source(cluster, site, stream, sources.size(), Source.Manner.HEDGING, traffic));
+            sources.add(new SimulatedSource(
+                    cluster, site, stream, sources.size(), SimulatedSource.Manner.HEDGING, traffic));
             sources.getLast().start();
         }
     }
@@ -219,8 +220,8 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
 
     private void checkResults() {
         assertThat(consoles).filteredOn(console -> console.query.equals("a")).noneMatch(Console::isLagging);
-        sources.forEach(Source::stop);
-        await(() -> sources.stream().allMatch(Source::finished));
+        sources.forEach(SimulatedSource::stop);
+        await(() -> sources.stream().allMatch(SimulatedSource::finished));
         new ResultCheck(cluster, sources, deliveries).run();
     }
 

@@ -13,8 +13,8 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
@@ -253,13 +253,13 @@ CREATE QUERY slowest AS SELECT site, rtt_us FROM measurements WHERE rtt_us > 250
         world = new World(seed);
         deliveries = new Deliveries();
         consoles.clear();
-        Topology topology = Geography.draw(5, world.forkRandom());
+        Topology topology = DrawnGeography.draw(5, world.forkRandom());
         cluster = new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], SQL), PLANNER, 150);
         world.machines().forEach(Machine::start);
         world.runFor(Duration.ofSeconds(10));
         for (Site site : topology.sites()) {
-            StreamDefinition stream = cluster.catalog().findStream(Geography.MEASUREMENTS);
-            new Source(cluster, site, stream, 0, Source.Manner.HEDGING).start();
+            StreamDefinition stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
+            new SimulatedSource(cluster, site, stream, 0, SimulatedSource.Manner.HEDGING).start();
             for (Query query : cluster.catalog().queries())
                 for (int node = 0; site.consoles() && node < site.nodes().size(); node++)
                     consoles.add(new Console(cluster, site, node, query.name(), query.firstWindow(), deliveries));

@@ -18,8 +18,8 @@ import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SentBatch;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.sql.ReferenceRun;
@@ -60,7 +60,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
 
     private final World world = new World(1);
     private final Deliveries deliveries = new Deliveries();
-    private final List<Source> sources = new ArrayList<>();
+    private final List<SimulatedSource> sources = new ArrayList<>();
     private SimulatedCluster cluster;
     private Console console;
 
@@ -98,7 +98,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         Runnable heal = world.network().cut(away, away.negate());
         feed("s2");
         world.runFor(Duration.ofSeconds(8));
-        sources.forEach(Source::stop);
+        sources.forEach(SimulatedSource::stop);
         world.runFor(Duration.ofSeconds(130));
         assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
         assertThat(keysAfter(15)).isBetween(50L, keys);
@@ -178,7 +178,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         expire();
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
         long without = keysAfter(1);
-        sources.forEach(Source::stop);
+        sources.forEach(SimulatedSource::stop);
         long resumed = Windows.of(world.millis());
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         assertThat(keysAfter(20)).isGreaterThan(without + 100);
@@ -266,7 +266,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     }
 
     private void start(String table) {
-        Topology topology = Geography.draw(3, world.forkRandom());
+        Topology topology = DrawnGeography.draw(3, world.forkRandom());
         var file = ClusterFile.of(topology, new byte[32], STREAMS + query("n", table));
         cluster = new SimulatedCluster(world, file, PLANNER, 150);
         world.machines().forEach(Machine::start);
@@ -288,15 +288,15 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     }
 
     private void feed(String site) {
-        var stream = cluster.catalog().findStream(Geography.MEASUREMENTS);
-        sources.add(new Source(cluster, site(site), stream, 0, Source.Manner.HEDGING));
+        var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
+        sources.add(new SimulatedSource(cluster, site(site), stream, 0, SimulatedSource.Manner.HEDGING));
         sources.getLast().start();
     }
 
     private long fillAndExpire() {
         feed("s0");
         world.runFor(Duration.ofSeconds(8));
-        sources.forEach(Source::stop);
+        sources.forEach(SimulatedSource::stop);
         long keys = keysAfter(3);
         assertThat(keys).isGreaterThan(50);
         expire();
@@ -314,7 +314,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     private long keysFromAllInput() {
         Query query = cluster.catalog().queries().getLast();
         var inputs = new TreeMap<Long, List<ReferenceRun.Input>>();
-        for (Source source : sources)
+        for (SimulatedSource source : sources)
             for (SentBatch sent : source.batches)
                 for (long window = sent.firstWindow(); window <= sent.lastWindow(); window++)
                     if (sent.receipt != null && !sent.receipt.lateWindows().contains(window))

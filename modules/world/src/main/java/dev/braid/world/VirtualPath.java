@@ -33,7 +33,7 @@ public final class VirtualPath {
     /** How many cuts lie on it. Any cut drops everything, packets in flight too. */
     public int cuts;
 
-    public @Nullable Bottleneck bottleneck;
+    public @Nullable CappedLink bottleneck;
 
     /** What was offered, headers and dropped packets included. */
     public long bytes;

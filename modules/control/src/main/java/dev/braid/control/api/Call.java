@@ -30,28 +30,28 @@ record Call(Control.Request request, Consumer<Control.Response> reply) {
     }
 
     JsonNode json() {
-        return Json.parse(request.body());
+        return ApiJson.parse(request.body());
     }
 
     void answer(JsonNode body) {
-        reply.accept(Json.response(200, body));
+        reply.accept(ApiJson.response(200, body));
     }
 
     /** Answers a change with what was done, in a sentence. */
     void confirm(String outcome) {
-        answer(Json.object().put("result", outcome));
+        answer(ApiJson.object().put("result", outcome));
     }
 
     void refuse(Refusal refusal) {
-        reply.accept(Json.response(refusal.status(), Json.object().put("error", refusal.getMessage())));
+        reply.accept(ApiJson.response(refusal.status(), ApiJson.object().put("error", refusal.getMessage())));
     }
 
     void refuse(SqlException mistake) {
-        ObjectNode body = Json.object()
+        ObjectNode body = ApiJson.object()
                 .put("error", mistake.getMessage())
                 .put("line", mistake.line())
                 .put("column", mistake.column());
-        reply.accept(Json.response(400, body));
+        reply.accept(ApiJson.response(400, body));
     }
 
     /** Runs a step, and makes its refusal the answer. */

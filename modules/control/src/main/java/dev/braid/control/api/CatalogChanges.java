@@ -43,7 +43,7 @@ final class CatalogChanges {
     }
 
     void revoke(Call call) {
-        String token = TokenNames.withoutSecret(Json.text(call.json(), "token"));
+        String token = TokenNames.withoutSecret(ApiJson.text(call.json(), "token"));
         if (token.equals(TokenNames.COMMAND_LINE))
             throw new Refusal(409, "that would lock the operator's commands out; change the cluster's secret instead");
         if (!TokenNames.isName(token)) throw new Refusal(400, "give a token, its id or its name");
@@ -85,13 +85,13 @@ final class CatalogChanges {
             throw new Refusal(400, "this is not a backup made by `braid catalog backup`");
         ClusterState state = context.state();
         List<String> present = state.definitionTexts();
-        var statements = new ArrayList<>(Json.texts(backup, "definitions"));
+        var statements = new ArrayList<>(ApiJson.texts(backup, "definitions"));
         statements.removeAll(present);
         List<String> existing =
                 CatalogPages.existing(state).stream().map(Query::name).toList();
-        for (JsonNode query : Json.items(backup, "queries"))
-            if (!existing.contains(Json.text(query, "name"))) statements.add(Json.text(query, "sql"));
-        List<String> revoked = TokenNames.idsAndNames(Json.texts(backup, "revoked"));
+        for (JsonNode query : ApiJson.items(backup, "queries"))
+            if (!existing.contains(ApiJson.text(query, "name"))) statements.add(ApiJson.text(query, "sql"));
+        List<String> revoked = TokenNames.idsAndNames(ApiJson.texts(backup, "revoked"));
         long keepWindows = retention(backup);
         scripts.run(
                 call,
@@ -115,16 +115,16 @@ final class CatalogChanges {
 
     /** The priorities and slices of the queries that the backup brings back. A backup of 0.2 has neither. */
     private void restoreSettings(Draft draft, JsonNode backup, List<String> existing) {
-        for (JsonNode saved : Json.items(backup, "queries")) {
-            String name = Json.text(saved, "name");
+        for (JsonNode saved : ApiJson.items(backup, "queries")) {
+            String name = ApiJson.text(saved, "name");
             if (existing.contains(name) || !saved.has("priority")) continue;
             Priority priority = QueryChanges.priority(saved);
             draft.queries.replaceAll(
                     query -> query.name().equals(name) && query.isOpen() ? query.with(priority) : query);
         }
-        for (JsonNode saved : Json.items(backup, "slices")) {
+        for (JsonNode saved : ApiJson.items(backup, "slices")) {
             var order = new SliceOrder(
-                    Json.text(saved, "query"),
+                    ApiJson.text(saved, "query"),
                     Math.max(0, saved.path("stage").asInt()),
                     saved.path("zone").textValue(),
                     Math.clamp(saved.path("slices").asInt(), 1, Math.max(1, Sizing.mostSlices(context.state()))));
@@ -134,7 +134,7 @@ final class CatalogChanges {
 
     /** Names new members without the old ones' consent. */
     void recover(Call call) {
-        List<NodeId> members = Json.texts(call.json(), "members").stream()
+        List<NodeId> members = ApiJson.texts(call.json(), "members").stream()
                 .map(name -> Call.node(context.state().topology(), name))
                 .distinct()
                 .toList();

@@ -30,7 +30,7 @@ final class CatalogPages {
     }
 
     void streams(Call call) {
-        ObjectNode page = Json.object();
+        ObjectNode page = ApiJson.object();
         ArrayNode streams = page.putArray("streams");
         for (StreamDefinition stream : context.state().catalog().streams()) streams.add(describe(stream));
         call.answer(page);
@@ -43,7 +43,7 @@ final class CatalogPages {
     }
 
     void queries(Call call) {
-        ObjectNode page = Json.object();
+        ObjectNode page = ApiJson.object();
         ArrayNode queries = page.putArray("queries");
         for (Query query : existing(context.state()))
             if (!query.isRegionalFeed()) queries.add(describe(context.state(), query));
@@ -55,19 +55,19 @@ final class CatalogPages {
     }
 
     void revocations(Call call) {
-        ObjectNode page = Json.object();
-        Json.putTexts(page, "revoked", context.state().catalog().revokedTokens());
+        ObjectNode page = ApiJson.object();
+        ApiJson.putTexts(page, "revoked", context.state().catalog().revokedTokens());
         call.answer(page);
     }
 
     /** All that people have put in the catalog. Placement and windows belong to one cluster, and are left out. */
     void backup(Call call) {
         ClusterState state = context.state();
-        ObjectNode page = Json.object()
+        ObjectNode page = ApiJson.object()
                 .put("format", BACKUP_FORMAT)
                 .put("version", state.catalog().version());
         page.put("retention_s", state.catalog().keepWindows());
-        Json.putTexts(page, "definitions", state.definitionTexts());
+        ApiJson.putTexts(page, "definitions", state.definitionTexts());
         ArrayNode queries = page.putArray("queries");
         for (Query query : existing(state))
             if (query.isOpen() && !query.isRegionalFeed())
@@ -82,7 +82,7 @@ final class CatalogPages {
                     .put("stage", order.stage())
                     .put("zone", order.zone())
                     .put("slices", order.slices());
-        Json.putTexts(page, "revoked", state.catalog().revokedTokens());
+        ApiJson.putTexts(page, "revoked", state.catalog().revokedTokens());
         ArrayNode sites = page.putArray("sites");
         for (Site site : state.topology().sites()) sites.add(describe(site));
         call.answer(page);
@@ -98,10 +98,10 @@ final class CatalogPages {
     }
 
     static ObjectNode describe(ClusterState state, Query query) {
-        ObjectNode page = Json.object().put("name", query.name()).put("id", query.id());
+        ObjectNode page = ApiJson.object().put("name", query.name()).put("id", query.id());
         page.put("state", query.isOpen() ? "running" : query.stoppedBecause() == null ? "dropped" : "stopped");
         page.put("stopped_because", query.stoppedBecause()).put("first_window", query.firstWindow());
-        Json.putOptional(
+        ApiJson.putOptional(
                 page, "end_window", query.isOpen() ? OptionalLong.empty() : OptionalLong.of(query.endWindow()));
         page.put("input_from_window", query.inputFromWindow());
         page.put("priority", query.priority().label()).put("paused_because", query.pausedBecause());
@@ -115,11 +115,11 @@ final class CatalogPages {
                     Math.max(
                             origin.firstWindow(),
                             page.path("tables_from_window").asLong()));
-            Json.putTexts(page, "tables_lack_sites", origin.lackingSites());
+            ApiJson.putTexts(page, "tables_lack_sites", origin.lackingSites());
         }
-        Json.putTexts(page, "left_out_sites", query.leftOutSites());
+        ApiJson.putTexts(page, "left_out_sites", query.leftOutSites());
         long leaveOutAfter = query.plan().options().leaveOutAfterMillis();
-        Json.putOptional(
+        ApiJson.putOptional(
                 page, "leave_out_after_ms", leaveOutAfter == 0 ? OptionalLong.empty() : OptionalLong.of(leaveOutAfter));
         ArrayNode feeds = page.putArray("regional_feeds");
         for (String region : state.feedRegions(query)) {
@@ -135,10 +135,10 @@ final class CatalogPages {
 
     /** In the words of the cluster file. */
     static ObjectNode describe(Site site) {
-        ObjectNode page = Json.object().put("name", site.name()).put("region", site.region());
+        ObjectNode page = ApiJson.object().put("name", site.name()).put("region", site.region());
         Location location = site.location();
         if (location != null) page.putArray("location").add(location.latitude()).add(location.longitude());
-        Json.putTexts(page, "streams", site.streams());
+        ApiJson.putTexts(page, "streams", site.streams());
         page.put("consoles", site.consoles());
         ArrayNode nodes = page.putArray("nodes");
         for (Node node : site.nodes())
@@ -164,7 +164,7 @@ final class CatalogPages {
     }
 
     private static ObjectNode describe(StreamDefinition stream) {
-        ObjectNode page = Json.object().put("name", stream.name());
+        ObjectNode page = ApiJson.object().put("name", stream.name());
         putColumns(page, stream.schema());
         return page.put("grace_ms", stream.graceMillis())
                 .put("failover_grace_ms", stream.failoverGraceMillis())

@@ -63,10 +63,10 @@ final class Explanations {
         }
         PlacementInput facts = context.placer().facts();
         scripts.run(call, () -> tryOut(facts, added), trials -> {
-            ObjectNode page = Json.object();
+            ObjectNode page = ApiJson.object();
             ArrayNode queries = page.putArray("queries");
             for (Trial trial : trials) queries.add(explain(facts.state(), trial));
-            Json.putTexts(
+            ApiJson.putTexts(
                     page,
                     "definitions",
                     declarations.stream()
@@ -125,7 +125,7 @@ final class Explanations {
 
     private ObjectNode explain(ClusterState state, Trial trial) {
         Query query = trial.query();
-        ObjectNode page = Json.object().put("name", query.name());
+        ObjectNode page = ApiJson.object().put("name", query.name());
         CatalogPages.putColumns(page, query.plan().output());
         page.put("network_delay_ms", Math.round(trial.delayMillis()))
                 .put("look_back_windows", Horizons.lookBack(query.plan()));
@@ -139,7 +139,7 @@ final class Explanations {
                     .put("adds_key_tables", adds.keyTables())
                     .put("adds_state_columns", adds.stateColumns())
                     .put("adds_sliding_windows", adds.slidingWindows());
-            Json.putTexts(sharing, "with", with);
+            ApiJson.putTexts(sharing, "with", with);
         }
         ArrayNode stages = page.putArray("stages");
         for (int index = 0; index < query.plan().stages().size(); index++)
@@ -150,14 +150,14 @@ final class Explanations {
     private ObjectNode explainStage(ClusterState state, Trial trial, int index) {
         Query query = trial.query();
         Stage stage = query.plan().stages().get(index);
-        ObjectNode page = Json.object()
+        ObjectNode page = ApiJson.object()
                 .put("stage", index)
-                .put("scope", Json.word(stage.scope()))
+                .put("scope", ApiJson.word(stage.scope()))
                 .put("stream", stage.stream())
                 .put("shared", state.catalog().runnerOf(query, index).id() != query.id());
-        Json.putTexts(page, "operators", operators(stage));
+        ApiJson.putTexts(page, "operators", operators(stage));
         page.put("zones", Zones.of(state.topology(), query, index).size()).put("splittable", stage.splittable());
-        Json.putOptional(
+        ApiJson.putOptional(
                 page,
                 "history_windows",
                 stage.historyWindows() == Stage.UNBOUNDED

@@ -28,7 +28,7 @@ final class IngestOrders {
 
     void releaseHere(Call call) {
         Site site = Call.site(context.state().topology(), Objects.requireNonNullElse(call.parameter("site"), ""));
-        call.answer(Json.object().put("sources", context.ingest().release(site.name())));
+        call.answer(ApiJson.object().put("sources", context.ingest().release(site.name())));
     }
 
     void stopWaiting(Call call) {
@@ -66,7 +66,7 @@ final class IngestOrders {
                         site,
                         trio + 1,
                         0,
-                        sources + Json.parse(answer.json()).path("sources").asInt())),
+                        sources + ApiJson.parse(answer.json()).path("sources").asInt())),
                 () -> call.attempt(() -> release(call, site, trio, member + 1, sources)));
     }
 }

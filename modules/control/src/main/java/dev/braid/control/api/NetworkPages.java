@@ -40,10 +40,12 @@ final class NetworkPages {
         for (Site site : state.topology().sites()) {
             ObjectNode line = CatalogPages.describe(site)
                     .put("suspended", state.suspendedSites().contains(site.name()))
-                    .put("health", Json.word(seen.health(site)));
+                    .put("health", ApiJson.word(seen.health(site)));
             for (int i = 0; i < site.nodes().size(); i++)
                 ((ObjectNode) line.path("nodes").path(i))
-                        .put("health", Json.word(seen.health(site.nodes().get(i).id())));
+                        .put(
+                                "health",
+                                ApiJson.word(seen.health(site.nodes().get(i).id())));
             sites.add(line);
         }
         ArrayNode replicas = page.putArray("replicas");
@@ -53,12 +55,14 @@ final class NetworkPages {
                 ObjectNode line = replicas.addObject()
                         .put("query", query.name())
                         .put("stage", stage)
-                        .put("scope", Json.word(query.plan().stages().get(stage).scope()));
+                        .put(
+                                "scope",
+                                ApiJson.word(query.plan().stages().get(stage).scope()));
                 describe(replica, line)
                         .put("site", state.topology().node(replica.node()).site());
                 if (state.catalog().findJob(replica.partition().query()) instanceof SharedJob job)
                     line.put("shared_job", job.query().name());
-                Json.putOptional(
+                ApiJson.putOptional(
                         line,
                         "windows_behind",
                         context.placer().isInCharge()
@@ -74,7 +78,7 @@ final class NetworkPages {
 
     /** Every flow of this node as it is right now, the direct ones too. */
     void ownRoutes(Call call) {
-        ObjectNode page = Json.object().put("time_ms", context.loop().wallMillis());
+        ObjectNode page = ApiJson.object().put("time_ms", context.loop().wallMillis());
         String site = context.state().topology().node(context.channel().self()).site();
         ArrayNode links = page.putArray("links");
         for (Routes.Link link : context.routes().links()) addLink(links, Observations.Link.of(site, link));
@@ -122,7 +126,7 @@ final class NetworkPages {
         links.addObject()
                 .put("from", link.from())
                 .put("to", link.to())
-                .put("state", Json.word(link.state()))
+                .put("state", ApiJson.word(link.state()))
                 .put("up", link.state() != Observations.LinkState.DOWN)
                 .put("round_trip_ms", (double) Math.round(10 * link.roundTripMillis()) / 10)
                 .put("loss", (double) Math.round(1000 * link.loss()) / 1000);

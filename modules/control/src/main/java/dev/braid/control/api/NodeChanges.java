@@ -28,7 +28,7 @@ final class NodeChanges {
     /** For a node that exists, this changes its addresses. */
     void add(Call call) {
         JsonNode body = call.json();
-        Node node = parse(body, Json.text(body, "site"));
+        Node node = parse(body, ApiJson.text(body, "site"));
         context.change(
                 call,
                 draft -> {
@@ -62,7 +62,7 @@ final class NodeChanges {
     void replace(Call call) {
         ClusterState state = context.state();
         NodeId old = Call.node(state.topology(), call.name());
-        NodeId heir = Call.node(state.topology(), Json.text(call.json(), "with"));
+        NodeId heir = Call.node(state.topology(), ApiJson.text(call.json(), "with"));
         if (old.equals(heir))
             throw new Refusal(409, "to replace a machine under the same name, just start it on an empty directory");
         var needed = new TreeSet<>(List.of(heir));
@@ -134,9 +134,9 @@ final class NodeChanges {
     }
 
     static Node parse(JsonNode node, String site) {
-        String name = Json.text(node, "name");
-        String peer = Json.text(node, "peer");
-        String http = Json.text(node, "http");
+        String name = ApiJson.text(node, "name");
+        String peer = ApiJson.text(node, "peer");
+        String http = ApiJson.text(node, "http");
         check(Names.problemWithName(name));
         check(Names.problemWithAddress(peer));
         check(Names.problemWithAddress(http));

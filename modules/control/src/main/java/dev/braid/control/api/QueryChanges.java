@@ -235,7 +235,7 @@ final class QueryChanges {
     }
 
     static Priority priority(JsonNode body) {
-        String text = Json.text(body, "priority");
+        String text = ApiJson.text(body, "priority");
         return Arrays.stream(Priority.values())
                 .filter(known -> known.label().equals(text))
                 .findFirst()
@@ -258,7 +258,7 @@ final class QueryChanges {
         JsonNode body = call.json();
         int stage = body.path("stage").asInt(-1);
         int slices = body.path("slices").asInt();
-        String zone = body.hasNonNull("zone") ? Json.text(body, "zone") : null;
+        String zone = body.hasNonNull("zone") ? ApiJson.text(body, "zone") : null;
         context.change(
                 call,
                 draft -> {
@@ -328,7 +328,7 @@ final class QueryChanges {
     }
 
     private void report(Call call, List<Planner.Declaration> declarations) {
-        ObjectNode page = Json.object();
+        ObjectNode page = ApiJson.object();
         ArrayNode queries = page.putArray("queries");
         ArrayNode definitions = page.putArray("definitions");
         for (Planner.Declaration declaration : declarations) {

@@ -41,7 +41,7 @@ final class SiteChanges {
         JsonNode body = call.json();
         Site site = parse(body);
         var groups = new ArrayList<List<NodeId>>();
-        for (JsonNode trio : Json.items(body, "ingest"))
+        for (JsonNode trio : ApiJson.items(body, "ingest"))
             groups.add(trio.valueStream()
                     .map(member -> new NodeId(member.asText()))
                     .toList());
@@ -99,7 +99,7 @@ final class SiteChanges {
     private void reportSuspension(Call call, List<String> readers) {
         List<String> sites = sites(call);
         List<Query> waiting = stillCounting(sites);
-        ObjectNode page = Json.object();
+        ObjectNode page = ApiJson.object();
         ArrayNode lines = page.putArray("queries");
         var result = new StringBuilder("Suspended " + String.join(", ", sites));
         for (String name : readers) {
@@ -202,19 +202,19 @@ final class SiteChanges {
     }
 
     private static Site parse(JsonNode body) {
-        String name = Json.text(body, "name");
-        String region = Json.text(body, "region");
+        String name = ApiJson.text(body, "name");
+        String region = ApiJson.text(body, "region");
         NodeChanges.check(Names.problemWithName(name));
         NodeChanges.check(Names.problemWithName(region));
-        List<Node> nodes = Json.items(body, "nodes").stream()
+        List<Node> nodes = ApiJson.items(body, "nodes").stream()
                 .map(node -> NodeChanges.parse(node, name))
                 .toList();
         if (nodes.isEmpty()) throw new Refusal(400, "a site needs at least one node");
-        List<String> streams = List.copyOf(new TreeSet<>(Json.texts(body, "streams")));
+        List<String> streams = List.copyOf(new TreeSet<>(ApiJson.texts(body, "streams")));
         return new Site(
                 name,
                 region,
-                location(Json.items(body, "location")),
+                location(ApiJson.items(body, "location")),
                 streams,
                 body.path("consoles").asBoolean(),
                 nodes,

@@ -42,13 +42,13 @@ final class StatusPages {
     void status(Call call) {
         ClusterState state = context.state();
         ObjectNode page = header(context);
-        Json.putTexts(page, "members", state.catalog().members());
+        ApiJson.putTexts(page, "members", state.catalog().members());
         page.put("sites", state.topology().sites().size());
         ObjectNode nodes = page.putObject("nodes");
         var seen = new Observations(context);
         for (Health health : Health.values())
             nodes.put(
-                    Json.word(health),
+                    ApiJson.word(health),
                     state.topology().nodes().stream()
                             .filter(node -> seen.health(node.id()) == health)
                             .count());
@@ -60,9 +60,9 @@ final class StatusPages {
                     .put("partition", state.describe(move.partition()))
                     .put("reason", move.reason())
                     .put("since_ms", move.sinceMillis());
-            Json.putTexts(
+            ApiJson.putTexts(
                     line, "to", move.joiners().stream().map(ReplicaId::node).toList());
-            Json.putTexts(
+            ApiJson.putTexts(
                     line, "from", move.leavers().stream().map(ReplicaId::node).toList());
         }
         putProblems(page, new Diagnosis(context).problems());
@@ -131,10 +131,10 @@ final class StatusPages {
                     .put("site", node.site())
                     .put("peer", node.peer())
                     .put("http", node.http());
-            line.put("health", Json.word(seen.health(id)))
+            line.put("health", ApiJson.word(seen.health(id)))
                     .put("draining", state.draining().contains(id));
             line.put("member", state.catalog().members().contains(id)).put("replicas", replicas.getOrDefault(id, 0L));
-            Json.putTexts(line, "trios", trios.getOrDefault(id, List.of()));
+            ApiJson.putTexts(line, "trios", trios.getOrDefault(id, List.of()));
             NodeReport report = context.placer().isInCharge() ? context.view().report(id) : null;
             if (report != null)
                 line.put("ready", report.ready())
@@ -147,7 +147,7 @@ final class StatusPages {
 
     static ObjectNode header(ApiContext context) {
         String blindBecause = new Observations(context).blindBecause();
-        return Json.object()
+        return ApiJson.object()
                 .put("view", blindBecause == null ? "cluster" : "local")
                 .put("blind_because", blindBecause)
                 .put("time_ms", context.view().millis())
@@ -171,13 +171,13 @@ final class StatusPages {
                 if (behind.orElse(0) >= Diagnosis.STALE_WINDOWS) staleAt.add(site.name());
             }
         OptionalLong worst = lags.build().max();
-        ObjectNode line = Json.object().put("name", newest.name());
+        ObjectNode line = ApiJson.object().put("name", newest.name());
         line.put(
                 "state",
                 !newest.isOpen() ? "stopped" : worst.isEmpty() ? "unknown" : staleAt.isEmpty() ? "live" : "stale");
-        Json.putOptional(line, "windows_behind", worst);
-        Json.putTexts(line, "stale_at", staleAt);
-        Json.putTexts(line, "left_out_sites", newest.leftOutSites());
+        ApiJson.putOptional(line, "windows_behind", worst);
+        ApiJson.putTexts(line, "stale_at", staleAt);
+        ApiJson.putTexts(line, "left_out_sites", newest.leftOutSites());
         return line;
     }
 
@@ -186,12 +186,12 @@ final class StatusPages {
         for (Diagnosis.Problem problem : problems) {
             Warning warning = problem.warning();
             ObjectNode line = list.addObject().put("code", warning.code()).put("problem", warning.problem());
-            Json.putOptional(
+            ApiJson.putOptional(
                     line,
                     "since_ms",
                     warning.sinceMillis() == 0 ? OptionalLong.empty() : OptionalLong.of(warning.sinceMillis()));
             line.put("affects", warning.affects()).put("advice", warning.advice());
-            Json.putTexts(line, "holds_up", problem.holdsUp());
+            ApiJson.putTexts(line, "holds_up", problem.holdsUp());
         }
     }
 }

@@ -40,8 +40,8 @@ final class StopCheck {
         if (stopping.size() > MOST_NODES) throw new Refusal(400, "ask about " + MOST_NODES + " nodes at most");
         context.refresh(call, nodesToAsk(state, stopping), answered -> {
             List<String> reasons = new Case(state, stopping, answered).objections();
-            ObjectNode page = Json.object().put("ok", reasons.isEmpty());
-            Json.putTexts(page, "reasons", reasons);
+            ObjectNode page = ApiJson.object().put("ok", reasons.isEmpty());
+            ApiJson.putTexts(page, "reasons", reasons);
             call.answer(page);
         });
     }

@@ -1,7 +1,7 @@
 package dev.braid.gateway.alerts;
 
 import dev.braid.cluster.ClusterFile;
-import dev.braid.gateway.live.Subscriptions;
+import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.platform.Warning;
@@ -18,14 +18,14 @@ public final class Alerts {
     private final Loop loop;
     private final Results results;
     private final Metrics metrics;
-    private final Subscriptions subscriptions;
+    private final WindowSubscriptions subscriptions;
     private final List<AlertmanagerClient> clients;
 
     public Alerts(Loop loop, Executor onLoop, Results results, ClusterFile.Alertmanager settings, Metrics metrics) {
         this.loop = loop;
         this.results = results;
         this.metrics = metrics;
-        subscriptions = new Subscriptions(loop);
+        subscriptions = new WindowSubscriptions(loop);
         HttpClient http =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
         clients = settings.urls().stream()
@@ -51,6 +51,6 @@ public final class Alerts {
                 "query",
                 query);
         subscriptions.subscribe(
-                feed, Subscriptions.newest(feed), new FiringAlerts(loop, query, client, skipped, lookAgain));
+                feed, WindowSubscriptions.newest(feed), new FiringAlerts(loop, query, client, skipped, lookAgain));
     }
 }

@@ -1,6 +1,6 @@
 package dev.braid.gateway.alerts;
 
-import dev.braid.gateway.live.Subscriber;
+import dev.braid.gateway.live.WindowSubscriber;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.results.ResultWindow;
@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * One query's alerts, for one Alertmanager. Every console node sends them, with no coordination, and each must notify
  * once. So a node only ever extends an alert's lease and never resolves it: one that lags can't undo what another said.
  */
-final class FiringAlerts implements Subscriber {
+final class FiringAlerts implements WindowSubscriber {
     static final int MOST_FIRING = 1000;
     static final long LEASE_MILLIS = 60_000;
     private static final long RENEW_AFTER_MILLIS = 15_000;

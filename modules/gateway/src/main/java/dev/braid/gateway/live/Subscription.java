@@ -19,10 +19,10 @@ public final class Subscription {
     /** Further behind than the windows that a node keeps in memory, a subscription is a replay, and waits for turns. */
     private static final int LIVE_WINDOWS = 16;
 
-    private final Subscriptions owner;
+    private final WindowSubscriptions owner;
     private final Loop loop;
     private final ResultFeed feed;
-    private final Subscriber subscriber;
+    private final WindowSubscriber subscriber;
     private final Queue<ResultWindow> fetched = new ArrayDeque<>(2);
     private long next;
     private long statusAtNanos;
@@ -32,7 +32,7 @@ public final class Subscription {
     private boolean advancing;
     private boolean cancelled;
 
-    Subscription(Subscriptions owner, Loop loop, ResultFeed feed, long from, Subscriber subscriber) {
+    Subscription(WindowSubscriptions owner, Loop loop, ResultFeed feed, long from, WindowSubscriber subscriber) {
         this.owner = owner;
         this.loop = loop;
         this.feed = feed;

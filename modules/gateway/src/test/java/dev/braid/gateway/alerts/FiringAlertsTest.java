@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.gateway.live.MemoryFeed;
-import dev.braid.gateway.live.Subscriptions;
+import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
 import dev.braid.world.World;
@@ -109,7 +109,7 @@ class FiringAlertsTest {
 
     private MemoryFeed sender() {
         var feed = new MemoryFeed(loop, FIRST);
-        new Subscriptions(loop)
+        new WindowSubscriptions(loop)
                 .subscribe(feed, FIRST, new FiringAlerts(loop, "incidents", this::receive, _ -> {}, () -> {}));
         return feed;
     }

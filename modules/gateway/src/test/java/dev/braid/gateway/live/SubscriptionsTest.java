@@ -23,13 +23,13 @@ class SubscriptionsTest {
 
     private record Told(long atMillis, long next, boolean stale, List<String> waitingFor) {}
 
-    private static final class Bench implements Subscriber {
+    private static final class Bench implements WindowSubscriber {
         final World world;
         final List<Shown> shown = new ArrayList<>();
         final List<Told> told = new ArrayList<>();
         Loop loop;
         final MemoryFeed feed;
-        final Subscriptions subscriptions;
+        final WindowSubscriptions subscriptions;
         Subscription subscription;
         long next;
         long room = Long.MAX_VALUE;
@@ -40,7 +40,7 @@ class SubscriptionsTest {
             world.add("gateway", "gateway:1", platform -> loop = platform.loop())
                     .start();
             feed = new MemoryFeed(loop, FIRST);
-            subscriptions = new Subscriptions(loop);
+            subscriptions = new WindowSubscriptions(loop);
         }
 
         Bench subscribe(long from) {

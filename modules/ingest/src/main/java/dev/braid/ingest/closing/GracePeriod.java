@@ -36,7 +36,7 @@ public final class GracePeriod {
     private final Roster roster;
     private final Availability availability;
     private final PeerWatch peerWatch;
-    private final Witness witness;
+    private final RequestWitness witness;
     private final Polls polls;
     private final OutageDetector outages;
 
@@ -55,7 +55,7 @@ public final class GracePeriod {
             Ledger ledger,
             Roster roster,
             PeerWatch peerWatch,
-            Witness witness,
+            RequestWitness witness,
             Polls polls) {
         this.loop = loop;
         this.pulse = pulse;
@@ -113,8 +113,8 @@ public final class GracePeriod {
         List<Source> uncovered = roster.uncovered(window);
         var pending = new ArrayList<>(uncovered);
         pending.removeIf(source -> source.releasedThroughWindow >= window);
-        Verdict verdict = pending.isEmpty()
-                ? new Verdict(Rule.RELEASED, 0)
+        GraceVerdict verdict = pending.isEmpty()
+                ? new GraceVerdict(Rule.RELEASED, 0)
                 : weigh(pending, roster.at(Windows.endMillis(window), nowMillis), timed);
         String example = (pending.isEmpty() ? uncovered : pending).getFirst().id.name();
         if (verdict.remainingMillis() <= 0) {
@@ -153,7 +153,7 @@ public final class GracePeriod {
     }
 
     /** The verdict on the source that has the longest to go. */
-    private Verdict weigh(List<Source> pending, long endedAt, boolean mayPoll) {
+    private GraceVerdict weigh(List<Source> pending, long endedAt, boolean mayPoll) {
         var own = new ArrayList<Evidence>(pending.size());
         long ownRemainingMillis = 0;
         long waitedMillis = availability.uptimeMillisSince(endedAt);
@@ -166,17 +166,17 @@ public final class GracePeriod {
         }
         // Polls would only add to the load while sources that are still arriving keep the window open.
         if (ownRemainingMillis > 0)
-            return new Verdict(outages.isHalfMissing() ? Rule.OUTAGE_GRACE : Rule.GRACE, ownRemainingMillis);
+            return new GraceVerdict(outages.isHalfMissing() ? Rule.OUTAGE_GRACE : Rule.GRACE, ownRemainingMillis);
         if (mayPoll) polls.askForEvidence(window, pending);
-        var longest = new Verdict(Rule.GRACE, Long.MIN_VALUE);
+        var longest = new GraceVerdict(Rule.GRACE, Long.MIN_VALUE);
         for (int i = 0; i < pending.size(); i++) {
             Source source = pending.get(i);
             @Nullable
             Evidence[] evidence = {polls.evidence(0, source, window), polls.evidence(1, source, window), own.get(i)};
             int started = peerWatch.startedSince(source.upToDateAt - source.stream.failoverGraceMillis());
-            Verdict verdict = waitedMillis >= longestMillis(source) && polls.anyAnswered(window)
-                    ? new Verdict(Rule.OUTAGE_GRACE, 0)
-                    : Verdict.of(source, evidence, source.latelyUsed() | started);
+            GraceVerdict verdict = waitedMillis >= longestMillis(source) && polls.anyAnswered(window)
+                    ? new GraceVerdict(Rule.OUTAGE_GRACE, 0)
+                    : GraceVerdict.of(source, evidence, source.latelyUsed() | started);
             if (verdict.remainingMillis() > longest.remainingMillis()) longest = verdict;
         }
         return longest;

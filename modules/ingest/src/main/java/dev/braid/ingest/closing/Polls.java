@@ -37,13 +37,14 @@ public final class Polls {
     private final Peers peers;
     private final Pulse pulse;
     private final Roster roster;
-    private final Witness witness;
+    private final RequestWitness witness;
     private final ReadThrough readThrough;
     private final Spares spares;
     private final Side[] sides = {new Side(), new Side()};
     private boolean news;
 
-    public Polls(Peers peers, Pulse pulse, Roster roster, Witness witness, ReadThrough readThrough, Spares spares) {
+    public Polls(
+            Peers peers, Pulse pulse, Roster roster, RequestWitness witness, ReadThrough readThrough, Spares spares) {
         this.peers = peers;
         this.pulse = pulse;
         this.roster = roster;

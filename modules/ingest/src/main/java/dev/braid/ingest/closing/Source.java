@@ -17,7 +17,7 @@ final class Source {
     private static final int LATELY_BATCHES = 3;
 
     final SourceId id;
-    final Coverage coverage = new Coverage();
+    final CoveredTime coverage = new CoveredTime();
     final IdleTime idle;
     StreamDefinition stream;
     long newestUntil;

@@ -32,7 +32,7 @@ public final class Fetcher {
     private final Pulse pulse;
     private final Peers peers;
     private final Store store;
-    private final Reconciler reconciler;
+    private final CopyReconciler reconciler;
     private final Map<Long, Attempt> wanted = new HashMap<>();
 
     /** A peer is not asked about a window again until it has answered, however slow it is. */
@@ -40,7 +40,7 @@ public final class Fetcher {
 
     private long changes;
 
-    public Fetcher(Loop loop, Pulse pulse, Peers peers, Store store, Reconciler reconciler) {
+    public Fetcher(Loop loop, Pulse pulse, Peers peers, Store store, CopyReconciler reconciler) {
         this.loop = loop;
         this.pulse = pulse;
         this.peers = peers;

@@ -32,7 +32,7 @@ public final class Peer {
     private final Messenger messenger;
     private final Handler handler;
     private final Pulse pulse;
-    private final Link link;
+    private final PeerLink link;
     private WireWriter items = new WireWriter(1024);
     private boolean demandsAnswer;
     private boolean onlyCopies = true;
@@ -47,7 +47,7 @@ public final class Peer {
         this.messenger = messenger;
         this.pulse = pulse;
         this.handler = handler;
-        link = new Link(loop, messenger, id, trio, new Events());
+        link = new PeerLink(loop, messenger, id, trio, new Events());
     }
 
     public NodeId id() {
@@ -152,7 +152,7 @@ public final class Peer {
         onlyCopies = true;
     }
 
-    private final class Events implements Link.Listener {
+    private final class Events implements PeerLink.Listener {
         @Override
         public void opened() {
             dropItems();

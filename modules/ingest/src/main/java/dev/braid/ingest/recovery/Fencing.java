@@ -1,7 +1,7 @@
 package dev.braid.ingest.recovery;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.ingest.copy.Reconciler;
+import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
@@ -52,7 +52,7 @@ public final class Fencing {
     private final Peers peers;
     private final Store store;
     private final Ledger ledger;
-    private final Reconciler reconciler;
+    private final CopyReconciler reconciler;
     private final long[] heardAtNanos = new long[2];
     private final @Nullable Notice[] heard = new Notice[2];
     private final @Nullable Notice[] told = new Notice[2];
@@ -74,7 +74,7 @@ public final class Fencing {
     private boolean copying;
     private long copyAgainAtNanos;
 
-    public Fencing(Loop loop, NodeId self, Peers peers, Store store, Ledger ledger, Reconciler reconciler) {
+    public Fencing(Loop loop, NodeId self, Peers peers, Store store, Ledger ledger, CopyReconciler reconciler) {
         this.loop = loop;
         this.self = self;
         this.peers = peers;
@@ -220,10 +220,10 @@ public final class Fencing {
         if (copying || loop.nanos() - copyAgainAtNanos < 0) return;
         copying = true;
         long first = ledger.oldestKept() - Ledger.MARGIN_WINDOWS;
-        reconciler.compare(peer, Reconciler.Purpose.HISTORY, first, Reconciler.ALL_LATER, result -> {
+        reconciler.compare(peer, CopyReconciler.Purpose.HISTORY, first, CopyReconciler.ALL_LATER, result -> {
             copying = false;
             copyAgainAtNanos = loop.nanos() + RETRY_NANOS;
-            if (result == Reconciler.Result.FAILED) return;
+            if (result == CopyReconciler.Result.FAILED) return;
             copiedFor = notice.absence;
             closedBeforeCopy = ledger.closedBefore();
             ticket = store.log().barrier();

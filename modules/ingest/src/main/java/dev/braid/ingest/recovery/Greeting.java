@@ -2,15 +2,15 @@ package dev.braid.ingest.recovery;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.seal.AcceptorState;
-import dev.braid.ingest.store.Progress;
+import dev.braid.ingest.store.Frontiers;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
 
 /** What a member tells a peer at the start of a session: all that the peer must not go back on if it is starting. */
-public record Greeting(List<NodeId> members, Progress progress, List<AcceptorState> undecided) {
+public record Greeting(List<NodeId> members, Frontiers progress, List<AcceptorState> undecided) {
     public static Greeting read(WireReader in) {
-        return new Greeting(in.list(name -> new NodeId(name.text())), Progress.read(in), in.list(AcceptorState::read));
+        return new Greeting(in.list(name -> new NodeId(name.text())), Frontiers.read(in), in.list(AcceptorState::read));
     }
 
     public void write(WireWriter out) {

@@ -1,6 +1,6 @@
 package dev.braid.ingest.recovery;
 
-import dev.braid.ingest.copy.Reconciler;
+import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.Ledger;
@@ -28,7 +28,7 @@ public final class HistoryMerge {
     private final Loop loop;
     private final Peers peers;
     private final Ledger ledger;
-    private final Reconciler reconciler;
+    private final CopyReconciler reconciler;
     private final boolean[] due = {true, true};
     private final boolean[] mergedOnce = new boolean[2];
     private boolean running;
@@ -45,7 +45,7 @@ public final class HistoryMerge {
     private boolean mergingAhead;
     private final Map<Pages, Vouching> vouchings = new HashMap<>();
 
-    public HistoryMerge(Loop loop, Peers peers, Ledger ledger, Reconciler reconciler) {
+    public HistoryMerge(Loop loop, Peers peers, Ledger ledger, CopyReconciler reconciler) {
         this.loop = loop;
         this.peers = peers;
         this.ledger = ledger;
@@ -128,16 +128,16 @@ public final class HistoryMerge {
         long first = ledger.oldestKept() - Ledger.MARGIN_WINDOWS;
         reconciler.compare(
                 peer,
-                Reconciler.Purpose.HISTORY,
+                CopyReconciler.Purpose.HISTORY,
                 first,
-                isAlone() ? Reconciler.ALL_LATER : ledger.sealedBefore(),
+                isAlone() ? CopyReconciler.ALL_LATER : ledger.sealedBefore(),
                 result -> {
                     running = false;
-                    if (result == Reconciler.Result.FAILED) due(peer);
+                    if (result == CopyReconciler.Result.FAILED) due(peer);
                     else mergedOnce[peer.slot()] = true;
-                    if (result != Reconciler.Result.FAILED && isWhole() && doubted == doubtBefore)
+                    if (result != CopyReconciler.Result.FAILED && isWhole() && doubted == doubtBefore)
                         doubtBefore = Long.MIN_VALUE;
-                    if (isWhole() || result == Reconciler.Result.FAILED) restUntilNanos = loop.nanos() + REST_NANOS;
+                    if (isWhole() || result == CopyReconciler.Result.FAILED) restUntilNanos = loop.nanos() + REST_NANOS;
                 });
     }
 
@@ -166,11 +166,11 @@ public final class HistoryMerge {
         private void ask(Peer peer) {
             asked++;
             long first = pages.first * Page.WINDOWS, last = pages.last * Page.WINDOWS;
-            reconciler.compare(peer, Reconciler.Purpose.LIVE, first, last, result -> {
-                if (result != Reconciler.Result.FAILED) compared++;
-                if (result != Reconciler.Result.FAILED
+            reconciler.compare(peer, CopyReconciler.Purpose.LIVE, first, last, result -> {
+                if (result != CopyReconciler.Result.FAILED) compared++;
+                if (result != CopyReconciler.Result.FAILED
                         && (compared == 2 || mergedOnce[peers.other(peer).slot()])) noteMerged();
-                if (compared == 2 || (whole && result == Reconciler.Result.DONE_WITH_WHOLE_PEER)) end(true);
+                if (compared == 2 || (whole && result == CopyReconciler.Result.DONE_WITH_WHOLE_PEER)) end(true);
                 else if (asked == 2 || ended) end(false);
                 else ask(peers.other(peer));
             });

@@ -2,7 +2,7 @@ package dev.braid.ingest.recovery;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.closing.Roster;
-import dev.braid.ingest.copy.Reconciler;
+import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
@@ -51,7 +51,7 @@ public final class Recovery {
     private final Ledger ledger;
     private final Roster roster;
     private final Agreement agreement;
-    private final Reconciler reconciler;
+    private final CopyReconciler reconciler;
     private final HistoryMerge history;
     private final Fencing fencing;
     private final Side[] sides;
@@ -71,7 +71,7 @@ public final class Recovery {
             Ledger ledger,
             Roster roster,
             Agreement agreement,
-            Reconciler reconciler,
+            CopyReconciler reconciler,
             HistoryMerge history,
             Fencing fencing) {
         this.fencing = fencing;
@@ -214,11 +214,11 @@ public final class Recovery {
         long first = skippedTo - Ledger.LIVE_SEALED_WINDOWS;
         history.due(peer, first);
         mergedFrom = Math.max(mergedFrom, first);
-        var purpose = ready ? Reconciler.Purpose.LIVE : Reconciler.Purpose.MERGE;
-        reconciler.compare(peer, purpose, first, Reconciler.ALL_LATER, result -> {
+        var purpose = ready ? CopyReconciler.Purpose.LIVE : CopyReconciler.Purpose.MERGE;
+        reconciler.compare(peer, purpose, first, CopyReconciler.ALL_LATER, result -> {
             side.running = false;
             side.retryAtNanos = loop.nanos() + RETRY_NANOS;
-            if (result == Reconciler.Result.FAILED || !side.equals(sides[peer.slot()])) return;
+            if (result == CopyReconciler.Result.FAILED || !side.equals(sides[peer.slot()])) return;
             // The peer's votes can be taken on only now that their batches are here.
             if (!ready && !inherit(peer)) return;
             merged[peer.slot()] = true;

@@ -3,8 +3,8 @@ package dev.braid.ingest.seal;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.store.Entry;
+import dev.braid.ingest.store.Frontiers;
 import dev.braid.ingest.store.Label;
-import dev.braid.ingest.store.Progress;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
@@ -42,7 +42,7 @@ public final class Ledger {
     public Ledger(Store store, long firstWindow) {
         this.store = store;
         this.firstWindow = firstWindow;
-        Progress progress = store.progress();
+        Frontiers progress = store.progress();
         sealedBefore = settledBefore = syncedSealsBefore = Math.max(firstWindow, progress.settledBefore());
         closedBefore = Math.max(sealedBefore, progress.closedBefore());
         oldestKept = progress.oldestKept();
@@ -97,8 +97,8 @@ public final class Ledger {
         return oldestKept;
     }
 
-    public Progress progress() {
-        return new Progress(closedBefore, Math.min(settledBefore, sealedBefore), oldestKept);
+    public Frontiers progress() {
+        return new Frontiers(closedBefore, Math.min(settledBefore, sealedBefore), oldestKept);
     }
 
     /** Takes on a peer's frontiers. Seals that are skipped are fetched later. */

@@ -3,7 +3,7 @@ package dev.braid.ingest.serve;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
-import dev.braid.ingest.copy.Reconciler;
+import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.recovery.HistoryMerge;
@@ -61,7 +61,7 @@ public final class Exports {
             reply.accept(new ExportOutcome.Gone(ledger.oldestKept()));
             return;
         }
-        long end = Math.min(last, Reconciler.ALL_LATER);
+        long end = Math.min(last, CopyReconciler.ALL_LATER);
         history.vouch(Math.min(first, end), end, vouched -> {
             if (vouched) new Export(stream, first, end).confirmUnsealed(reply);
             else reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));

@@ -195,7 +195,7 @@ public final class Log {
         return new Entry(label, active, position);
     }
 
-    void append(Progress progress) {
+    void append(Frontiers progress) {
         active.progress = progress;
         if (room() < SLACK_BYTES) return;
         progress.write(head.clear().u8(Segment.RecordType.PROGRESS.ordinal()).i32(active.syncedEnd));
@@ -273,7 +273,7 @@ public final class Log {
             rollWanted = false;
             return false;
         }
-        Progress progress = active.progress;
+        Frontiers progress = active.progress;
         Fence fence = active.fence;
         active = next;
         allocated = ZEROS.length;

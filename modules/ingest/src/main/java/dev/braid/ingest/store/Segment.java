@@ -55,7 +55,7 @@ final class Segment {
     final long number;
     final long salt;
     final TreeMap<Long, Part> parts = new TreeMap<>();
-    Progress progress = Progress.NONE;
+    Frontiers progress = Frontiers.NONE;
     Fence fence = Fence.NONE;
     long begunInWindow;
     int end;
@@ -192,7 +192,7 @@ final class Segment {
         WireReader in = trailer == null ? null : records().read(trailer.i32());
         if (in == null || in.oneOf(TYPES) != RecordType.FOOTER) return false;
         end = (int) records().file().size();
-        progress = Progress.read(in);
+        progress = Frontiers.read(in);
         for (long left = in.varint(); left > 0; left--) {
             var part = new Part(this, in.varint());
             part.keySum = in.i64();
@@ -221,7 +221,7 @@ final class Segment {
                 }
                 case PROGRESS -> {
                     syncedEnd[0] = Math.max(syncedEnd[0], in.i32());
-                    Progress noted = Progress.read(in);
+                    Frontiers noted = Frontiers.read(in);
                     found.add(new Found(position, () -> progress = progress.max(noted)));
                 }
                 case FENCE -> {

@@ -50,7 +50,7 @@ public final class Store {
     private final LinkedHashMap<Digest, Label> damaged = new LinkedHashMap<>();
 
     private final Metrics.Counter damage;
-    private Progress progress = Progress.NONE;
+    private Frontiers progress = Frontiers.NONE;
     private Fence fence = Fence.NONE;
     private long cachedBytes;
     private long liveFromWindow;
@@ -92,11 +92,11 @@ public final class Store {
         return unsyncedAtStart == 0 && log.reached(1);
     }
 
-    public Progress progress() {
+    public Frontiers progress() {
         return progress;
     }
 
-    public void note(Progress newer) {
+    public void note(Frontiers newer) {
         if (newer.equals(progress)) return;
         progress = newer;
         log.append(progress);

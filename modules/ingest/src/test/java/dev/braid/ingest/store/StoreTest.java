@@ -52,7 +52,7 @@ class StoreTest {
         sync();
         Entry torn = add(1, "torn");
         add(2, "after");
-        store.note(new Progress(WINDOW + 3, 0, 0));
+        store.note(new Frontiers(WINDOW + 3, 0, 0));
         store.log().barrier();
         store.log().commit();
         restartWithout(torn);
@@ -65,7 +65,7 @@ class StoreTest {
         Entry damaged = add(0, "damaged");
         add(1, "after");
         sync();
-        store.note(new Progress(WINDOW + 2, 0, 0));
+        store.note(new Frontiers(WINDOW + 2, 0, 0));
         sync();
         restartWithout(damaged);
         assertThat(held(0, 1)).containsExactly(false, true);

@@ -40,7 +40,7 @@ final class LoadLane {
     private final String token;
     private final Map<String, NodeClient> clients = new HashMap<>();
     private byte[] lastReceiptJson = {};
-    private @Nullable Receipt lastReceipt;
+    private @Nullable ReceiptBody lastReceipt;
 
     LoadLane(EventLoop loop, Scenario scenario, Clock clock, String token, Findings findings, ScheduleLag lag) {
         this.loop = loop;
@@ -55,9 +55,9 @@ final class LoadLane {
     }
 
     /** Most receipts of a second are the same bytes, which are parsed once. */
-    Receipt receiptOf(byte[] json) throws IOException {
+    ReceiptBody receiptOf(byte[] json) throws IOException {
         if (lastReceipt == null || !Arrays.equals(json, lastReceiptJson)) {
-            lastReceipt = Receipt.parse(json);
+            lastReceipt = ReceiptBody.parse(json);
             lastReceiptJson = json;
         }
         return lastReceipt;

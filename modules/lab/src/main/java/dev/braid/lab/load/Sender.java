@@ -25,7 +25,7 @@ final class Sender {
     private final PlannedSource source;
     private final byte[] head;
     private final List<NodeClient> nodes;
-    private final BatchSender dispatcher;
+    private final BatchPoster dispatcher;
     private final Set<Integer> inFlight = new HashSet<>();
     private final List<Integer> refused = new ArrayList<>();
     private final Map<Integer, List<Long>> lateWindows = new TreeMap<>();
@@ -99,11 +99,11 @@ final class Sender {
         }
     }
 
-    private final class Flight implements BatchSender.Flight {
+    private final class Flight implements BatchPoster.Flight {
         private final int batch;
         private final byte[] body;
         private final long firstSentNanos = System.nanoTime();
-        private @Nullable Receipt receipt;
+        private @Nullable ReceiptBody receipt;
 
         Flight(int batch) {
             this.batch = batch;
@@ -138,7 +138,7 @@ final class Sender {
             } else if (isFinal(status)) giveUp(status, reply);
         }
 
-        private void accept(NodeClient node, Receipt got) {
+        private void accept(NodeClient node, ReceiptBody got) {
             if (got.saved() != lane.maker.rowCount(source, batch)) complain("has the wrong count in " + got);
             if (receipt != null) {
                 if (!got.lateWindows().equals(receipt.lateWindows())) complain("got " + receipt + " and then " + got);

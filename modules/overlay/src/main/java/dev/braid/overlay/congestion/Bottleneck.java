@@ -1,8 +1,8 @@
 package dev.braid.overlay.congestion;
 
 import dev.braid.overlay.geography.Reach;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ public final class Bottleneck {
         catchUpLine.clear();
         for (int i = flows.size() - 1; i >= 0; i--) {
             Pacer.Flow flow = flows.get(i);
-            Chunk chunk = flow.next();
+            PacketChunk chunk = flow.next();
             if (chunk == null) flows.remove(i);
             else
                 (chunk.queuedIn == Lane.BULK || (chunk.queuedIn == Lane.SPARE && spareIsLive) ? liveLine : catchUpLine)

@@ -1,6 +1,6 @@
 package dev.braid.overlay.congestion;
 
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.overlay.time.WindowedMax;
 import dev.braid.platform.Loop;
@@ -96,7 +96,7 @@ final class BurstRate implements RateController {
 
     /** Small frames are ready at about the same moment as the bulk, at other nodes too, and go first. */
     private long headStartNanos(long now) {
-        long packetGap = (long) (Chunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond()));
+        long packetGap = (long) (PacketChunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond()));
         long offset = (long) (phase * Math.min(packetGap, spreadNanos / 5));
         if (besideCatchUp) return HEAD_START_NANOS / 8 + offset;
         long spare = congestion.present(now)
@@ -181,7 +181,7 @@ final class BurstRate implements RateController {
         sawQueue |= queueNanos > 0;
         shortQueue = !congestion.lately(now) && queueNanos < SHORT_QUEUE_NANOS;
 
-        double passed = Math.max(0.6, 1 - droppedBytes / (droppedBytes + deliveredBytes + 4.0 * Chunk.MAX_BYTES));
+        double passed = Math.max(0.6, 1 - droppedBytes / (droppedBytes + deliveredBytes + 4.0 * PacketChunk.MAX_BYTES));
         long spread = spreadOf(packet);
         // The queue would have grown longer than it could show.
         long cautious = (long) (Math.max(spread + queueNanos + 100 * Nanos.MILLI, FULL_NANOS / 2) / passed);

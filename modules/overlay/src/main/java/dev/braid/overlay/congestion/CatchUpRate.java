@@ -1,7 +1,7 @@
 package dev.braid.overlay.congestion;
 
 import dev.braid.overlay.geography.Reach;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
@@ -21,7 +21,7 @@ final class CatchUpRate implements RateController {
     private static final long LEAST_SLOT_NANOS = 100 * Nanos.MILLI;
     private static final long FORGET_NANOS = 30 * Nanos.SECOND;
     private static final double LEAST_GAIN = 0.03, MOST_GAIN = 2;
-    private static final double LEAST_BYTES = 2 * Chunk.MAX_BYTES;
+    private static final double LEAST_BYTES = 2 * PacketChunk.MAX_BYTES;
 
     private record Train(long endedAt, boolean usedUp) {}
 
@@ -101,7 +101,7 @@ final class CatchUpRate implements RateController {
 
     private void review(Train train) {
         // A slow sender may meet a longer queue than a fast one, which evens out their shares.
-        double excessNanos = queueNanos - TARGET_NANOS - Chunk.MAX_BYTES * (Nanos.SECOND / allowanceBytes) / 8;
+        double excessNanos = queueNanos - TARGET_NANOS - PacketChunk.MAX_BYTES * (Nanos.SECOND / allowanceBytes) / 8;
         double factor = dropped ? 0 : excessNanos < 0 ? 1 + gain : 1 - 1.5 * excessNanos / Nanos.SECOND;
         allowanceBytes =
                 Math.max(LEAST_BYTES, allowanceBytes * Math.clamp(factor, 0.7, train.usedUp ? 1 + gain : 0.97));
@@ -117,7 +117,7 @@ final class CatchUpRate implements RateController {
     /** Near a known limit the steps are small, until so many have met no queue that the limit is probably far off. */
     private double mostGain() {
         if (!narrow.test(loop.nanos())) return MOST_GAIN;
-        return 0.04 + Chunk.MAX_BYTES / allowanceBytes + LEAST_GAIN * Math.clamp(calmTrains - 16, 0, 10);
+        return 0.04 + PacketChunk.MAX_BYTES / allowanceBytes + LEAST_GAIN * Math.clamp(calmTrains - 16, 0, 10);
     }
 
     @Override

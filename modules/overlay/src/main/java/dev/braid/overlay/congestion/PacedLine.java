@@ -1,6 +1,6 @@
 package dev.braid.overlay.congestion;
 
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.packet.SendQueue;
 import dev.braid.overlay.time.Nanos;
 import java.util.List;
@@ -16,7 +16,7 @@ final class PacedLine {
     private final @Nullable RateController controller;
     private final List<RelayShare> relays;
     private Pacer.@Nullable Flow first;
-    private @Nullable Chunk head;
+    private @Nullable PacketChunk head;
     private long waitingBytes;
     private long window;
     private long freeAt;
@@ -42,7 +42,7 @@ final class PacedLine {
         window = Long.MIN_VALUE;
     }
 
-    void offer(Pacer.Flow flow, Chunk next) {
+    void offer(Pacer.Flow flow, PacketChunk next) {
         if (head != null && SendQueue.BY_PRIORITY.compare(next, head) > 0) return;
         first = flow;
         head = next;

@@ -2,8 +2,8 @@ package dev.braid.overlay.congestion;
 
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.geography.Reach;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Alarm;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
@@ -25,7 +25,7 @@ public final class Pacer {
     public interface Flow {
         /** The chunk that would go next, or null if this path can take none now. The flow then leaves the line. */
         @Nullable
-        Chunk next();
+        PacketChunk next();
 
         /** This path's part of what waits in a lane. */
         long waitingBytes(Lane lane);

@@ -1,7 +1,7 @@
 package dev.braid.overlay.congestion;
 
 import dev.braid.overlay.datagram.Keyring;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Network;
 
@@ -28,7 +28,7 @@ public final class RelayShare {
         refill(now);
         if (exhausted) creditBytes = 0;
         else if (!applies(now)) creditBytes = share * BURST_SECONDS / 2;
-        bytesPerSecond = Math.max(Chunk.MAX_BYTES, share);
+        bytesPerSecond = Math.max(PacketChunk.MAX_BYTES, share);
         grantedAt = refilledAt = now;
     }
 

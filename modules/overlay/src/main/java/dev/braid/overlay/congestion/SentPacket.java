@@ -1,6 +1,6 @@
 package dev.braid.overlay.congestion;
 
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.packet.PathHeader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +16,12 @@ public final class SentPacket {
     /** Another path carries the original, and only that one's loss calls for resending. */
     public boolean copy;
 
-    public List<Chunk> chunks;
+    public List<PacketChunk> chunks;
     /** The controller that paced it, if any. */
     @Nullable
     public RateController controller;
 
-    public SentPacket(PathHeader header, long sentAt, int bytes, List<Chunk> chunks, boolean copy) {
+    public SentPacket(PathHeader header, long sentAt, int bytes, List<PacketChunk> chunks, boolean copy) {
         this.sequence = header.sequence();
         this.answerAt = sentAt + header.answer().holdNanos;
         this.sentAt = sentAt;

@@ -4,9 +4,9 @@ import dev.braid.overlay.congestion.Pacer;
 import dev.braid.overlay.congestion.SentPacket;
 import dev.braid.overlay.geography.Reach;
 import dev.braid.overlay.packet.AckDelay;
-import dev.braid.overlay.packet.Chunk;
-import dev.braid.overlay.packet.Chunk.Guard;
 import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.PacketChunk;
+import dev.braid.overlay.packet.PacketChunk.Guard;
 import dev.braid.overlay.packet.SendQueue;
 import dev.braid.overlay.path.Path;
 import dev.braid.overlay.path.PathSet;
@@ -73,7 +73,7 @@ final class Dispatcher {
                 if (coalescer.readyAt() - now > 0) return coalescer.readyAt();
                 coalescer.sent(now);
             }
-            List<Chunk> chunks = sendQueue.take(Lane.URGENT);
+            List<PacketChunk> chunks = sendQueue.take(Lane.URGENT);
             Guard guard = Guard.NONE;
             for (int i = 0; i < chunks.size(); i++)
                 if (chunks.get(i).guard().compareTo(guard) > 0)
@@ -94,7 +94,7 @@ final class Dispatcher {
         return (reach == Reach.SITE ? path.packetsInFlight() < 2 : raced) ? AckDelay.LEISURELY : AckDelay.SOON;
     }
 
-    private SentPacket write(Path path, Lane lane, List<Chunk> chunks, AckDelay answer, boolean copy, long now) {
+    private SentPacket write(Path path, Lane lane, List<PacketChunk> chunks, AckDelay answer, boolean copy, long now) {
         SentPacket packet = packets.data(path, lane, chunks, answer, copy, now);
         sentBytes += packet.bytes + PacketWriter.ENVELOPE_BYTES;
         return packet;
@@ -102,8 +102,8 @@ final class Dispatcher {
 
     private record Stripe(Dispatcher owner, Path path) implements Pacer.Flow {
         @Override
-        public @Nullable Chunk next() {
-            Chunk chunk = owner.sendQueue.nextPaced();
+        public @Nullable PacketChunk next() {
+            PacketChunk chunk = owner.sendQueue.nextPaced();
             if (chunk == null || !path.hasRoom(chunk.queuedIn)) return null;
             return (chunk.queuedIn == Lane.CATCH_UP ? owner.catchUpStripes : owner.stripes).contains(path)
                     ? chunk
@@ -123,7 +123,7 @@ final class Dispatcher {
         @Override
         public SentPacket send(Lane lane, long now) {
 
-            List<Chunk> chunks = owner.sendQueue.take(lane);
+            List<PacketChunk> chunks = owner.sendQueue.take(lane);
             boolean last = owner.sendQueue.nextPaced() == null;
             boolean ackNow = path.crowded(lane) ? last || !path.sound() : last && owner.reach != Reach.SITE;
             if (path.idle()) owner.afterPacedSend.run();

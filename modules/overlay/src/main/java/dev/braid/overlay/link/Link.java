@@ -2,7 +2,7 @@ package dev.braid.overlay.link;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.geography.Reach;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 
 /** The way to one node, which may be this one. A link is forgotten when idle, so look it up for each use. */
 public interface Link {
@@ -11,7 +11,7 @@ public interface Link {
     Reach reach();
 
     /** Queues a chunk. It leaves at the end of this pass of the loop at the earliest. */
-    void send(Chunk chunk);
+    void send(PacketChunk chunk);
 
     /** Says that some queued chunks have changed their lane. */
     void sortAgain();

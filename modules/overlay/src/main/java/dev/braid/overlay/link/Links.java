@@ -9,7 +9,7 @@ import dev.braid.overlay.datagram.Keyring;
 import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.geography.Reach;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.path.Detours;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's socket, and its links to the peers that it is talking to. */
 public final class Links {
     public static final long TICK_NANOS = 500 * Nanos.MILLI;
-    static final Chunk.Type[] TYPES = Chunk.Type.values();
+    static final PacketChunk.Type[] TYPES = PacketChunk.Type.values();
     private static final long PAUSE_NANOS = 3 * Nanos.SECOND;
     private static final int TICKS_PER_SWEEP = 40;
     private static final int UDP_AND_IP_BYTES = 28;
@@ -59,7 +59,7 @@ public final class Links {
     private final Loopback loopback;
     private final Int2ObjectLinkedOpenHashMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
 
-    private final Map<Chunk.Type, Reader> readers = new EnumMap<>(Chunk.Type.class);
+    private final Map<PacketChunk.Type, Reader> readers = new EnumMap<>(PacketChunk.Type.class);
     private final List<Consumer<NodeId>> restartListeners = new ArrayList<>();
     private final Metrics.Counter sentBytes;
     private final Metrics.Counter sentDatagrams;
@@ -113,7 +113,7 @@ public final class Links {
         });
     }
 
-    public void read(Chunk.Type type, Reader reader) {
+    public void read(PacketChunk.Type type, Reader reader) {
         readers.put(type, reader);
     }
 
@@ -216,7 +216,7 @@ public final class Links {
         for (Peer peer : peers()) peer.refusedBy(relay.code(), exhausted, now);
     }
 
-    void dispatch(Link from, Chunk.Type type, WireReader in) {
+    void dispatch(Link from, PacketChunk.Type type, WireReader in) {
         Objects.requireNonNull(readers.get(type)).read(from, in);
     }
 

@@ -2,7 +2,7 @@ package dev.braid.overlay.link;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.geography.Reach;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
 /** The link from a node to itself, so that nothing above needs a special case. */
 final class Loopback implements Link {
     private final Links links;
-    private final ArrayDeque<Chunk> waiting = new ArrayDeque<>();
+    private final ArrayDeque<PacketChunk> waiting = new ArrayDeque<>();
     private final WireWriter out = new WireWriter();
 
     Loopback(Links links) {
@@ -28,14 +28,14 @@ final class Loopback implements Link {
     }
 
     @Override
-    public void send(Chunk chunk) {
+    public void send(PacketChunk chunk) {
         if (waiting.isEmpty()) links.loop.defer(this::drain);
         waiting.add(chunk);
     }
 
     private void drain() {
         for (int left = waiting.size(); left > 0; left--) {
-            Chunk chunk = waiting.element();
+            PacketChunk chunk = waiting.element();
             if (chunk.pending()) {
                 chunk.write(out.clear());
                 var in = new WireReader(out.array(), 0, out.size());

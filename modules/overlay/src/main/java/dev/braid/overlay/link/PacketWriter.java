@@ -10,8 +10,8 @@ import dev.braid.overlay.datagram.Session;
 import dev.braid.overlay.packet.Ack;
 import dev.braid.overlay.packet.AckDelay;
 import dev.braid.overlay.packet.AckTracker;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.packet.PathHeader;
 import dev.braid.overlay.path.Path;
 import dev.braid.overlay.time.Nanos;
@@ -41,7 +41,7 @@ final class PacketWriter {
         body = links.body;
     }
 
-    SentPacket data(Path path, Lane lane, List<Chunk> chunks, AckDelay answer, boolean copy, long now) {
+    SentPacket data(Path path, Lane lane, List<PacketChunk> chunks, AckDelay answer, boolean copy, long now) {
         PathHeader header = path.nextHeader(answer, now);
         header.write(body.clear(), path.forward);
         for (int i = 0; i < chunks.size(); i++) chunks.get(i).write(body);

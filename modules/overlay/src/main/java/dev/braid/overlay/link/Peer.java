@@ -8,7 +8,7 @@ import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.datagram.Session;
 import dev.braid.overlay.geography.Reach;
 import dev.braid.overlay.packet.Ack;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.packet.PathHeader;
 import dev.braid.overlay.packet.SendQueue;
 import dev.braid.overlay.path.Path;
@@ -84,7 +84,7 @@ public final class Peer implements Link {
     }
 
     @Override
-    public void send(Chunk chunk) {
+    public void send(PacketChunk chunk) {
         long now = links.loop.nanos();
         if (!inUse(now)) {
             if (now - heardAt > SESSION_SILENCE_NANOS) session.unpair();
@@ -177,9 +177,9 @@ public final class Peer implements Link {
             paths.hint(header.route(), packet.back(), now);
         }
         while (in.remaining() > 0) {
-            Chunk.Type type = in.oneOf(Links.TYPES);
-            if (type == Chunk.Type.PADDING) break;
-            if (type != Chunk.Type.ACK) links.dispatch(this, type, in);
+            PacketChunk.Type type = in.oneOf(Links.TYPES);
+            if (type == PacketChunk.Type.PADDING) break;
+            if (type != PacketChunk.Type.ACK) links.dispatch(this, type, in);
             else paths.acknowledged(Ack.read(in), now);
         }
         return true;

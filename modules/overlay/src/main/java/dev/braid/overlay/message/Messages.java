@@ -7,7 +7,7 @@ import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Peer;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
@@ -53,7 +53,7 @@ public final class Messages implements Messenger {
         refused = dropped(platform.metrics(), "queue_full");
         abandoned = dropped(platform.metrics(), "peer_lost");
         malformed = dropped(platform.metrics(), "malformed");
-        links.read(Chunk.Type.MESSAGE, this::read);
+        links.read(PacketChunk.Type.MESSAGE, this::read);
         links.onRestart(this::restarted);
     }
 

@@ -3,15 +3,15 @@ package dev.braid.overlay.message;
 import dev.braid.overlay.Messenger.Channel;
 import dev.braid.overlay.Messenger.Priority;
 import dev.braid.overlay.link.Link;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.wire.WireWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A message on its way, in fragments. */
 final class OutgoingMessage {
-    static final int FRAGMENT_BYTES = Chunk.MAX_BYTES - 24;
+    static final int FRAGMENT_BYTES = PacketChunk.MAX_BYTES - 24;
 
     final long id;
     final long queuedAt;
@@ -60,7 +60,7 @@ final class OutgoingMessage {
         queue.finished(this);
     }
 
-    private final class Fragment extends Chunk {
+    private final class Fragment extends PacketChunk {
         private final int index;
 
         Fragment(int index) {
@@ -69,7 +69,7 @@ final class OutgoingMessage {
 
         @Override
         protected int size() {
-            return Chunk.MAX_BYTES - FRAGMENT_BYTES + fragmentBytes(length, index);
+            return PacketChunk.MAX_BYTES - FRAGMENT_BYTES + fragmentBytes(length, index);
         }
 
         @Override

@@ -19,7 +19,7 @@ public record Ack(int path, long newest, long received, int echoStamp, int oneWa
     }
 
     public void write(WireWriter out) {
-        out.u8(Chunk.Type.ACK.ordinal()).varint(path).varint(newest).varint(~received);
+        out.u8(PacketChunk.Type.ACK.ordinal()).varint(path).varint(newest).varint(~received);
         out.i32(echoStamp).i32(oneWayMicros).u8(stallMillis);
     }
 

@@ -6,7 +6,7 @@ import dev.braid.wire.WireWriter;
 import java.util.function.BooleanSupplier;
 
 /** A small urgent chunk of fixed bytes. */
-public final class Note extends Chunk {
+public final class Note extends PacketChunk {
     private final byte[] bytes;
     private final BooleanSupplier moot;
     private boolean withdrawn;

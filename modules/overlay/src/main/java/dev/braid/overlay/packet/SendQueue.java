@@ -10,25 +10,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The chunks that wait for one peer. Their owners bound them: messages by bytes, and frames by the subscriber's limit. */
 public final class SendQueue {
-    public static final Comparator<Chunk> BY_PRIORITY = (a, b) -> a.queuedIn != b.queuedIn
+    public static final Comparator<PacketChunk> BY_PRIORITY = (a, b) -> a.queuedIn != b.queuedIn
             ? a.queuedIn.compareTo(b.queuedIn)
             : a.rank() != b.rank() ? Long.compare(a.rank(), b.rank()) : Long.compare(a.order, b.order);
 
-    private final Queue<Chunk> urgent = new ArrayDeque<>();
-    private final Queue<Chunk> paced = new PriorityQueue<>(BY_PRIORITY);
+    private final Queue<PacketChunk> urgent = new ArrayDeque<>();
+    private final Queue<PacketChunk> paced = new PriorityQueue<>(BY_PRIORITY);
     private final long[] bytes = new long[Lane.values().length];
     private long newestWindow = Long.MIN_VALUE;
 
     private int pressing;
     private long nextOrder;
 
-    public void add(Chunk chunk) {
+    public void add(PacketChunk chunk) {
         chunk.order = nextOrder++;
         enqueue(chunk);
         if (chunk.queuedIn == Lane.BULK) newestWindow = Math.max(newestWindow, chunk.window());
     }
 
-    public void resend(Chunk chunk) {
+    public void resend(PacketChunk chunk) {
         if (chunk.pending() && !chunk.queued) enqueue(chunk);
     }
 
@@ -37,7 +37,7 @@ public final class SendQueue {
     }
 
     @Nullable
-    public Chunk nextPaced() {
+    public PacketChunk nextPaced() {
         return head(paced);
     }
 
@@ -56,15 +56,15 @@ public final class SendQueue {
 
     /** Whether the urgent chunks would leave room in their packet, and can all wait a little. */
     public boolean mayBundle() {
-        return pressing == 0 && bytes(Lane.URGENT) < Chunk.MAX_BYTES;
+        return pressing == 0 && bytes(Lane.URGENT) < PacketChunk.MAX_BYTES;
     }
 
     /** Takes one packet's worth of a lane that is first in its queue. */
-    public List<Chunk> take(Lane lane) {
-        Queue<Chunk> queue = lane == Lane.URGENT ? urgent : paced;
-        var chunks = new ArrayList<Chunk>(2);
-        int room = Chunk.MAX_BYTES;
-        for (Chunk next = head(queue);
+    public List<PacketChunk> take(Lane lane) {
+        Queue<PacketChunk> queue = lane == Lane.URGENT ? urgent : paced;
+        var chunks = new ArrayList<PacketChunk>(2);
+        int room = PacketChunk.MAX_BYTES;
+        for (PacketChunk next = head(queue);
                 next != null && next.queuedIn == lane && next.size() <= room;
                 next = head(queue)) {
             room -= next.size();
@@ -75,18 +75,18 @@ public final class SendQueue {
 
     /** Puts each chunk in its present lane, and drops those that are obsolete. */
     public void sortAgain() {
-        var all = new ArrayList<Chunk>();
+        var all = new ArrayList<PacketChunk>();
         while (hasUrgent()) all.add(remove(urgent));
         while (nextPaced() != null) all.add(remove(paced));
         all.forEach(this::enqueue);
     }
 
-    private @Nullable Chunk head(Queue<Chunk> queue) {
+    private @Nullable PacketChunk head(Queue<PacketChunk> queue) {
         while (!queue.isEmpty() && !queue.element().pending()) remove(queue);
         return queue.peek();
     }
 
-    private void enqueue(Chunk chunk) {
+    private void enqueue(PacketChunk chunk) {
         chunk.queuedIn = chunk.lane();
         chunk.queued = true;
         (chunk.queuedIn == Lane.URGENT ? urgent : paced).add(chunk);
@@ -94,14 +94,14 @@ public final class SendQueue {
         count(chunk, 1);
     }
 
-    private Chunk remove(Queue<Chunk> queue) {
-        Chunk chunk = queue.remove();
+    private PacketChunk remove(Queue<PacketChunk> queue) {
+        PacketChunk chunk = queue.remove();
         chunk.queued = false;
         count(chunk, -1);
         return chunk;
     }
 
-    private void count(Chunk chunk, int sign) {
+    private void count(PacketChunk chunk, int sign) {
         bytes[chunk.queuedIn.ordinal()] += (long) sign * chunk.size();
         if (chunk.queuedIn == Lane.URGENT && chunk.pressing()) pressing += sign;
     }

@@ -11,8 +11,8 @@ import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.geography.Reach;
 import dev.braid.overlay.packet.Ack;
 import dev.braid.overlay.packet.AckDelay;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.packet.PathHeader;
 import dev.braid.overlay.packet.SendQueue;
 import dev.braid.overlay.time.Nanos;
@@ -160,7 +160,7 @@ public final class Path {
                 if (unexplained != null && packet.bytes >= unexplained.bytes - SIZE_TOLERANCE_BYTES) unexplained = null;
             } else {
                 window.lost(feedback.lost(packet, steady && ack.lacksOnly(packet.sequence), false, now));
-                if (!packet.copy) packet.chunks.forEach(Chunk::lost);
+                if (!packet.copy) packet.chunks.forEach(PacketChunk::lost);
                 resend(packet);
                 if (packet.bytes > SAFE_BYTES) unexplained = packet;
             }
@@ -223,7 +223,7 @@ public final class Path {
     }
 
     private void resend(SentPacket packet) {
-        if (!packet.copy) for (Chunk chunk : packet.chunks) sendQueue.resend(chunk);
+        if (!packet.copy) for (PacketChunk chunk : packet.chunks) sendQueue.resend(chunk);
     }
 
     public int packetsInFlight() {
@@ -304,7 +304,8 @@ public final class Path {
     public boolean hasRoom(Lane lane) {
         return window.hasRoom(lane, flightBytes)
                 && (!suspect()
-                        || flightBytes < (lane == Lane.URGENT ? 16L : bottleneck.paced() ? 4 : 1) * Chunk.MAX_BYTES);
+                        || flightBytes
+                                < (lane == Lane.URGENT ? 16L : bottleneck.paced() ? 4 : 1) * PacketChunk.MAX_BYTES);
     }
 
     /** Whether the sender will soon need an acknowledgement to go on. */

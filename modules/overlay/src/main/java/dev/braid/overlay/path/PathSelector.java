@@ -1,8 +1,8 @@
 package dev.braid.overlay.path;
 
 import dev.braid.overlay.geography.Reach;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Lane;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,7 +87,7 @@ public final class PathSelector {
     }
 
     /** The paths that take a copy of a packet with small frames. */
-    public List<Path> copies(Path lead, Chunk.Guard guard, long now) {
+    public List<Path> copies(Path lead, PacketChunk.Guard guard, long now) {
         racedAt = now;
 
         var copies = new ArrayList<Path>();
@@ -95,7 +95,7 @@ public final class PathSelector {
         if (lead.feedback.wantsDoubles(now)) copies.add(lead);
         // A direct path that comes and goes is the fastest whenever it is there.
         if (lead != direct && direct.hasRoom(Lane.URGENT) && !direct.overrun(now)) copies.add(direct);
-        if (guard != Chunk.Guard.CUTS) return copies;
+        if (guard != PacketChunk.Guard.CUTS) return copies;
         guardedAt = now;
         boolean jam = lead.feedback.nodeCongested(now);
         // Jitter on a detour looks like a queue, so its copy stops only if the lead has met one too.

@@ -8,8 +8,8 @@ import dev.braid.overlay.geography.Reach;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
 import dev.braid.overlay.link.Peer;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Note;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
@@ -59,8 +59,8 @@ public final class Survey {
         this.picker = picker;
         relay = new Relay(platform, relayBytesPerSecond, this::refuse);
         startedAt = loop.nanos();
-        links.read(Chunk.Type.REPORT, this::readReport);
-        links.read(Chunk.Type.REFUSAL, this::readRefusal);
+        links.read(PacketChunk.Type.REPORT, this::readReport);
+        links.read(PacketChunk.Type.REFUSAL, this::readRefusal);
         topologyChanged();
     }
 
@@ -169,14 +169,14 @@ public final class Survey {
     }
 
     private void sendReport(Link to, boolean wantsAnswer) {
-        to.send(Note.fleeting(report().write(Note.begin(Chunk.Type.REPORT).bool(wantsAnswer)), loop));
+        to.send(Note.fleeting(report().write(Note.begin(PacketChunk.Type.REPORT).bool(wantsAnswer)), loop));
     }
 
     private void refuse(int sender, long share, boolean exhausted) {
         Peer origin = links.peer(sender);
         if (origin != null)
-            origin.send(
-                    Note.fleeting(Note.begin(Chunk.Type.REFUSAL).varint(share).bool(exhausted), loop));
+            origin.send(Note.fleeting(
+                    Note.begin(PacketChunk.Type.REFUSAL).varint(share).bool(exhausted), loop));
     }
 
     private void readRefusal(Link from, WireReader in) {

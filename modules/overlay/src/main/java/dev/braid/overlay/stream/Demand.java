@@ -1,8 +1,8 @@
 package dev.braid.overlay.stream;
 
 import dev.braid.overlay.StreamKey;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Note;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 
@@ -44,8 +44,10 @@ record Demand(long feed, long version, StreamKey key, int strand, Terms terms) {
     }
 
     Note toNote() {
-        WireWriter out =
-                Note.begin(Chunk.Type.SUBSCRIBE).varint(feed).varint(version).text(key.name());
+        WireWriter out = Note.begin(PacketChunk.Type.SUBSCRIBE)
+                .varint(feed)
+                .varint(version)
+                .text(key.name());
         out.signedVarint(terms.cursor).varint(terms.limit - terms.cursor).varint(terms.neededFrom - terms.cursor);
         return new Note(out.u8(terms.share.ordinal())
                 .varint(strand << 2 | (terms.isProtected ? 2 : 0) | (terms.hedged ? 1 : 0)));

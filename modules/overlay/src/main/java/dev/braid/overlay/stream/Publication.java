@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Publication {
     private static final class Wanted {
         @Nullable
-        Frame frame;
+        OfferedFrame frame;
 
         boolean gone;
     }
@@ -86,7 +86,7 @@ final class Publication {
         public void offer(long window, byte[] bytes) {
             Wanted entry = unanswered(window);
             if (entry == null) return;
-            Frame frame = Frame.of(window, bytes);
+            OfferedFrame frame = OfferedFrame.of(window, bytes);
             entry.frame = frame;
             for (Subscriber subscriber : subscribers) {
                 if (entry.gone) subscriber.forgetGone();

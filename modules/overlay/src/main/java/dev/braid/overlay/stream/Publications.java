@@ -5,7 +5,7 @@ import dev.braid.overlay.FrameStreams.Publisher;
 import dev.braid.overlay.geography.Geography;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Alarm;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
@@ -45,8 +45,8 @@ public final class Publications {
         metrics = platform.metrics();
         reopen = new Alarm(loop, this::openAll);
 
-        links.read(Chunk.Type.SUBSCRIBE, (from, in) -> subscribe(from, Demand.read(in)));
-        links.read(Chunk.Type.UNSUBSCRIBE, (from, in) -> remove(index(from.id(), in.varint())));
+        links.read(PacketChunk.Type.SUBSCRIBE, (from, in) -> subscribe(from, Demand.read(in)));
+        links.read(PacketChunk.Type.UNSUBSCRIBE, (from, in) -> remove(index(from.id(), in.varint())));
         links.onRestart(node -> removeIf(subscriber -> subscriber.node.equals(node)));
         metrics.gauge("braid_overlay_subscribers", "Subscriptions that this node serves", subscribers::size);
     }

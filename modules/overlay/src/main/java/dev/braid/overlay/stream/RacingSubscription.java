@@ -6,7 +6,7 @@ import dev.braid.overlay.FrameStreams.Sink;
 import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.coding.Assembly;
 import dev.braid.overlay.coding.Layout;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Alarm;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
@@ -89,7 +89,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     public void skipTo(long window) {
         if (window <= cursor) return;
         for (Entry entry : entries.headMap(window).values()) entry.assembly = null;
-        for (Feed feed : senderSet.feeds()) feed.skipped(window);
+        for (SenderFeed feed : senderSet.feeds()) feed.skipped(window);
         advanceTo(window);
         settleSoon();
     }
@@ -123,7 +123,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     }
 
     /** Notes a sender's digest, and returns whether it agrees with the first. */
-    boolean digest(Feed feed, long window, Digest digest) {
+    boolean digest(SenderFeed feed, long window, Digest digest) {
         if (window < cursor - DIGESTS_KEPT || window >= Math.max(limit, cursor)) return false;
         feed.showed(window, loop.nanos());
         Entry entry = entries.get(window);
@@ -153,7 +153,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
         if (window == cursor && entry.assembly.complete()) settleSoon();
     }
 
-    void gone(Feed feed, long window) {
+    void gone(SenderFeed feed, long window) {
         if (window < cursor || window >= limit) return;
         feed.gone.add(window);
         settleSoon();
@@ -197,7 +197,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
     private void tellSenders(boolean stuck, long now) {
         long end = Math.clamp(limit, cursor, cursor + Demand.MAX_WINDOWS_AHEAD);
         long needed = Math.clamp(needed(), cursor, end);
-        for (Feed feed : senderSet.feeds()) {
+        for (SenderFeed feed : senderSet.feeds()) {
             Share share = senderSet.share(feed, cursor);
             // A near sender that is alive but behind may be waiting for the very link that the far one's copy would
             // load.
@@ -231,7 +231,7 @@ final class RacingSubscription implements FrameStreams.Subscription {
             }
             subscriptions.delivered(entry.assembly.repaired());
             entry.assembly = null;
-            small = frame.length <= Chunk.SMALL_BYTES;
+            small = frame.length <= PacketChunk.SMALL_BYTES;
             advanceTo(cursor + 1);
             sink.frame(cursor - 1, frame);
         }

@@ -17,7 +17,7 @@ final class SenderSet {
 
     private final Subscriptions subscriptions;
     private final RacingSubscription race;
-    private final List<Feed> feeds = new ArrayList<>();
+    private final List<SenderFeed> feeds = new ArrayList<>();
     private List<NodeId> senders = List.of();
 
     SenderSet(Subscriptions subscriptions, RacingSubscription race) {
@@ -25,13 +25,13 @@ final class SenderSet {
         this.race = race;
     }
 
-    List<Feed> feeds() {
+    List<SenderFeed> feeds() {
         return feeds;
     }
 
     void senders(List<NodeId> next) {
         senders = List.copyOf(new LinkedHashSet<>(next));
-        for (Feed feed : List.copyOf(feeds)) if (!senders.contains(feed.sender)) dismiss(feed);
+        for (SenderFeed feed : List.copyOf(feeds)) if (!senders.contains(feed.sender)) dismiss(feed);
     }
 
     /**
@@ -44,7 +44,7 @@ final class SenderSet {
         int keepingUp = 0;
         int proven = 0;
         for (NodeId sender : senders) {
-            Feed feed = find(sender);
+            SenderFeed feed = find(sender);
             if (feed == null && keepingUp - RACERS < extra) feed = enlist(sender, cursor);
             if (feed == null) continue;
             if (proven >= RACERS && extra == 0 && now - feed.enlistedAt > LEAST_STAY_NANOS) dismiss(feed);
@@ -56,10 +56,10 @@ final class SenderSet {
     }
 
     /** Inside a region both racers send everything, so the faster wins. Across an ocean, bytes count for more. */
-    Share share(Feed feed, long cursor) {
+    Share share(SenderFeed feed, long cursor) {
         if (!feed.far()) return Share.WHOLE;
         Share share = Share.WHOLE;
-        for (Feed other : feeds) {
+        for (SenderFeed other : feeds) {
             if (other == feed || !other.keepsUp(cursor)) continue;
             if (!other.far()) return Share.NONE;
             if (other.strand % 2 != feed.strand % 2) share = Share.HALF;
@@ -68,43 +68,43 @@ final class SenderSet {
     }
 
     /** Whether this sender is far, and one in the receiver's region answers and has lately had a new frame. */
-    boolean hasLiveNearer(Feed feed, long cursor, long now) {
+    boolean hasLiveNearer(SenderFeed feed, long cursor, long now) {
         if (!feed.far()) return false;
-        for (Feed other : feeds)
+        for (SenderFeed other : feeds)
             if (!other.far() && other.mayHave(cursor) && now - other.advancedAt() < ALIVE_NANOS) return true;
         return false;
     }
 
     boolean hasSource(long window) {
-        for (Feed feed : feeds) if (feed.hasShown(window) && feed.mayHave(window)) return true;
+        for (SenderFeed feed : feeds) if (feed.hasShown(window) && feed.mayHave(window)) return true;
         return false;
     }
 
     boolean allSayGone(long window) {
-        for (Feed feed : feeds) if (!feed.gone.contains(window)) return false;
+        for (SenderFeed feed : feeds) if (!feed.gone.contains(window)) return false;
         return !feeds.isEmpty() && feeds.size() == senders.size();
     }
 
-    private @Nullable Feed find(NodeId sender) {
-        for (Feed feed : feeds) if (feed.sender.code() == sender.code()) return feed;
+    private @Nullable SenderFeed find(NodeId sender) {
+        for (SenderFeed feed : feeds) if (feed.sender.code() == sender.code()) return feed;
         return null;
     }
 
     /** Takes a free strand, on the side of the block that fewer working senders start from. */
-    private Feed enlist(NodeId sender, long cursor) {
+    private SenderFeed enlist(NodeId sender, long cursor) {
         int[] crowding = new int[Demand.STRANDS];
-        for (Feed feed : feeds) {
+        for (SenderFeed feed : feeds) {
             crowding[feed.strand] += 8;
             if (feed.keepsUp(cursor)) crowding[feed.strand ^ 2]++;
         }
         int strand = 0;
         for (int i = 1; i < crowding.length; i++) if (crowding[i] < crowding[strand]) strand = i;
-        Feed feed = subscriptions.open(race, sender, strand, cursor);
+        SenderFeed feed = subscriptions.open(race, sender, strand, cursor);
         feeds.add(feed);
         return feed;
     }
 
-    private void dismiss(Feed feed) {
+    private void dismiss(SenderFeed feed) {
         feeds.remove(feed);
         subscriptions.close(feed);
     }

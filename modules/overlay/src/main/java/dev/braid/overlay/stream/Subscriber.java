@@ -3,8 +3,8 @@ package dev.braid.overlay.stream;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Note;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.wire.WireWriter;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -73,7 +73,7 @@ final class Subscriber {
         return window >= demand.terms().neededFrom();
     }
 
-    void offer(Frame frame) {
+    void offer(OfferedFrame frame) {
         Link link = linkToAnswer(frame.window());
         if (link == null) return;
 
@@ -86,7 +86,7 @@ final class Subscriber {
         Link link = linkToAnswer(window);
         if (link == null) return;
         answered.put(window, Optional.empty());
-        tell(link, Note.begin(Chunk.Type.GONE).varint(demand.feed()).signedVarint(window));
+        tell(link, Note.begin(PacketChunk.Type.GONE).varint(demand.feed()).signedVarint(window));
     }
 
     /** A new source may have what the last one lacked. */

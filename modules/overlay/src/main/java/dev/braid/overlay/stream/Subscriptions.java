@@ -7,7 +7,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
@@ -28,7 +28,7 @@ public final class Subscriptions {
     private final Loop loop;
     private final Links links;
     private final Set<RacingSubscription> races = new LinkedHashSet<>();
-    private final Long2ObjectLinkedOpenHashMap<Feed> feeds = new Long2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectLinkedOpenHashMap<SenderFeed> feeds = new Long2ObjectLinkedOpenHashMap<>();
     private final Metrics.Counter wholeFrames;
     private final Metrics.Counter repairedFrames;
     private long nextFeed;
@@ -40,9 +40,9 @@ public final class Subscriptions {
         wholeFrames = frames(platform.metrics(), "false");
         repairedFrames = frames(platform.metrics(), "true");
         platform.metrics().gauge("braid_overlay_subscriptions", "Streams that this node receives", races::size);
-        links.read(Chunk.Type.SYMBOL, this::readSymbol);
-        links.read(Chunk.Type.DIGEST, this::readDigest);
-        links.read(Chunk.Type.GONE, this::readGone);
+        links.read(PacketChunk.Type.SYMBOL, this::readSymbol);
+        links.read(PacketChunk.Type.DIGEST, this::readDigest);
+        links.read(PacketChunk.Type.GONE, this::readGone);
         links.onRestart(this::restarted);
     }
 
@@ -73,13 +73,13 @@ public final class Subscriptions {
         return links.awakeNanos() < Nanos.SECOND;
     }
 
-    Feed open(RacingSubscription race, NodeId sender, int strand, long cursor) {
-        var feed = new Feed(links, nextFeed++, race, sender, strand, cursor, loop.nanos());
+    SenderFeed open(RacingSubscription race, NodeId sender, int strand, long cursor) {
+        var feed = new SenderFeed(links, nextFeed++, race, sender, strand, cursor, loop.nanos());
         feeds.put(feed.id, feed);
         return feed;
     }
 
-    void close(Feed feed) {
+    void close(SenderFeed feed) {
         feeds.remove(feed.id);
         feed.close(loop);
     }
@@ -93,7 +93,7 @@ public final class Subscriptions {
     }
 
     private void readSymbol(Link from, WireReader in) {
-        Feed feed = readFeed(from, in);
+        SenderFeed feed = readFeed(from, in);
         long window = in.signedVarint();
         Digest digest = in.digest();
         Layout layout = Layout.of(in.bounded(Layout.MAX_FRAME_BYTES));
@@ -105,25 +105,25 @@ public final class Subscriptions {
     }
 
     private void readDigest(Link from, WireReader in) {
-        Feed feed = readFeed(from, in);
+        SenderFeed feed = readFeed(from, in);
         long window = in.signedVarint();
         Digest digest = in.digest();
         if (feed != null) feed.race.digest(feed, window, digest);
     }
 
     private void readGone(Link from, WireReader in) {
-        Feed feed = readFeed(from, in);
+        SenderFeed feed = readFeed(from, in);
         long window = in.signedVarint();
         if (feed != null) feed.race.gone(feed, window);
     }
 
-    private @Nullable Feed readFeed(Link from, WireReader in) {
-        Feed feed = feeds.get(in.varint());
+    private @Nullable SenderFeed readFeed(Link from, WireReader in) {
+        SenderFeed feed = feeds.get(in.varint());
         return feed != null && feed.sender.code() == from.id().code() ? feed : null;
     }
 
     private void restarted(NodeId node) {
-        for (Feed feed : feeds.values()) {
+        for (SenderFeed feed : feeds.values()) {
             if (!feed.sender.equals(node)) continue;
             feed.senderRestarted();
             feed.race.settleSoon();

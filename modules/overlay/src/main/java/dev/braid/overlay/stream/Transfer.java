@@ -3,9 +3,9 @@ package dev.braid.overlay.stream;
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.coding.ReedSolomon;
 import dev.braid.overlay.link.Link;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Lane;
 import dev.braid.overlay.packet.Note;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.wire.WireWriter;
 
@@ -14,11 +14,11 @@ import dev.braid.wire.WireWriter;
  * share has sources, so the subscriber never has to say which ones it lacks.
  */
 final class Transfer {
-    static final int SYMBOL_HEADER_BYTES = Chunk.MAX_BYTES - Layout.MAX_SYMBOL_BYTES;
+    static final int SYMBOL_HEADER_BYTES = PacketChunk.MAX_BYTES - Layout.MAX_SYMBOL_BYTES;
     private static final double NEGLIGIBLE_LOSS = 0.002;
 
     private final Subscriber subscriber;
-    private final Frame frame;
+    private final OfferedFrame frame;
     private final Block[] blocks;
 
     private final boolean isProtected;
@@ -32,7 +32,7 @@ final class Transfer {
         int surplus;
     }
 
-    Transfer(Subscriber subscriber, Frame frame) {
+    Transfer(Subscriber subscriber, OfferedFrame frame) {
         this.subscriber = subscriber;
         this.frame = frame;
         isProtected = subscriber.demand().terms().isProtected();
@@ -48,7 +48,7 @@ final class Transfer {
         if (frame.window() < terms.cursor()) share = Share.NONE;
         // Symbols may wait in a queue, and the subscriber needs to know early that this sender has the frame.
         if (!announced && (share == Share.NONE || !frame.small()))
-            subscriber.tell(link, heading(Note.begin(Chunk.Type.DIGEST)));
+            subscriber.tell(link, heading(Note.begin(PacketChunk.Type.DIGEST)));
         announced = true;
         if (share != Share.NONE)
             for (int block = 0; block < blocks.length; block++) send(link, block, share, demand.strand());
@@ -104,7 +104,7 @@ final class Transfer {
                 .digest(frame.digest());
     }
 
-    private final class Symbol extends Chunk {
+    private final class Symbol extends PacketChunk {
         private final int block;
         private final int index;
 

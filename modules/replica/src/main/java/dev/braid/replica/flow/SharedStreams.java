@@ -60,9 +60,9 @@ public final class SharedStreams {
     @SuppressWarnings("ReferenceEquality") // It is the same array that is offered to each member.
     private List<byte[]> sectionsOf(byte[] frame) {
         if (frame != lastFrame) {
-            Envelope whole = Envelope.decode(frame);
+            FrameEnvelope whole = FrameEnvelope.decode(frame);
             lastSections = Bundles.split(whole.payload()).stream()
-                    .map(payload -> new Envelope(whole.coverage(), payload).encode())
+                    .map(payload -> new FrameEnvelope(whole.coverage(), payload).encode())
                     .toList();
             lastFrame = frame;
         }

@@ -1,6 +1,6 @@
 package dev.braid.replica.output;
 
-import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
 import java.util.HashMap;
 import java.util.List;
@@ -13,19 +13,20 @@ public record Frame(long window, byte[] whole, Map<Integer, List<byte[]>> divisi
         return new Frame(window, whole, Map.of());
     }
 
-    public static Frame divided(long window, Envelope envelope, QueryCode code, int stage, List<Integer> partCounts) {
+    public static Frame divided(
+            long window, FrameEnvelope envelope, QueryCode code, int stage, List<Integer> partCounts) {
         var payloads = new HashMap<Integer, List<byte[]>>();
         for (int count : partCounts) payloads.put(count, code.get().slice(stage, envelope.payload(), count));
         return of(window, envelope, payloads);
     }
 
     /** {@code payloads} has the envelope's rows, divided for some numbers of slices. */
-    public static Frame of(long window, Envelope envelope, Map<Integer, List<byte[]>> payloads) {
+    public static Frame of(long window, FrameEnvelope envelope, Map<Integer, List<byte[]>> payloads) {
         var divisions = new HashMap<Integer, List<byte[]>>();
         payloads.forEach((count, parts) -> divisions.put(
                 count,
                 parts.stream()
-                        .map(payload -> new Envelope(envelope.coverage(), payload).encode())
+                        .map(payload -> new FrameEnvelope(envelope.coverage(), payload).encode())
                         .toList()));
         return new Frame(window, envelope.encode(), divisions);
     }

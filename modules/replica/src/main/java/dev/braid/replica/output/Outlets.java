@@ -1,7 +1,7 @@
 package dev.braid.replica.output;
 
 import dev.braid.overlay.FrameStreams;
-import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
 import dev.braid.replica.resources.Worker;
@@ -136,7 +136,7 @@ public final class Outlets {
         List<Integer> counts = partCounts();
         worker.run(
                 needed(frame.window()) && worker.mayBeLive(frame.window()),
-                () -> Frame.divided(frame.window(), Envelope.decode(frame.whole()), code, stage, counts),
+                () -> Frame.divided(frame.window(), FrameEnvelope.decode(frame.whole()), code, stage, counts),
                 divided -> {
                     dividing.remove(frame.window());
                     publish(divided);

@@ -5,7 +5,7 @@ import dev.braid.catalog.TableOrigin;
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
 import dev.braid.replica.Coverage;
-import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.output.Frame;
 import dev.braid.wire.Digest;
@@ -85,7 +85,7 @@ final class Computation {
             // An optional input may or may not have come, and what it leaves out reaches the result by the others.
             boolean isCovered = !delivery.lagged() && !running.optionalInputs().contains(delivery.edgeIndex());
             for (byte[] frame : delivery.frames()) {
-                Envelope envelope = Envelope.decode(frame);
+                FrameEnvelope envelope = FrameEnvelope.decode(frame);
                 if (isCovered) coverage = coverage.merge(envelope.coverage());
                 running.accept(delivery.edgeIndex(), envelope.payload());
             }
@@ -103,7 +103,8 @@ final class Computation {
                     running.optionalInputs(),
                     running.needsOptionalInputs());
         long window = running.window();
-        Frame frame = Frame.divided(window, new Envelope(covered, running.finish()), code, stage, step.partCounts());
+        Frame frame =
+                Frame.divided(window, new FrameEnvelope(covered, running.finish()), code, stage, step.partCounts());
         return new Result(
                 frozen,
                 frame,

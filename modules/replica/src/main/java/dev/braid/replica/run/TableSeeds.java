@@ -2,7 +2,7 @@ package dev.braid.replica.run;
 
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
-import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.Producer;
 import dev.braid.replica.table.TableFetch;
 import dev.braid.replica.table.TableName;
@@ -88,7 +88,7 @@ final class TableSeeds {
 
     private static Computation.Seed seed(LatestTable table, byte[] part) {
         return new Computation.Seed(
-                table.operator(), () -> Envelope.decode(part).payload());
+                table.operator(), () -> FrameEnvelope.decode(part).payload());
     }
 
     private Stage.Edge edge(LatestTable table) {

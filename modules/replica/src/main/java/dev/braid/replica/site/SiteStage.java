@@ -11,7 +11,7 @@ import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.Failure;
-import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.flow.StreamName;
@@ -205,7 +205,8 @@ final class SiteStage {
 
         private Frame frameOf(SealedLog.SealedWindow sealed, List<Integer> partCounts) {
             SiteRunner.Divided rows = runners.run(sealed.window(), sealed.batches(), partCounts);
-            var envelope = new Envelope(Coverage.of(partition.zone(), stream, sealed.missingSources()), rows.frame());
+            var envelope =
+                    new FrameEnvelope(Coverage.of(partition.zone(), stream, sealed.missingSources()), rows.frame());
             return Frame.of(sealed.window(), envelope, rows.parts());
         }
 

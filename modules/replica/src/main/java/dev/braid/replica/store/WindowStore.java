@@ -35,7 +35,7 @@ public final class WindowStore {
     private final String directory;
     private final TreeSet<Long> segments = new TreeSet<>();
     private final TreeSet<Long> unsynced = new TreeSet<>();
-    private final LinkedHashMap<Long, Segment> open = new LinkedHashMap<>(8, 0.75f, true);
+    private final LinkedHashMap<Long, WindowSegment> open = new LinkedHashMap<>(8, 0.75f, true);
     private final TreeMap<Long, byte[]> unwritten = new TreeMap<>();
     private long writes;
     private boolean full;
@@ -74,7 +74,7 @@ public final class WindowStore {
     public long end() {
         flush();
         for (long segment : segments.descendingSet())
-            for (long end = (segment + 1) * Segment.WINDOWS; end > segment * Segment.WINDOWS; end--)
+            for (long end = (segment + 1) * WindowSegment.WINDOWS; end > segment * WindowSegment.WINDOWS; end--)
                 if (has(end - 1)) return end;
         return 0;
     }
@@ -82,10 +82,10 @@ public final class WindowStore {
     /** Replies later with up to {@code most} consecutive values, or with none if the first is not held after all. */
     public void read(long from, int most, Consumer<List<byte[]>> reply) {
         flush();
-        var slots = new ArrayList<Segment.Slot>();
+        var slots = new ArrayList<WindowSegment.Slot>();
         long bytes = 0;
         for (long window = from; slots.size() < most && bytes < READ_BYTES; window++) {
-            Segment.Slot slot = numberOf(window) == numberOf(from) ? slot(window) : null;
+            WindowSegment.Slot slot = numberOf(window) == numberOf(from) ? slot(window) : null;
             if (slot == null) break;
             slots.add(slot);
             bytes += slot.length();
@@ -94,7 +94,7 @@ public final class WindowStore {
             loop.defer(() -> reply.accept(List.of()));
             return;
         }
-        Segment segment = segment(numberOf(from));
+        WindowSegment segment = segment(numberOf(from));
         segment.retain();
         // It takes next to no CPU, and must not wait behind a long replay.
         loop.offload(Loop.Priority.QUERY, () -> readIntact(segment, slots), values -> {
@@ -115,7 +115,7 @@ public final class WindowStore {
         while (!segments.isEmpty() && segments.first() < numberOf(window)) {
             long number = segments.removeFirst();
             unsynced.remove(number);
-            Segment segment = open.remove(number);
+            WindowSegment segment = open.remove(number);
             if (segment != null) segment.release();
             disk.delete(nameOf(number));
         }
@@ -133,7 +133,7 @@ public final class WindowStore {
 
     /** Closes its files until they are next needed. */
     public void rest() {
-        open.values().forEach(Segment::release);
+        open.values().forEach(WindowSegment::release);
         open.clear();
     }
 
@@ -160,9 +160,9 @@ public final class WindowStore {
         });
     }
 
-    private static List<byte[]> readIntact(Segment segment, List<Segment.Slot> slots) {
+    private static List<byte[]> readIntact(WindowSegment segment, List<WindowSegment.Slot> slots) {
         var values = new ArrayList<byte[]>();
-        for (Segment.Slot slot : slots) {
+        for (WindowSegment.Slot slot : slots) {
             byte[] value = segment.read(slot);
             if (value == null) break;
             values.add(value);
@@ -187,15 +187,15 @@ public final class WindowStore {
         unwritten.clear();
     }
 
-    private Segment.@Nullable Slot slot(long window) {
+    private WindowSegment.@Nullable Slot slot(long window) {
         return segments.contains(numberOf(window)) ? segment(numberOf(window)).slot(window) : null;
     }
 
-    private Segment segment(long number) {
-        Segment segment = open.get(number);
+    private WindowSegment segment(long number) {
+        WindowSegment segment = open.get(number);
         if (segment != null) return segment;
         if (open.size() == OPEN_SEGMENTS) open.pollFirstEntry().getValue().release();
-        segment = new Segment(disk.open(nameOf(number)));
+        segment = new WindowSegment(disk.open(nameOf(number)));
         open.put(number, segment);
         segments.add(number);
         return segment;
@@ -206,6 +206,6 @@ public final class WindowStore {
     }
 
     private static long numberOf(long window) {
-        return Math.floorDiv(window, Segment.WINDOWS);
+        return Math.floorDiv(window, WindowSegment.WINDOWS);
     }
 }

@@ -4,7 +4,7 @@ import dev.braid.ingest.SealedLog;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
 import dev.braid.replica.Coverage;
-import dev.braid.replica.flow.Envelope;
+import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.resources.Worker;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -101,7 +101,7 @@ final class Compaction {
 
     private void merge(Request request, List<byte[]> changed) {
         byte[] newer = changed.get(request.part());
-        if (from == source.firstWindow()) answer(request, new Envelope(Coverage.COMPLETE, newer).encode());
+        if (from == source.firstWindow()) answer(request, new FrameEnvelope(Coverage.COMPLETE, newer).encode());
         else
             checkpoints.read(
                     from,
@@ -115,9 +115,9 @@ final class Compaction {
 
     private byte[] merged(byte[] older, byte[] newer) {
         Compactor compactor = source.newCompactor();
-        compactor.add(Envelope.decode(older).payload());
+        compactor.add(FrameEnvelope.decode(older).payload());
         compactor.add(newer);
-        return new Envelope(Coverage.COMPLETE, compactor.frames(1).getFirst()).encode();
+        return new FrameEnvelope(Coverage.COMPLETE, compactor.frames(1).getFirst()).encode();
     }
 
     private void answer(Request request, byte[] part) {

@@ -4,8 +4,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SealedLog;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import dev.braid.simulator.fault.Nemesis;
@@ -31,10 +31,10 @@ public final class AftermathCheck {
 
     private final SimulatedCluster cluster;
     private final Nemesis nemesis;
-    private final List<Source> sources;
+    private final List<SimulatedSource> sources;
     private final Map<String, Calm> calms = new HashMap<>();
 
-    public AftermathCheck(SimulatedCluster cluster, Nemesis nemesis, List<Source> sources) {
+    public AftermathCheck(SimulatedCluster cluster, Nemesis nemesis, List<SimulatedSource> sources) {
         this.cluster = cluster;
         this.nemesis = nemesis;
         this.sources = sources;
@@ -63,7 +63,7 @@ public final class AftermathCheck {
         if (calm == null || !calm.members().equals(members)) calm = new Calm(members, now);
         calms.put(trio.name(), calm);
         long waitedMillis = now - Math.max(calm.sinceMillis(), Windows.endMillis(window));
-        long graceMillis = Objects.requireNonNull(cluster.catalog().findStream(Geography.MEASUREMENTS))
+        long graceMillis = Objects.requireNonNull(cluster.catalog().findStream(DrawnGeography.MEASUREMENTS))
                 .failoverGraceMillis();
         if (waitedMillis > graceMillis + SLACK_MILLIS)
             throw new Violation(
@@ -82,7 +82,7 @@ public final class AftermathCheck {
     private boolean isHalfSilent(Trio trio, long window) {
         List<Trio> trios = cluster.topology.site(trio.site()).trios();
         int balance = 0;
-        for (Source source : sources)
+        for (SimulatedSource source : sources)
             if (source.site.name().equals(trio.site())
                     && Ingest.trioOf(trios, source.name).equals(trio))
                 balance += source.isSilentIn(window) ? 1 : source.isStopping() ? 0 : -1;

@@ -3,7 +3,7 @@ package dev.braid.simulator.check;
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.simulator.client.SentBatch;
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import dev.braid.wire.Digest;
@@ -34,9 +34,9 @@ public final class ExportCheck {
         this.lastWindow = lastWindow;
     }
 
-    public void run(List<Source> sources) {
+    public void run(List<SimulatedSource> sources) {
         var bySiteAndStream = new LinkedHashMap<String, List<SentBatch>>();
-        for (Source source : sources)
+        for (SimulatedSource source : sources)
             for (SentBatch sent : source.batches)
                 if (sent.lastWindow() >= firstWindow && sent.firstWindow() <= lastWindow)
                     bySiteAndStream

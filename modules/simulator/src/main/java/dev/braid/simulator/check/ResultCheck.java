@@ -10,7 +10,7 @@ import dev.braid.operators.plan.LatestTable;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SentBatch;
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import dev.braid.sql.ReferenceRun;
@@ -32,16 +32,16 @@ public final class ResultCheck {
     private record Feeder(Site site, String stream) {}
 
     private final Catalog catalog;
-    private final List<Source> sources;
+    private final List<SimulatedSource> sources;
     private final Deliveries deliveries;
     private final Map<Long, Set<String>> lateSources = new HashMap<>();
     private final Map<Long, Map<Feeder, List<Batch>>> counted = new HashMap<>();
 
-    public ResultCheck(SimulatedCluster cluster, List<Source> sources, Deliveries deliveries) {
+    public ResultCheck(SimulatedCluster cluster, List<SimulatedSource> sources, Deliveries deliveries) {
         catalog = cluster.catalog();
         this.sources = sources;
         this.deliveries = deliveries;
-        for (Source source : sources)
+        for (SimulatedSource source : sources)
             for (SentBatch sent : source.batches)
                 for (long window = sent.firstWindow(); window <= sent.lastWindow(); window++)
                     if (!Objects.requireNonNull(sent.receipt).lateWindows().contains(window))

@@ -5,9 +5,9 @@ import dev.braid.cluster.Trio;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SealedLog;
 import dev.braid.simulator.client.Churn;
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.Dice;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.simulator.cluster.Violation;
 import dev.braid.simulator.fault.Nemesis;
@@ -53,15 +53,16 @@ public final class WaitCheck {
     public void run() {
         for (int round = 0; round < ROUNDS; round++) {
             boolean declares = random.nextInt(3) > 0;
-            Source probe = churn.join(churn.anySite(), declares ? Source.Manner.DECLARING : Source.Manner.HEDGING);
+            SimulatedSource probe = churn.join(
+                    churn.anySite(), declares ? SimulatedSource.Manner.DECLARING : SimulatedSource.Manner.HEDGING);
             Trio trio = churn.trioOf(probe);
             if (churn.steadySources(trio) > 1) play(probe, trio, random.nextInt(5) > 0);
             else probe.stop();
         }
     }
 
-    private void play(Source probe, Trio trio, boolean memberFails) {
-        StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(Geography.MEASUREMENTS));
+    private void play(SimulatedSource probe, Trio trio, boolean memberFails) {
+        StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(DrawnGeography.MEASUREMENTS));
         // A member that has just started holds up sources that declare nothing.
         world.runFor(SETTLING.plusMillis(stream.failoverGraceMillis()));
         world.after(Duration.ofMillis(random.nextLong(3000)), () -> {
@@ -92,7 +93,7 @@ public final class WaitCheck {
         cluster.census.add("wait checked", !memberFails ? "grace" : declared ? "declared failover" : "failover grace");
     }
 
-    private void watch(Trio trio, long allowedMillis, Source probe, boolean byIdleTime) {
+    private void watch(Trio trio, long allowedMillis, SimulatedSource probe, boolean byIdleTime) {
         long sealedBefore = 0;
         for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
             for (NodeId member : trio.members()) {

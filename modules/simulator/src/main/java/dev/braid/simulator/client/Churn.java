@@ -5,7 +5,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.Ingest;
 import dev.braid.simulator.cluster.Dice;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
 import java.time.Duration;
@@ -21,14 +21,14 @@ public final class Churn {
     private static final int MOST_VISITORS_A_STORM = 8;
 
     private final SimulatedCluster cluster;
-    private final List<Source> sources;
+    private final List<SimulatedSource> sources;
     private final Traffic traffic;
     private final SplittableRandom random;
     private final Dice dice;
     private final Map<String, Integer> deathsByTrio = new HashMap<>();
     private int joined;
 
-    public Churn(SimulatedCluster cluster, List<Source> sources, Traffic traffic) {
+    public Churn(SimulatedCluster cluster, List<SimulatedSource> sources, Traffic traffic) {
         this.cluster = cluster;
         this.sources = sources;
         this.traffic = traffic;
@@ -47,9 +47,13 @@ public final class Churn {
                 // An operator's release may be on its way, and would rightly give up on a newcomer too.
                 if (sources.stream()
                         .filter(source -> source.site.name().equals(site.name()))
-                        .allMatch(Source::isPardoned)) return;
-                Source visitor = join(
-                        site, dice.one(List.of(Source.Manner.DECLARING, Source.Manner.HEDGING, Source.Manner.NAIVE)));
+                        .allMatch(SimulatedSource::isPardoned)) return;
+                SimulatedSource visitor = join(
+                        site,
+                        dice.one(List.of(
+                                SimulatedSource.Manner.DECLARING,
+                                SimulatedSource.Manner.HEDGING,
+                                SimulatedSource.Manner.NAIVE)));
                 cluster.world.after(stay, () -> depart(visitor));
             });
         }
@@ -57,27 +61,27 @@ public final class Churn {
 
     public Site anySite() {
         return dice.one(cluster.topology.sites().stream()
-                .filter(site -> site.streams().contains(Geography.MEASUREMENTS))
+                .filter(site -> site.streams().contains(DrawnGeography.MEASUREMENTS))
                 .toList());
     }
 
-    public Source join(Site site, Source.Manner manner) {
-        StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(Geography.MEASUREMENTS));
-        var source = new Source(cluster, site, stream, FIRST_NUMBER + joined++, manner, traffic);
+    public SimulatedSource join(Site site, SimulatedSource.Manner manner) {
+        StreamDefinition stream = Objects.requireNonNull(cluster.catalog().findStream(DrawnGeography.MEASUREMENTS));
+        var source = new SimulatedSource(cluster, site, stream, FIRST_NUMBER + joined++, manner, traffic);
         sources.add(source);
         source.start();
         cluster.census.add("churn", "joins");
         return source;
     }
 
-    public Trio trioOf(Source source) {
+    public Trio trioOf(SimulatedSource source) {
         return Ingest.trioOf(cluster.topology.site(source.site.name()).trios(), source.name);
     }
 
     /** How many of a trio's sources never fall silent by themselves. It waits for minutes if no more than that die. */
     public long steadySources(Trio trio) {
         return sources.stream()
-                .filter(source -> source.number < FIRST_NUMBER && source.manner != Source.Manner.FLAKY)
+                .filter(source -> source.number < FIRST_NUMBER && source.manner != SimulatedSource.Manner.FLAKY)
                 .filter(source -> trioOf(source).name().equals(trio.name()))
                 .count();
     }
@@ -89,7 +93,7 @@ public final class Churn {
                         feed.trio().equals(trio.name()) && feed.firstWindow() <= Windows.of(cluster.world.millis()));
     }
 
-    private void depart(Source visitor) {
+    private void depart(SimulatedSource visitor) {
         Trio trio = trioOf(visitor);
         int way = random.nextInt(4);
         if (way < 2 && hasBegun(trio) && deathsByTrio.merge(trio.name(), 1, Integer::sum) < steadySources(trio)) {

@@ -2,8 +2,8 @@ package dev.braid.simulator.client;
 
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Site;
-import dev.braid.gateway.live.Subscriber;
 import dev.braid.gateway.live.Subscription;
+import dev.braid.gateway.live.WindowSubscriber;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.cluster.SimulatedCluster;
@@ -81,7 +81,7 @@ public final class Console {
                 + next + (endedBecause == null ? "" : ", ended because " + endedBecause);
     }
 
-    private final class Connection implements Subscriber {
+    private final class Connection implements WindowSubscriber {
         private final SimulatedCluster.Running node;
         private long heardNanos = cluster.world.nanos();
         private @Nullable Subscription subscription;

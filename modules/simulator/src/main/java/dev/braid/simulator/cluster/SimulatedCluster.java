@@ -7,7 +7,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Member;
-import dev.braid.gateway.live.Subscriptions;
+import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
@@ -35,7 +35,8 @@ public final class SimulatedCluster {
     private record BriefCut(List<NodeId> nodes, long sinceMillis) {}
 
     /** One start of a node. */
-    public record Running(NodeId id, Loop loop, Member member, Subscriptions subscriptions, NodeMetrics metrics) {}
+    public record Running(
+            NodeId id, Loop loop, Member member, WindowSubscriptions subscriptions, WatchedMetrics metrics) {}
 
     public final World world;
     public final Census census = new Census();
@@ -68,7 +69,7 @@ public final class SimulatedCluster {
         this.planner = planner;
         topology = file.topology();
         for (Node node : topology.nodes()) install(node, file);
-        Geography.connect(world, this::siteOf, farthestMillis);
+        DrawnGeography.connect(world, this::siteOf, farthestMillis);
     }
 
     /** Starts the site's new nodes, as an operator would: with a cluster file that has them, and before the catalog does. */
@@ -90,12 +91,12 @@ public final class SimulatedCluster {
     private Machine install(Node node, ClusterFile itsFile) {
         sitesByMachine.put(node.id().name(), itsFile.topology().site(node.site()));
         return world.add(node.id().name(), node.peer(), bare -> {
-            var metrics = new NodeMetrics(census);
+            var metrics = new WatchedMetrics(census);
             var platform = new Platform(bare.loop(), bare.network(), bare.disk(), metrics);
             Member member = Member.start(platform, itsFile, node.id(), planner, heapBytes);
             latest.put(
                     node.id(),
-                    new Running(node.id(), platform.loop(), member, new Subscriptions(platform.loop()), metrics));
+                    new Running(node.id(), platform.loop(), member, new WindowSubscriptions(platform.loop()), metrics));
             member.control().watch(this::learn);
         });
     }

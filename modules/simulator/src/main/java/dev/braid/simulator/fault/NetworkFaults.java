@@ -5,7 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.world.Bottleneck;
+import dev.braid.world.CappedLink;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualNetwork;
 import dev.braid.world.VirtualPath;
@@ -136,7 +136,7 @@ final class NetworkFaults {
     }
 
     private Fault cap() {
-        var bottleneck = new Bottleneck(random.nextDouble(0.05, 1), Duration.ofMillis(200));
+        var bottleneck = new CappedLink(random.nextDouble(0.05, 1), Duration.ofMillis(200));
         return onPaths("cap", "", path -> path.bottleneck = bottleneck, path -> path.bottleneck = null);
     }
 

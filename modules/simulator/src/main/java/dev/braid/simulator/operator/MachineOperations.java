@@ -4,7 +4,7 @@ import dev.braid.cluster.Location;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
@@ -16,13 +16,13 @@ import java.util.stream.Stream;
 final class MachineOperations {
     private static final Duration LONGEST_DRAIN = Duration.ofSeconds(12);
 
-    private final ControlClient client;
+    private final SimulatedAdmin client;
     private final SimulatedCluster cluster;
     private int lastNodeNumber = 10;
     private boolean replacing;
     private boolean growing;
 
-    MachineOperations(ControlClient client) {
+    MachineOperations(SimulatedAdmin client) {
         this.client = client;
         cluster = client.cluster;
     }
@@ -47,7 +47,7 @@ final class MachineOperations {
         if (replacing || !cluster.topology.contains(old)) return;
         replacing = true;
         Site site = cluster.topology.siteOf(old);
-        Node heir = Geography.node(site.name(), ++lastNodeNumber);
+        Node heir = DrawnGeography.node(site.name(), ++lastNodeNumber);
         cluster.startMachines(site.withNodes(
                 Stream.concat(site.nodes().stream(), Stream.of(heir)).toList()));
         Runnable swap = () -> client.insist(
@@ -71,7 +71,7 @@ final class MachineOperations {
     private void addSite() {
         if (growing) return;
         growing = true;
-        Site site = Geography.newSite(cluster.topology, client.random);
+        Site site = DrawnGeography.newSite(cluster.topology, client.random);
         cluster.startMachines(site);
         client.insist(
                 "add site",

@@ -1,6 +1,6 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,14 +12,14 @@ public final class OnCall {
     private static final List<String> PAGES =
             List.of("status", "why-stale", "nodes", "network", "queries/recent/explain");
 
-    private final ControlClient client;
+    private final SimulatedAdmin client;
     private final MachineOperations machines;
     private final List<Runnable> operations = new ArrayList<>();
     private long stormEndNanos;
     private boolean rolling;
 
-    public OnCall(SimulatedCluster cluster, List<Source> sources) {
-        client = new ControlClient(cluster);
+    public OnCall(SimulatedCluster cluster, List<SimulatedSource> sources) {
+        client = new SimulatedAdmin(cluster);
         machines = new MachineOperations(client);
         operations.addAll(machines.all());
         operations.addAll(new QueryOperations(client).all());

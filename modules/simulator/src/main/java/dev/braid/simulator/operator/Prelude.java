@@ -55,7 +55,7 @@ public enum Prelude {
 
     /** Returns what ends any slowness that it leaves in force. */
     public Runnable play(SimulatedCluster cluster, Deliveries deliveries) {
-        var client = new ControlClient(cluster);
+        var client = new SimulatedAdmin(cluster);
         return switch (this) {
             case NONE, ORDINARY_DAY -> () -> {};
             case HOT_STAGE -> heat(cluster, client.dice);
@@ -71,7 +71,7 @@ public enum Prelude {
         };
     }
 
-    private static void expire(ControlClient client) {
+    private static void expire(SimulatedAdmin client) {
         SimulatedCluster cluster = client.cluster;
         long from = Windows.of(cluster.world.millis()) + 5;
         keep(client, ClusterFile.LEAST_KEEP_WINDOWS);
@@ -89,7 +89,7 @@ public enum Prelude {
         return Objects.requireNonNull(ingest.sealedLog(trio.name())).oldestKept();
     }
 
-    private static void keep(ControlClient client, long windows) {
+    private static void keep(SimulatedAdmin client, long windows) {
         BooleanSupplier set = () -> client.cluster.catalog().keepWindows() == windows;
         client.insist("set retention", "PUT retention", "{\"retention_s\": " + windows + "}", set, () -> {});
         if (!client.cluster.world.runUntil(set, NOTICING))
@@ -143,7 +143,7 @@ public enum Prelude {
         return () -> nodes.forEach(node -> cluster.machine(node).extraWorkNanos -= TOIL_NANOS);
     }
 
-    private static void restartAll(ControlClient client, Deliveries deliveries) {
+    private static void restartAll(SimulatedAdmin client, Deliveries deliveries) {
         SimulatedCluster cluster = client.cluster;
         var finished = new boolean[1];
         long from = Windows.of(cluster.world.millis());

@@ -13,10 +13,10 @@ public final class QueryOperations {
             "SELECT prefix, COUNT(*) AS n FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '5' SECOND) GROUP BY prefix",
             "SELECT * FROM degraded WHERE region = 'r0' ORDER BY severity DESC, prefix LIMIT 3");
 
-    private final ControlClient client;
+    private final SimulatedAdmin client;
     private final List<String> droppable = new ArrayList<>(List.of("worst_prefixes"));
 
-    QueryOperations(ControlClient client) {
+    QueryOperations(SimulatedAdmin client) {
         this.client = client;
     }
 

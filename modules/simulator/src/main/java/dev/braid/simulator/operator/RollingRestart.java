@@ -18,14 +18,14 @@ final class RollingRestart {
     private static final Duration ASKING = Duration.ofSeconds(1);
     private static final Duration LONGEST_DOWN = Duration.ofSeconds(2);
 
-    private final ControlClient client;
+    private final SimulatedAdmin client;
     private final BooleanSupplier goesOn;
     private final Runnable finished;
     private final Deque<Node> left;
     private int restarts;
     private boolean down;
 
-    RollingRestart(ControlClient client, BooleanSupplier goesOn, Runnable finished) {
+    RollingRestart(SimulatedAdmin client, BooleanSupplier goesOn, Runnable finished) {
         this.client = client;
         this.goesOn = goesOn;
         this.finished = finished;

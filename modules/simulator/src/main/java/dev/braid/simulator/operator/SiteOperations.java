@@ -1,7 +1,7 @@
 package dev.braid.simulator.operator;
 
 import dev.braid.cluster.Site;
-import dev.braid.simulator.client.Source;
+import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -19,11 +19,11 @@ final class SiteOperations {
     /** An order that is answered this soon reached the first member that it was sent to, so none is still on its way. */
     private static final Duration PROMPT_RELEASE = Duration.ofSeconds(3);
 
-    private final ControlClient client;
+    private final SimulatedAdmin client;
     private final SimulatedCluster cluster;
-    private final List<Source> sources;
+    private final List<SimulatedSource> sources;
 
-    SiteOperations(ControlClient client, List<Source> sources) {
+    SiteOperations(SimulatedAdmin client, List<SimulatedSource> sources) {
         this.client = client;
         this.sources = sources;
         cluster = client.cluster;
@@ -90,14 +90,14 @@ final class SiteOperations {
     /** With most of its probes gone, a site would wait for minutes. Any source that is behind just then is let go too. */
     private void loseProbesAndRelease() {
         Site site = anySite();
-        List<Source> here = sourcesOf(site);
+        List<SimulatedSource> here = sourcesOf(site);
         Duration silence = Duration.ofMillis(client.random.nextLong(2000, 8000));
         LOG.info("most sources of {} fall silent for {}", site.name(), silence);
         client.dice.some(here, here.size() - 1).forEach(source -> source.fallSilent(silence));
         client.within(silence, () -> release(site));
     }
 
-    private List<Source> sourcesOf(Site site) {
+    private List<SimulatedSource> sourcesOf(Site site) {
         return sources.stream()
                 .filter(source -> source.site.name().equals(site.name()))
                 .toList();
@@ -105,8 +105,8 @@ final class SiteOperations {
 
     private void release(Site site) {
         long askedNanos = cluster.world.nanos();
-        List<Runnable> pardons =
-                new ArrayList<>(sourcesOf(site).stream().map(Source::pardon).toList());
+        List<Runnable> pardons = new ArrayList<>(
+                sourcesOf(site).stream().map(SimulatedSource::pardon).toList());
         Runnable endPardons = () -> {
             pardons.forEach(Runnable::run);
             pardons.clear();

@@ -2,8 +2,8 @@ package dev.braid.simulator.operator;
 
 import dev.braid.cluster.Site;
 import dev.braid.frame.StreamDefinition;
-import dev.braid.simulator.client.Source;
-import dev.braid.simulator.cluster.Geography;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +14,13 @@ final class StreamOperations {
     private static final String STREAM = "traces";
     private static final int EXTRA_SOURCE = 9;
 
-    private final ControlClient client;
+    private final SimulatedAdmin client;
     private final SimulatedCluster cluster;
-    private final List<Source> sources;
+    private final List<SimulatedSource> sources;
     private boolean altering;
     private boolean spreading;
 
-    StreamOperations(ControlClient client, List<Source> sources) {
+    StreamOperations(SimulatedAdmin client, List<SimulatedSource> sources) {
         this.client = client;
         this.sources = sources;
         cluster = client.cluster;
@@ -39,8 +39,8 @@ final class StreamOperations {
                 """
                 ALTER STREAM measurements ADD COLUMN hops BIGINT;
                 CREATE QUERY hops AS SELECT site, COUNT(*) AS n, SUM(hops) AS hops FROM measurements GROUP BY site""",
-                () -> stream(Geography.MEASUREMENTS).schema().indexOf("hops") >= 0,
-                () -> startSource(client.dice.one(cluster.topology.sites()), Geography.MEASUREMENTS));
+                () -> stream(DrawnGeography.MEASUREMENTS).schema().indexOf("hops") >= 0,
+                () -> startSource(client.dice.one(cluster.topology.sites()), DrawnGeography.MEASUREMENTS));
     }
 
     /** The second site gains the stream while a query reads it at the first. */
@@ -83,7 +83,7 @@ final class StreamOperations {
     private void startSource(Site site, String stream) {
         if (sources.getFirst().isStopping()
                 || !cluster.catalog().topology().site(site.name()).streams().contains(stream)) return;
-        var source = new Source(cluster, site, stream(stream), EXTRA_SOURCE, Source.Manner.HEDGING);
+        var source = new SimulatedSource(cluster, site, stream(stream), EXTRA_SOURCE, SimulatedSource.Manner.HEDGING);
         sources.add(source);
         source.start();
     }

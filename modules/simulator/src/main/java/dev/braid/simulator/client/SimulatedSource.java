@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A probe or a route feed. It makes batches at a steady pace, and sends each until it has a receipt. */
-public final class Source {
-    private static final Logger LOG = LoggerFactory.getLogger(Source.class);
+public final class SimulatedSource {
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedSource.class);
     private static final long PROMPT_MILLIS = 200;
     private static final int MOST_IN_FLIGHT = 8;
     private static final long NOT_AWAITED = Long.MAX_VALUE;
@@ -74,11 +74,11 @@ public final class Source {
     private boolean stopped;
     private boolean dead;
 
-    public Source(SimulatedCluster cluster, Site site, StreamDefinition stream, int number, Manner manner) {
+    public SimulatedSource(SimulatedCluster cluster, Site site, StreamDefinition stream, int number, Manner manner) {
         this(cluster, site, stream, number, manner, Traffic.USUAL);
     }
 
-    public Source(
+    public SimulatedSource(
             SimulatedCluster cluster, Site site, StreamDefinition stream, int number, Manner manner, Traffic traffic) {
         this.cluster = cluster;
         this.site = site;

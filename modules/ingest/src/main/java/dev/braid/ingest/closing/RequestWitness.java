@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records how this member treats each source's requests, and gives its {@link Evidence} about a source. */
-public final class Witness {
+public final class RequestWitness {
     private static final long NOTABLE_HOLD_MILLIS = 20;
 
     private final Peers peers;
@@ -27,7 +27,7 @@ public final class Witness {
     private final Forwarders forwarders;
     private final PeerWatch peerWatch;
 
-    public Witness(
+    public RequestWitness(
             Peers peers,
             Ledger ledger,
             Roster roster,

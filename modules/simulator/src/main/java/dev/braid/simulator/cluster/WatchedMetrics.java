@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.function.DoubleSupplier;
 
 /** Takes from a node's metrics what shows that it noticed a fault, and whether it is the placer. */
-final class NodeMetrics implements Metrics {
+final class WatchedMetrics implements Metrics {
     private static final Set<String> COUNTED = Set.of(
             "braid_ingest_damaged_records_total",
             "braid_ingest_fetched_records_total",
@@ -18,7 +18,7 @@ final class NodeMetrics implements Metrics {
     private final Census census;
     private DoubleSupplier placer = () -> 0;
 
-    NodeMetrics(Census census) {
+    WatchedMetrics(Census census) {
         this.census = census;
     }
 

@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Objects;
 
 @JsonIgnoreProperties(ignoreUnknown = true)
-record Receipt(int saved, List<Long> lateWindows, long openFrom, List<String> ingest) {
-    private static final ObjectReader READER = LabFiles.MAPPER.readerFor(Receipt.class);
+record ReceiptBody(int saved, List<Long> lateWindows, long openFrom, List<String> ingest) {
+    private static final ObjectReader READER = LabFiles.MAPPER.readerFor(ReceiptBody.class);
 
-    Receipt {
+    ReceiptBody {
         Objects.requireNonNull(lateWindows, "late_windows");
         ingest = Objects.requireNonNullElse(ingest, List.of());
     }
 
-    static Receipt parse(byte[] json) throws IOException {
+    static ReceiptBody parse(byte[] json) throws IOException {
         return READER.readValue(json);
     }
 }

@@ -5,8 +5,8 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.overlay.geography.Reach;
 import dev.braid.overlay.link.Link;
 import dev.braid.overlay.link.Links;
-import dev.braid.overlay.packet.Chunk;
 import dev.braid.overlay.packet.Note;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
 import dev.braid.platform.Loop;
 import java.util.NavigableSet;
@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription's dealings with one of its senders. */
-final class Feed {
+final class SenderFeed {
     final long id;
     final RacingSubscription race;
     final NodeId sender;
@@ -32,7 +32,7 @@ final class Feed {
     private Demand.@Nullable Terms told;
     private @Nullable Note note;
 
-    Feed(Links links, long id, RacingSubscription race, NodeId sender, int strand, long cursor, long now) {
+    SenderFeed(Links links, long id, RacingSubscription race, NodeId sender, int strand, long cursor, long now) {
         enlistedAt = now;
         advancedAt = now - Nanos.AGES;
         this.links = links;
@@ -115,7 +115,7 @@ final class Feed {
         if (note != null) note.withdraw();
         // If the sender is out of reach, its lease ends the subscription.
         if (link != null)
-            link.send(Note.fleeting(Note.begin(Chunk.Type.UNSUBSCRIBE).varint(id), loop));
+            link.send(Note.fleeting(Note.begin(PacketChunk.Type.UNSUBSCRIBE).varint(id), loop));
     }
 
     private void replaceNote(Link link, Note next) {

@@ -3,7 +3,7 @@ package dev.braid.ingest.closing;
 import java.util.Arrays;
 
 /** The stretches of time that a source's batches cover: nearly always one. */
-final class Coverage {
+final class CoveredTime {
     /** Beyond this many stretches the latest are forgotten, and so count as gaps. */
     private static final int MAX_STRETCHES = 1024;
 

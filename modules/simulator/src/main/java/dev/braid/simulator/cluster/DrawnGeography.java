@@ -17,7 +17,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Draws the sites of a simulated cluster, and the network between them. */
-public final class Geography {
+public final class DrawnGeography {
     public static final String MEASUREMENTS = "measurements";
     static final String ROUTE_CHANGES = "route_changes";
 
@@ -33,7 +33,7 @@ public final class Geography {
             new Location(20, 75),
             new Location(30, 45));
 
-    private Geography() {}
+    private DrawnGeography() {}
 
     /** Three nodes a site. A small cluster may also have a site of two that borrows, and one with a spare. */
     public static Topology draw(int siteCount, RandomGenerator random) {

@@ -4,7 +4,7 @@ import dev.braid.results.ResultWindow;
 import java.util.List;
 
 /** The far end of a {@link Subscription}. Events may be held back until {@link #flush()}. */
-public interface Subscriber {
+public interface WindowSubscriber {
     /** Whether it can take an event now. Once it can again, it calls {@link Subscription#resume()}. */
     boolean ready();
 

@@ -4,7 +4,7 @@ import dev.braid.overlay.datagram.Keyring;
 import dev.braid.wire.WireWriter;
 
 /** Something to be carried to a peer, sharing a packet if there is room. It is sent again until it arrives. */
-public abstract class Chunk {
+public abstract class PacketChunk {
     public static final int MAX_BYTES = Keyring.MAX_BODY_BYTES - PathHeader.MAX_BYTES;
     /** Messages and frames up to this size are never paced, so they don't wait behind anyone's bulk. */
     public static final int SMALL_BYTES = 4000;

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** A frame as it travels: a stage's output, and what that leaves out. It is the same bytes at every replica. */
-public record Envelope(Coverage coverage, byte[] payload) {
+public record FrameEnvelope(Coverage coverage, byte[] payload) {
     private static final int VERSION = 1;
 
     public byte[] encode() {
@@ -19,13 +19,13 @@ public record Envelope(Coverage coverage, byte[] payload) {
         return out.raw(payload).toBytes();
     }
 
-    public static Envelope decode(byte[] frame) {
+    public static FrameEnvelope decode(byte[] frame) {
         var in = new WireReader(frame);
         int version = in.u8();
         if (version != VERSION) throw new MalformedException("unknown frame format " + version);
         var missing = new TreeMap<String, Integer>();
         for (int left = in.bounded(in.remaining()); left > 0; left--)
             missing.put(in.text(), in.bounded(Integer.MAX_VALUE));
-        return new Envelope(new Coverage(missing), in.raw(in.remaining()));
+        return new FrameEnvelope(new Coverage(missing), in.raw(in.remaining()));
     }
 }

@@ -14,7 +14,7 @@ import java.util.WeakHashMap;
  * Hands windows to subscribers once each and in order, with truthful {@code late} and {@code stale}. It does no I/O.
  * Every deadline falls on a whole second, so one timer serves all subscribers.
  */
-public final class Subscriptions {
+public final class WindowSubscriptions {
     private static final long TICK_MILLIS = Windows.LENGTH_MILLIS / 2;
 
     final ReplayQueue replays;
@@ -27,7 +27,7 @@ public final class Subscriptions {
     private final Set<Subscription> all = new LinkedHashSet<>();
     private boolean ticking;
 
-    public Subscriptions(Loop loop) {
+    public WindowSubscriptions(Loop loop) {
         this.loop = loop;
         replays = new ReplayQueue(loop);
     }
@@ -38,7 +38,7 @@ public final class Subscriptions {
     }
 
     /** The first event comes after this has returned. */
-    public Subscription subscribe(ResultFeed feed, long from, Subscriber subscriber) {
+    public Subscription subscribe(ResultFeed feed, long from, WindowSubscriber subscriber) {
         var subscription = new Subscription(this, loop, feed, from, subscriber);
         byFeed.computeIfAbsent(feed, this::watch).add(subscription);
         all.add(subscription);

@@ -3,12 +3,12 @@ package dev.braid.world;
 import java.time.Duration;
 
 /** A link of limited bandwidth with one queue, which many paths may share. */
-public final class Bottleneck {
+public final class CappedLink {
     private final double nanosPerByte;
     private final long queueNanos;
     private long freeAtNanos;
 
-    public Bottleneck(double megabitsPerSecond, Duration queue) {
+    public CappedLink(double megabitsPerSecond, Duration queue) {
         nanosPerByte = 8000 / megabitsPerSecond;
         queueNanos = queue.toNanos();
     }

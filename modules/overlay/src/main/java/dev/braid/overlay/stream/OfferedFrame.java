@@ -2,20 +2,20 @@ package dev.braid.overlay.stream;
 
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.coding.ReedSolomon;
-import dev.braid.overlay.packet.Chunk;
+import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.wire.Digest;
 import dev.braid.wire.WireWriter;
 
 /** A frame that a source has offered, shared by all its subscribers. */
-record Frame(long window, byte[] bytes, Digest digest, Layout layout) {
-    static Frame of(long window, byte[] bytes) {
+record OfferedFrame(long window, byte[] bytes, Digest digest, Layout layout) {
+    static OfferedFrame of(long window, byte[] bytes) {
         if (bytes.length > Layout.MAX_FRAME_BYTES)
             throw new IllegalArgumentException("a frame of " + bytes.length + " bytes is too large");
-        return new Frame(window, bytes, Digest.of(bytes), Layout.of(bytes.length));
+        return new OfferedFrame(window, bytes, Digest.of(bytes), Layout.of(bytes.length));
     }
 
     boolean small() {
-        return bytes.length <= Chunk.SMALL_BYTES;
+        return bytes.length <= PacketChunk.SMALL_BYTES;
     }
 
     void writeSymbol(WireWriter out, int block, int index) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * a position, a length and a checksum. Nothing is trusted until a read has checked it, so opening needs no scan, and a
  * torn or damaged value costs only itself.
  */
-final class Segment {
+final class WindowSegment {
     static final int WINDOWS = 256;
 
     private static final int SLOT_BYTES = 16;
@@ -26,7 +26,7 @@ final class Segment {
     private long size;
     private int users = 1;
 
-    Segment(DiskFile file) {
+    WindowSegment(DiskFile file) {
         this.file = file;
         file.read(0, header, 0, HEADER_BYTES);
         size = Math.max(HEADER_BYTES, file.size());

@@ -14,10 +14,10 @@ import java.util.Locale;
 import java.util.OptionalLong;
 
 /** Builds answers and reads bodies. */
-final class Json {
+final class ApiJson {
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
-    private Json() {}
+    private ApiJson() {}
 
     static ObjectNode object() {
         return MAPPER.createObjectNode();

@@ -6,7 +6,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The rule that will first let the trio give up on a source, and the least time until then. */
-record Verdict(Rule rule, long remainingMillis) {
+record GraceVerdict(Rule rule, long remainingMillis) {
     private static final long UNMET = Long.MAX_VALUE;
 
     /**
@@ -15,7 +15,7 @@ record Verdict(Rule rule, long remainingMillis) {
      * @param evidence by member, and null from one that hasn't answered
      * @param usedMembers those that the source may have sent its next batch to, as the asker knows, one bit each
      */
-    static Verdict of(Source source, @Nullable Evidence[] evidence, int usedMembers) {
+    static GraceVerdict of(Source source, @Nullable Evidence[] evidence, int usedMembers) {
         long grace = source.stream.graceMillis();
         long failover = grace + source.failoverMillis;
         boolean declared = source.failoverMillis > 0;
@@ -40,7 +40,7 @@ record Verdict(Rule rule, long remainingMillis) {
         long least = Math.min(byGrace, Math.min(byDeclaration, byFailoverGrace));
         Rule rule =
                 least == byGrace ? Rule.GRACE : least == byDeclaration ? Rule.DECLARED_FAILOVER : Rule.FAILOVER_GRACE;
-        return new Verdict(rule, least);
+        return new GraceVerdict(rule, least);
     }
 
     /** The time that remains until two members have none left. */

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * Fetches what a peer holds and this member lacks, by comparing sums of keys: first of pages, then of their slices. It keeps no cursor, so it
  * mends a missed message, an old disk, an empty one and damage in the same way.
  */
-public final class Reconciler {
+public final class CopyReconciler {
     /** Stands for the end of time as a last window. */
     public static final long ALL_LATER = Long.MAX_VALUE / 2;
 
@@ -61,7 +61,7 @@ public final class Reconciler {
     /** The peer may be overloaded, or its reply large, so each timeout in a session allows more time. */
     private final int[] failures = new int[2];
 
-    public Reconciler(Platform platform, Calls calls, String trio, Store store, Admission admission, Pulse pulse) {
+    public CopyReconciler(Platform platform, Calls calls, String trio, Store store, Admission admission, Pulse pulse) {
         loop = platform.loop();
         this.calls = calls;
         this.trio = trio;

@@ -19,7 +19,7 @@ import java.util.Map;
  * life can never echo. So whatever a peer said before it lost its disk has either taken effect here by the time that it
  * merges from us, or never will.
  */
-final class Link {
+final class PeerLink {
     interface Listener {
         void opened();
 
@@ -61,7 +61,7 @@ final class Link {
     private boolean ackOwed;
     private long ackDueNanos;
 
-    Link(Loop loop, Messenger messenger, NodeId peer, String trio, Listener listener) {
+    PeerLink(Loop loop, Messenger messenger, NodeId peer, String trio, Listener listener) {
         this.loop = loop;
         this.messenger = messenger;
         this.peer = peer;

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends an operator's requests, each to any node. A request may fail or stay open: only the catalog counts. */
-final class ControlClient {
-    private static final Logger LOG = LoggerFactory.getLogger(ControlClient.class);
+final class SimulatedAdmin {
+    private static final Logger LOG = LoggerFactory.getLogger(SimulatedAdmin.class);
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Duration INSISTING = Duration.ofSeconds(4);
 
@@ -28,7 +28,7 @@ final class ControlClient {
     final SplittableRandom random;
     final Dice dice;
 
-    ControlClient(SimulatedCluster cluster) {
+    SimulatedAdmin(SimulatedCluster cluster) {
         this.cluster = cluster;
         random = cluster.world.forkRandom();
         dice = new Dice(random);
