@@ -18,7 +18,8 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [fencing](fencing.md) | Restarting beside a dead member |
 | [ingest-log](ingest-log.md) | The log: full disks, a quick start, and work off the loop |
 | [site-path](site-path.md) | TCP or datagrams inside a site |
-| [idle-cost](idle-cost.md) | Why lightly loaded nodes got dearer |
+| [batch-cost](batch-cost.md), [idle-cost](idle-cost.md) | What a batch and an idle node cost |
+| [hedging-storm](hedging-storm.md) | What a storm of hedges costs, and what ends it |
 
 ## Queries
 
@@ -38,6 +39,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | --- | --- |
 | [frames-and-duplicates](frames-and-duplicates.md) | Removing duplicates, and what a slow replica costs |
 | [replica-recovery](replica-recovery.md) | Getting a replica level again |
+| [key-ranges](key-ranges.md) | Splits that copy state, and incremental checkpoints |
 | [retained-frames](retained-frames.md) | Splits and repairs that don't read the log again |
 | [stand-ins](stand-ins.md) | When both replicas of a stage die |
 | [suspension](suspension.md) | Changing which sites feed a query |
@@ -51,7 +53,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | --- | --- |
 | [transport-and-coding](transport-and-coding.md) | The transport, and its erasure code |
 | [detours](detours.md) | Noticing a cut, and choosing relays |
-| [one-controller](one-controller.md), [short-queues](short-queues.md), [narrow-cables](narrow-cables.md), [catch-up](catch-up.md) | Pacing, congestion and catch-up |
+| [catch-up-trains](catch-up-trains.md), [one-controller](one-controller.md), [short-queues](short-queues.md), [narrow-cables](narrow-cables.md), [catch-up](catch-up.md) | Pacing, congestion and catch-up |
 | [small-frames](small-frames.md) | Where a window's time goes |
 | [single-faults](single-faults.md) | Delay through one fault |
 | [real-networks](real-networks.md) | Bad networks, on real processes |
@@ -62,6 +64,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | --- | --- |
 | [catalog](catalog.md) | Agreeing on the catalog |
 | [placement](placement.md) | Where replicas run, and how they move |
+| [placer-liveness](placer-liveness.md) | Why a large cluster never finished its splits |
 | [reconciler](reconciler.md), [pacing](pacing.md) | How many moves may run at once, and when |
 | [operations](operations.md) | Changing a running cluster |
 

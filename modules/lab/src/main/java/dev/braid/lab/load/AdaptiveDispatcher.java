@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends as the Java client does, by the same {@link SendSchedule}. */
-final class AdaptiveDispatcher implements BatchPoster {
+final class AdaptiveDispatcher implements BatchDispatcher {
     private final LoadLane lane;
     private final SendSchedule<NodeClient, Flight> schedule;
     private @Nullable Future<?> timer;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Sends as a careless probe does, which ignores {@code Retry-After} and the receipt's trio. A blind one offers a batch to
  * one more node every {@code hedge_ms}. A naive one moves on only when its node fails.
  */
-final class BlindDispatcher implements BatchPoster {
+final class BlindDispatcher implements BatchDispatcher {
     private static final int RETRY_MILLIS = 50;
     private static final int MOST_RETRY_MILLIS = 400;
 

@@ -25,7 +25,7 @@ final class Sender {
     private final PlannedSource source;
     private final byte[] head;
     private final List<NodeClient> nodes;
-    private final BatchPoster dispatcher;
+    private final BatchDispatcher dispatcher;
     private final Set<Integer> inFlight = new HashSet<>();
     private final List<Integer> refused = new ArrayList<>();
     private final Map<Integer, List<Long>> lateWindows = new TreeMap<>();
@@ -99,7 +99,7 @@ final class Sender {
         }
     }
 
-    private final class Flight implements BatchPoster.Flight {
+    private final class Flight implements BatchDispatcher.Flight {
         private final int batch;
         private final byte[] body;
         private final long firstSentNanos = System.nanoTime();

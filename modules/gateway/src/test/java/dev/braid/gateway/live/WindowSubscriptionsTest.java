@@ -16,7 +16,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class SubscriptionsTest {
+class WindowSubscriptionsTest {
     private static final long FIRST = Windows.of(World.START_MILLIS);
 
     private record Shown(long atMillis, long window, boolean late) {}

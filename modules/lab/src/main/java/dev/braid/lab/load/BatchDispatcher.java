@@ -3,7 +3,7 @@ package dev.braid.lab.load;
 import java.util.List;
 
 /** Gets one source's batches to the nodes, on its lane's thread. */
-interface BatchPoster {
+interface BatchDispatcher {
     /** One batch, from its first request until its last reply. */
     interface Flight {
         int batch();
