@@ -1,5 +1,7 @@
 # One controller for each bottleneck
 
+Catch-up and the signs of a short queue have since changed: see [trains](catch-up-trains.md).
+
 ## The problem
 
 Each failed run had added a rule to the overlay, until five mechanisms set rates, each for one flow. Three failures were left. Relays that really filled
