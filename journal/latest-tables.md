@@ -69,3 +69,20 @@ A suspension does not take the site's older rows out of such a table. A sum can'
 A table of 0.2 stays checkpointed when its query is replaced, unless all its input is still kept. Its rows no longer say which trio they came from.
 
 Regional feeds of such a query are refused. They started from the kept input too, and a region's part of a global table can't be had from a checkpoint.
+
+## Inherited checkpoints were a weaker copy than the input
+
+The first version of inheritance preferred checkpoints whenever there were any, since that spares the replay. The gate's seed 110 and small seed 1003819 then ended in
+`state-lost`, and no input had expired in either. In 110 both holders of the checkpoint lost their disks just after a site was resumed. In 1003819 the resumed version
+named a checkpoint from before the suspension that one node held, and that node had restarted on a harmed disk. The placer had asked only whether a holder was up. Release 0.2
+would have rebuilt both tables.
+
+| Option | Verdict |
+| --- | --- |
+| Let a replica fall back on the input when its checkpoints are gone | No. After a suspension the two give different tables, so twins could disagree. |
+| Have the placer mend a version that has lost its state | Not built. Consoles have been told of the stop by then, and the version's end needs a handover. |
+| Rebuild whenever all input is kept | Chosen. It costs the replay that 0.2 paid, and the input is on three disks of each trio. |
+| Have nodes report which of the named checkpoints they still have | Chosen too, for expired input. A resume that finds none goes on from the live table, and names the site that it lacks. |
+
+Each has a test in `TableTest`, and both failed before the change. With expired input there is still a gap of a few seconds: if a checkpoint's only holder loses its disk between
+the placer's choice and the new replicas' fetch, the query stops with `state-lost`.

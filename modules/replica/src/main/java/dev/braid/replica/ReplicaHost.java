@@ -87,6 +87,7 @@ public final class ReplicaHost implements Replicas {
     private final Failures failures;
     private final LoadShedder shedder;
     private Set<String> directories = new HashSet<>(List.of(""));
+    private Set<TableOrigin.Checkpoint> keptCheckpoints = Set.of();
     private @Nullable Dataflow dataflow;
     private @Nullable CrashNote crashNote;
     private volatile List<QueryCode> runningCode = List.of();
@@ -186,6 +187,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public List<Partition> keptCheckpoints() {
+        return keptCheckpoints.stream().map(TableOrigin.Checkpoint::partition).toList();
+    }
+
+    @Override
     public List<Warning> warnings() {
         var warnings = new ArrayList<Warning>();
         failures.addWarnings(warnings);
@@ -245,10 +251,17 @@ public final class ReplicaHost implements Replicas {
                 kept.add(StageReplica.directory(query, replica.partition()));
                 if (usable(replica.partition()) != null) assigned.put(replica.partition(), query);
             }
+        var onDisk = new LinkedHashSet<TableOrigin.Checkpoint>();
         for (TableOrigin origin : flow.catalog().tableOrigins())
             for (TableOrigin.Checkpoint checkpoint : origin.checkpoints())
-                if (checkpoint.holders().contains(self) && flow.query(origin.version()) instanceof Query former)
-                    kept.add(StageReplica.directory(former, checkpoint.partition()));
+                if (checkpoint.holders().contains(self) && flow.query(origin.version()) instanceof Query former) {
+                    String directory = StageReplica.directory(former, checkpoint.partition());
+                    kept.add(directory);
+                    if (keptCheckpoints.contains(checkpoint)
+                            || new Checkpoints(platform, directory).windows().contains(checkpoint.window()))
+                        onDisk.add(checkpoint);
+                }
+        keptCheckpoints = onDisk;
         for (Partition partition : List.copyOf(standIns)) {
             Query query = usable(partition);
             StageReplica replica = Objects.requireNonNull(replicas.get(partition));

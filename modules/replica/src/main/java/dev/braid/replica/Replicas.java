@@ -47,6 +47,11 @@ public interface Replicas {
     /** Those that run come first. Those that have left this node follow while their query runs, even if they are back. */
     List<Report> reports();
 
+    /** The partitions of earlier versions whose checkpoint the catalog expects on this node's disk, and which is there. */
+    default List<Partition> keptCheckpoints() {
+        return List.of();
+    }
+
     List<Warning> warnings();
 
     /** The query that has most likely filled the heap, if one may have. Any thread may ask. */

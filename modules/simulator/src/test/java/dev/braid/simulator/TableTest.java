@@ -123,6 +123,40 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     }
 
     @Test
+    void aCheckpointedTableGoesOnWhenTheCheckpointsFromBeforeASuspensionAreLost() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        keysAfter(70);
+        for (var checkpoint :
+                cluster.catalog().queries().getLast().tableOrigin().checkpoints())
+            for (NodeId holder : checkpoint.holders()) {
+                cluster.machine(holder).losePower();
+                cluster.machine(holder).disk().wipe();
+                cluster.machine(holder).start();
+                world.runFor(Duration.ofSeconds(30));
+            }
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+        assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())
+                .containsExactly("s2");
+    }
+
+    @Test
+    void aCheckpointedTableWhoseInputIsKeptOutlivesEveryCheckpoint() {
+        start(DERIVED_TABLE);
+        feed("s0");
+        world.runFor(Duration.ofSeconds(8));
+        sources.forEach(SimulatedSource::stop);
+        long keys = keysAfter(70);
+        assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(200);
+        keysAfter(8);
+        loseTables();
+        assertThat(keysAfter(60)).isEqualTo(keys).isGreaterThan(50);
+    }
+
+    @Test
     void aReplacementThatNeedsRowsWhichACheckpointedTableHasDroppedIsRefused() {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
@@ -194,13 +228,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         fillAndExpire();
         // A power cut would undo an expiry that is not on disk yet.
         world.runFor(Duration.ofSeconds(3));
-        world.machines().forEach(Machine::losePower);
-        for (Machine machine : world.machines()) {
-            Map<String, byte[]> files = machine.disk().copy();
-            files.keySet().removeIf(name -> name.startsWith("tables/") || name.startsWith("replica/"));
-            machine.disk().restore(files);
-            machine.start();
-        }
+        loseTables();
         long lost = Windows.of(world.millis());
         assertThat(world.runUntil(() -> console.endedBecause() != null, Duration.ofSeconds(50)))
                 .isTrue();
@@ -291,6 +319,16 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
         sources.add(new SimulatedSource(cluster, site(site), stream, 0, SimulatedSource.Manner.HEDGING));
         sources.getLast().start();
+    }
+
+    private void loseTables() {
+        world.machines().forEach(Machine::losePower);
+        for (Machine machine : world.machines()) {
+            Map<String, byte[]> files = machine.disk().copy();
+            files.keySet().removeIf(name -> name.startsWith("tables/") || name.startsWith("replica/"));
+            machine.disk().restore(files);
+            machine.start();
+        }
     }
 
     private long fillAndExpire() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param fenced the members that its trios have fenced off
  * @param logFitsFromWindow its logs are about to outgrow their size unless earlier windows go, or 0
  * @param sealedBefore for each of its trios
+ * @param keptCheckpoints see {@link Replicas#keptCheckpoints}
  * @param details sent less often than the rest
  * @param stallMillis how late its timers have run lately, on average
  * @param upMillis how long its process has run, which is as far back as it remembers for certain
@@ -36,6 +37,7 @@ public record NodeReport(
         long resultsSafeBefore,
         SortedMap<String, Long> sealedBefore,
         List<Replicas.Report> replicas,
+        List<Partition> keptCheckpoints,
         List<Results.Standing> standings,
         @Nullable Details details,
         long stallMillis,

@@ -124,6 +124,7 @@ public final class ReportBuilder {
                 results.safeBeforeWindow(),
                 sealedBefore,
                 reports,
+                replicas.keptCheckpoints(),
                 standings,
                 detailed ? details() : null,
                 Seconds.toMillis(stallNanos),

@@ -35,6 +35,7 @@ final class ReportCodec {
                 report.sealedBefore().entrySet(),
                 (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
         out.list(report.replicas(), ReportCodec::writeReplica);
+        out.list(report.keptCheckpoints(), Fields::writePartition);
         out.list(report.standings(), (_, standing) -> {
             out.varint(standing.query()).varint(standing.nextWindow()).bool(standing.held());
             Fields.writeOptional(out, standing.failure(), WireWriter::text);
@@ -62,6 +63,7 @@ final class ReportCodec {
                 in.varint(),
                 readMap(in, WireReader::text, WireReader::varint),
                 in.list(ReportCodec::readReplica),
+                in.list(Fields::readPartition),
                 in.list(_ -> new Results.Standing(
                         in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text))),
                 Fields.readOptional(in, ReportCodec::readDetails),

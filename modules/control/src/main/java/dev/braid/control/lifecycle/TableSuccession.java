@@ -8,6 +8,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
@@ -25,8 +26,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides how the next version of a query gets the rows of the tables that no trio keeps. It goes on from the last version's
- * checkpoints. If that version left sites out, it rather begins where that one began, so as to count what they saved meanwhile.
+ * Decides how the next version of a query gets the rows of the tables that no trio keeps. It rebuilds them while all their input is
+ * kept, and otherwise goes on from the last version's checkpoints. If that version left sites out, it rather begins where that one began, so as to count what they saved meanwhile.
  */
 public final class TableSuccession {
     /** How a version can begin, or why it can't. */
@@ -64,24 +65,18 @@ public final class TableSuccession {
         List<StageTable> carried = carried(plan);
         if (carried.isEmpty()) return new Start(plan, Query.OPEN, null);
         long first = firstWindowOfTables();
-        Start rebuilt = first >= keptFrom ? new Start(plan, first, null) : null;
-        // Only a table that is rebuilt from its input can move to the trios, as those of a plan made by 0.2 would like
-        // to.
-        if (rebuilt != null && !carried.stream().allMatch(table -> table.isCheckpointed(plan))) return rebuilt;
+        // The input is on three disks of each trio, and a checkpoint may be on one.
+        if (first >= keptFrom) return new Start(plan, first, null);
         QueryPlan keeping = checkpointing(plan, carried);
         List<Pair> pairs = pairs(carried(keeping));
         if (pairs.isEmpty())
-            return rebuilt != null
-                    ? rebuilt
-                    : new Obstacle("a LATEST table of " + earlier.name()
-                            + " would lose the rows whose input has expired, since the new text filters it or places it differently;"
-                            + " keep the table as it was, or drop the query first and send its rows again");
+            return new Obstacle("a LATEST table of " + earlier.name()
+                    + " would lose the rows whose input has expired, since the new text filters it or places it differently;"
+                    + " keep the table as it was, or drop the query first and send its rows again");
         Set<String> regions = regionsOf(trios);
         Start again = start(keeping, beginningAgain(pairs, regions));
         Start onward = start(keeping, goingOn(pairs, regions, firstWindow));
-        return (earlier.leftOutSites().isEmpty()
-                        ? Stream.of(onward, again, rebuilt)
-                        : Stream.of(again, rebuilt, onward))
+        return (earlier.leftOutSites().isEmpty() ? Stream.of(onward, again) : Stream.of(again, onward))
                 .filter(Objects::nonNull)
                 .map(Outcome.class::cast)
                 .findFirst()
@@ -153,12 +148,18 @@ public final class TableSuccession {
             for (TableOrigin.Checkpoint checkpoint : source.checkpoints())
                 if ((!table.regional()
                                 || regions.contains(checkpoint.partition().zone()))
-                        && checkpoint.holders().stream().noneMatch(view::isUp)) return null;
+                        && !canBeFetched(checkpoint)) return null;
             tables.add(new TableOrigin.Table(
                     table.stage(), table.operator(), source.formerOperator(), table.regional(), source.checkpoints()));
         }
         return new TableOrigin(
                 former.version(), former.firstWindow(), former.inputFromWindow(), tables, former.lackingSites());
+    }
+
+    private boolean canBeFetched(TableOrigin.Checkpoint checkpoint) {
+        return checkpoint.holders().stream()
+                .anyMatch(holder -> view.report(holder) instanceof NodeReport report
+                        && report.keptCheckpoints().contains(checkpoint.partition()));
     }
 
     /** From the earlier version's own checkpoints. Whatever reads a table needs it right for as long as it looks back. */
