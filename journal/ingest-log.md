@@ -47,3 +47,12 @@ When one member was off for 7 s, the merge took 0.6 to 1.0 s and 11 MB both befo
 Still on the loop: loading an old page's index, creating a segment, and zeros for a burst that outruns those ahead. The gain was not measured on a stalling disk.
 
 I left the copies of a batch on its way to a peer's log. Since site mates talk over TCP there are about ten plain copies of a few kilobytes, which by arithmetic is some 3 µs of a batch's 300.
+
+## An export that trusted a damaged index
+
+Small seed 1007179 ended in `lost-batch`: one member's export lacked an acknowledged batch that both its peers held. Bits had been flipped in a record and in the index of
+its page. An export first compares each page's sum of keys with a peer's. The sum comes from the segment's footer, which was intact, so the comparison passed. Only then was the page read, its
+index rebuilt from the records, and the damaged record dropped without a trace. Results were never at risk, since a seal lists its batches.
+
+Reading every page's index before the comparison would have made each long export read its indexes twice. So the store counts the pages that turn out smaller than their sum, and an export fails if that
+count has changed since it began. The next try sees the lower sum and fetches the batches. With 600 flipped bits, the test got 11,571 of 11,640 batches and no error before the change.

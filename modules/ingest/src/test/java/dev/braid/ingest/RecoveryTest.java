@@ -6,6 +6,7 @@ import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +74,21 @@ class RecoveryTest {
         site.machine(2).disk().wipe();
         site.world.machines().forEach(Machine::start);
         Promises.check(site);
+    }
+
+    @Test
+    void anExportThatMeetsADamagedIndexFailsOrIsWhole() {
+        site.keepWindows = 2000;
+        site.publish();
+        site.addProbes(10, false);
+        site.run(300_000);
+        long last = site.window() - 10;
+        int saved = site.export(1, site.firstWindow, last).size();
+        for (int flip = 0; flip < 600; flip++) site.machine(0).disk().flipBit("ingest/");
+        OptionalInt exported = OptionalInt.empty();
+        for (int tries = 0; exported.isEmpty() && tries < 100; tries++)
+            exported = site.run(200).tryExport(0, site.firstWindow, last);
+        assertThat(exported).hasValue(saved);
     }
 
     @Test

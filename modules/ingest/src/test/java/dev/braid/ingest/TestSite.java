@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
@@ -249,6 +250,18 @@ final class TestSite {
                     })));
             if (page.isEmpty()) return all;
             all.addAll(page);
+        }
+    }
+
+    /** How many batches one try at an export gave, unless it was refused or failed. */
+    OptionalInt tryExport(int node, long first, long last) {
+        if (!(open(node, first, last) instanceof ExportOutcome.Pages pages)) return OptionalInt.empty();
+        for (int count = 0; ; ) {
+            int size = await(reply ->
+                    machine(node).run(() -> pages.next(page -> reply.accept(page.size()), _ -> reply.accept(-1))));
+            if (size < 0) return OptionalInt.empty();
+            if (size == 0) return OptionalInt.of(count);
+            count += size;
         }
     }
 

@@ -62,8 +62,9 @@ public final class Exports {
             return;
         }
         long end = Math.min(last, CopyReconciler.ALL_LATER);
+        long shrunkPages = store.shrunkPages();
         history.vouch(Math.min(first, end), end, vouched -> {
-            if (vouched) new Export(stream, first, end).confirmUnsealed(reply);
+            if (vouched) new Export(stream, first, end, shrunkPages).confirmUnsealed(reply);
             else reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));
         });
     }
@@ -72,13 +73,15 @@ public final class Exports {
         private final String stream;
         private final long first;
         private final long last;
+        private final long shrunkPages;
         private final long sealedBefore = ledger.sealedBefore();
         private final Map<Digest, List<Long>> unsealedLateness = new HashMap<>();
         private final ArrayDeque<Label> queued = new ArrayDeque<>();
         private long nextPage;
         private int unconfirmed;
 
-        Export(String stream, long first, long last) {
+        Export(String stream, long first, long last, long shrunkPages) {
+            this.shrunkPages = shrunkPages;
             this.stream = stream;
             this.first = first;
             this.last = last;
@@ -139,7 +142,12 @@ public final class Exports {
                 failed.accept("the range expired during the export");
                 return;
             }
-            if (queued.isEmpty() && !queueNextPage()) {
+            boolean ended = queued.isEmpty() && !queueNextPage();
+            if (store.shrunkPages() != shrunkPages) {
+                failed.accept("this node has found damage in its log, and must fetch batches from a peer");
+                return;
+            }
+            if (ended) {
                 page.accept(List.of());
                 return;
             }

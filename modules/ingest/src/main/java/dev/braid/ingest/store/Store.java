@@ -57,6 +57,7 @@ public final class Store {
     private long uncachedThroughWindow = Long.MIN_VALUE;
     private long uses;
     private long sealsAdded;
+    private long shrunkPages;
     private long hotNumber;
     private @Nullable Page hot;
     private int unsyncedAtStart;
@@ -232,6 +233,11 @@ public final class Store {
         boolean lost = lostEntries;
         lostEntries = false;
         return lost;
+    }
+
+    /** How often a page has turned out to hold less than its {@link #keySum} said, which voids earlier comparisons with peers. */
+    public long shrunkPages() {
+        return shrunkPages;
     }
 
     /** The first page from this one on that holds anything, or {@link Long#MAX_VALUE}. */
@@ -436,8 +442,10 @@ public final class Store {
                 damage.add(1);
                 lostEntries = true;
             }
-        index.keySum = 0;
-        for (Entry entry : page.entries.values()) index.keySum += Page.weight(entry.label());
+        long keySum = 0;
+        for (Entry entry : page.entries.values()) keySum += Page.weight(entry.label());
+        if (keySum != index.keySum) shrunkPages++;
+        index.keySum = keySum;
         return page;
     }
 
