@@ -1,5 +1,7 @@
 # An audited run on separate machines
 
+Two later runs, of commit 2f30eb77, are [at the end](#release-03-power-losses-in-the-middle-of-new-mechanisms).
+
 One run of commit **bb6e068** on 49 virtual machines, at 100,000 rows/s through nine faults, by an auditor (a model) that
 wrote none of Braid's code. **It passed.** An earlier run, on 855abe1, [failed by a slip in its schedule](#every-run).
 
@@ -164,3 +166,117 @@ excused: 428 to 480, and 518 to 565.
   Their disks were not inspected, so it is not known how much unsynced data was dropped. The export shows the logs after repair, not at the moment of each receipt.
 - That a `stale` console names the site, which the lab does not record.
 - Probes that use one node at a time, faults between probes and their site, wrong clocks under load, TLS, binary batches, and changes to queries or sites.
+
+## Release 0.3: power losses in the middle of new mechanisms
+
+Two runs of commit **2f30eb77**, each made once, by another auditor (a model) that wrote none of Braid's code. **Neither passed `lab check`.**
+
+- **No answer was wrong or repeated, and no batch was lost**, in 3,563 answers compared with DuckDB's and 2.2 million exported batches.
+- The first run [failed by a slip in its schedule](#why-the-first-run-failed). That also left the query that was replaced and dropped with **no window checked**.
+- With one member of a trio down at a time, or under loss, caps and an ocean cut, every window of the other eight queries came within 1.1 s.
+- On [the slice](#the-slice), the hot site was on time again **78 s** after a power loss of 2 s. The target is 20 s.
+- A `query drop` that lost its placer was [reported as refused, but took effect](#a-drop-that-seemed-refused).
+
+### The first run
+
+[experiments/machines-audit/mechanisms.yaml](../experiments/machines-audit/mechanisms.yaml) was committed before the run. It had 24 nodes at eight sites, each on a
+one-core machine, 400 probes with 40,000 rows/s, and 24 consoles. Lanternet's three queries ran beside four that share a job, and two more, `steady` and
+`changing`, were created during the run. Packets had at most 1,500 bytes, and the round trips were those above, without South America. Europe's link to North America lost 1% from 62 s on.
+
+To hit a mechanism in the middle, a script followed one node's log, and acted within 11 ms of a given line. It froze that node (except at 109.6 s), and the power went
+within 0.6 s. Times are seconds after the warm-up, as they happened. The delay is the worst of any of the eight queries at any console.
+
+| Seconds | Fault | What the logs show | Worst delay |
+| --- | --- | --- | --- |
+| 10 to 62 | 5% loss between Europe and North America | | 330 ms before the caps |
+| 31 to 62 | 4 Mbit/s from Europe to Asia and to Oceania, and from 36 s the ocean to North America is cut | | 1,053 ms |
+| 76.2 to 92 | `lon-1`, which is **receiving a slice** in a split of Europe's `anomalies` in four | It had begun to fetch, and the other seven finished 1.4 to 1.9 s later. The split ended at 80.7, and the lost replica was replaced at 85.0. | 780 ms |
+| 109.6 to 125 | `tyo-3`, which is **giving its state** in a split of Asia's in three. Both donors were capped at 10 Mbit/s. | `tyo-2` had begun two fetches from it, and replayed instead from 111. The split ended at 117.3. | 1,037 ms |
+| 158.5 to 180 | `syd-1`, meant for the creation of `changing` | **Missed.** The new shared job had no replica there, and had taken over at 152.3. | 828 ms |
+| 206.7 to 220 | `ams-3`, the placer, while `changing` is **replaced** | It died just after the first catalog change. `nyc-3` took over at 211.6, and fixed the end at 213.8. The new shared job served from 225.5. | 792 ms |
+| 247.8 to 255 | All of `nyc`, with the placer, while `changing` is **dropped** | They died just after the first catalog change. `ams-3` fixed the end at 259.6. The new shared job served from 272.5. | 14.1 s |
+| 289.9 to 362 | `nyc-1` | The other two fenced it off at 300.3. | 569 ms until then |
+| 300.3 to 312 | `nyc-2`, **as it notes the fence** | It noted the fence again after its start, so the first note had been lost. It merged from `nyc-3` alone at 317.8. | 18.3 s |
+| 337.4 to 339 | Both fencers, while `nyc-1` is still dead | Both had merged at 344.8. | 9.0 s |
+| 366.4 to 377 | `nyc-3`, **as it lifts the fence** for `nyc-1` | `nyc-2` lifted it only at 379.6, after `nyc-3` was back. All three had merged at 380.4. | 14.5 s |
+| 406.5 to 411 | All 24 nodes, within 1.5 s | All had merged at 420.8. | 20.7 s |
+
+Every fault from 76 s on is a power loss. The late windows were 247 to 264, 300 to 321, 337 to 348, 366 to 382 and 406 to 409. Each span began with a fault that left a trio
+without two ready members, for which no deadline is promised. All of them arrived.
+
+| Promise | Evidence | Result |
+| --- | --- | --- |
+| Exact windows | All 3,551 answers of the eight queries, warm-up included, against DuckDB's. `steady` changed its shared job three times. | 0 wrong |
+| Once, in order, at every console | Both streams of each of those queries, across resumes | 0 gaps or repeats |
+| Receipts, and no acknowledged batch lost | 2,116,875 exported copies of batches, read after the whole cluster's power loss | Every batch had a receipt, and none was lost. |
+| Late rows only for a source that fell silent | 244 batches had `late_windows`. Probes joined, dropped out and died throughout. | No finding |
+| `late` and `stale` | Both were seen. | No finding |
+| A dead replica is replaced within 15 s | The placer's log | 6.9 to 11.2 s for most. **Three slices of `anomalies` took 14.9, 16.2 and 17.2 s**, and two replicas at `nyc` 15.5 and 19.7 s while that site was stalled. |
+
+The 17.2 s were for a slice that the split handed to `tyo-3` after it had died. The 16.2 s include the election of a placer. Both are over the promised 15 s, and neither delayed a window.
+
+    bin/braid lab check --plan plan records --seconds=-40:35 --fault 76:93 --fault 109:125 \
+      --fault 158:180 --fault 206:220 --fault 247:256 --fault 289:377 --fault 406:412
+
+Five more spans of 75 s covered the rest. All six exited with 1, with the same findings.
+
+### Why the first run failed
+
+Each wait for a log line delayed all later faults, by 47 s in the end. The scenario's times did not allow for that. It was not run again.
+
+- **The deadline.** `nyc` lost power at 247.8 s, not at 213, so windows 247 to 262 fell outside the excused spans. Those 16 of the 239 that counted make the 93.3% on time.
+- **3,312 missing windows**, which are all 69 of `changing` on each of 48 streams. The query began at window 141, and the consoles asked for 139. None ever got a connection.
+  That fits the documented 410 for a window that isn't kept, but the lab records no refusals, so the status was not seen.
+
+### A drop that seemed refused
+
+`braid query drop changing` ended after 9 s with status 2 and "changing is being changed; try again in a few seconds". The placer had lost power just after it took the command.
+The next placer finished that same drop, and the command was never repeated. So an operator is told to try again for a change that is already going through.
+
+### What these runs did not check
+
+- That all consoles switch at the same window when a query is replaced or dropped during a power loss. Only the other member of its shared job was checked.
+- A power loss while a query is being created, or on a node of a shared job that is starting.
+- Incremental checkpoints. Only a `LATEST` over an aggregate, a join or a union writes them, and no query here has one.
+- A restart on an empty or old disk beside a dead member, and slow disks.
+- The records were read only by the project's own `lab check`. The machines' speeds vary, and their traffic uses their own cores.
+
+### The slice
+
+[`slice-faults`](../scenarios/slice-faults.yaml) ran once, with its own seed, on 51 one-core machines and seven for the lab, with the round trips above and no loss.
+It was cut to 190 s, which leaves out its surge. The load was 3.37 million rows/s, from 1,920 probes, and 256 consoles watched.
+
+| Fault | Target | Measured |
+| --- | --- | --- |
+| `ams-5`, of the hot site, loses power at 50 s and is started at 55 | Every window within 1 s | **Met around the fault.** Up to 61 s, the worst window of the three queries took 940 ms. Two later windows of `anomalies` took up to 1,105 ms, at 63 and 80 s. Before the fault, four had taken up to 1,142 ms. |
+| All 15 nodes of `ams` lose power at 90 s and are started at 92 | On time again within 20 s | **Missed: 78 s.** Windows 89 to 167 of `anomalies` were late, and the worst took 43.7 s. The other two queries were on time from 152, after 62 s. |
+
+Fourteen of the nodes had merged 12 s after the power loss, and the last after 21 s. The rest was the backlog. From 115 to 165 s,
+`ams-13`, `ams-14` and `ams-15` were 100% busy. They form one trio, and two of them also had a slice of Europe's `anomalies`. The placer began to move
+one of those slices only at 184 s. That this trio set the pace is an inference from the CPU figures, with no profile.
+
+Windows 89 to 92, around the site's power loss, equalled DuckDB's: 12 answers. So did 45,696 exported batches, from around both faults. No window was
+missing or repeated at any console. `lab check` exited with 3, since the lab lagged by 411 ms during the recovery, where it allows 400. That can't explain
+a delay of 43 s. Around the first fault it lagged by 34 ms.
+
+### Tests that changed between 0f7268e and 2f30eb77
+
+This is from reading the differences and the reasons given for them. No test was run for it, and changes with no number or assertion in their removed lines were mostly not read.
+
+| Test | Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- | --- |
+| `full-relays` | Asks for one refused claim, not one refused byte | For this design, yes: a relay lowers shares before it drops. | **No.** Nothing in it shows any more that a relay ever has to drop. `fuller-relays` has narrower relays, and inherits the same demand. |
+| `WaitCheck` | The 10 s rule runs from 0.5 s after a member last held the probe's request | Yes. [Idle time](../docs/ingest.md) stands still meanwhile. | **Looser**, by the hold and a new 0.5 s. A member that holds a request for too long now lengthens its own limit. The two short rules are unchanged, it draws two more faults, and `AftermathCheck` is new. |
+| The simulator's `Churn` | No probe dies at a trio that has not begun | Yes, if that probe is half of the trio's sources, which is a stated outage | **Looser than needed.** It drops every such death, not only those. |
+| The simulator's `NodeFaults` | Once input has expired, a storm spares the second disk of a checkpointed table | Yes: that loss is a stated limit, and `TableTest` covers it. | Nearly. It also spares a second disk where a third replica, or a checkpoint that the harm missed, would have kept the table. |
+| `NarrowCableTest` | Its 16 seeds may use detours. Four more have no relays. "Still behind" is checked at 4 s, not 10. | Only that check, which a faster catch-up fails | Stricter in time: 90 and 240 s for 300, and 5 s more are counted. The 25 ms stays. But only four seeds force the narrow cable. Seed 10 once failed by 133 ms when a message grew by a byte, and passed when the byte was saved, so **that spike is not mended**. |
+| `CatchUpTest` | No node relays | It would have gone round its cable. | Yes, with the same limits. Catching up with relays is left to `NarrowCableTest`. |
+| `InputBudgetTest` | Five windows of look-ahead, not 3 to 4 MB | It asserted a replaced rule. | Yes. The 4 MB cap is still asserted. |
+| `PacingTest`, two cases | One split at a time for each region, not for the cluster. A split is called off only if a slice loses both nodes. | They asserted replaced rules. | Yes for the new rules, and a retry gets 40 s, not 300. The 30 s pause before a retry is no longer asserted. |
+| `RecoveryTest` in `results` | A twin gives a large snapshot, within 10 s | It asserted a cap that is gone. | Yes. It now asserts the aim itself, that the twin's windows stay on time. |
+| `TableTest`, a real loss | Waits 3 virtual seconds before the power cut | Yes. The expiry was not on disk, so nothing was lost. | Yes, with the same assertions |
+| `WatchTest` | Ends after nine refusals, not after 2 s | Yes, it depended on the machine's speed. | Yes. It now proves that the second stream kept trying. |
+| `BatchesTest`, the export | Waits for a second export of twice the length, not for 1 s | Yes, it slept and checked that nothing had happened. | Yes, with the same bound of 30 pages. It assumes that two exports advance alike. |
+| `BatchQueueTest`, `ExamplesTest`, `CheckpointsTest`, `neighbours/base` | Follow a new clock, plan or file, or name a second to export | No | Yes. The cases for a power cut and for the last release's file remain. |
+| `loss-or-jam` | Back to the last release's queries | | Yes, with the same limits |
+| `RandomFaultsTest`, `ModelTest`, `ResultCheck` | At most one winner even with lost disks, restarts without a bound, and a check for emptied tables | | Stricter |
