@@ -211,7 +211,7 @@ without two ready members, for which no deadline is promised. All of them arrive
 | Receipts, and no acknowledged batch lost | 2,116,875 exported copies of batches, read after the whole cluster's power loss | Every batch had a receipt, and none was lost. |
 | Late rows only for a source that fell silent | 244 batches had `late_windows`. Probes joined, dropped out and died throughout. | No finding |
 | `late` and `stale` | Both were seen. | No finding |
-| A dead replica is replaced within 15 s | The placer's log | 6.9 to 11.2 s for most. **Three slices of `anomalies` took 14.9, 16.2 and 17.2 s**, and two replicas at `nyc` 15.5 and 19.7 s while that site was stalled. |
+| A dead replica is replaced within 15 s | The placer's log | 6.9 to 11.2 s for most. **Three slices of `anomalies` took 14.9, 16.2 and 17.2 s**, and those of `nyc-2` 15.5 to 19.7 s while that site was stalled. |
 
 The 17.2 s were for a slice that the split handed to `tyo-3` after it had died. The 16.2 s include the election of a placer. Both are over the promised 15 s, and neither delayed a window.
 
@@ -255,7 +255,7 @@ Fourteen of the nodes had merged 12 s after the power loss, and the last after 2
 `ams-13`, `ams-14` and `ams-15` were 100% busy. They form one trio, and two of them also had a slice of Europe's `anomalies`. The placer began to move
 one of those slices only at 184 s. That this trio set the pace is an inference from the CPU figures, with no profile.
 
-Windows 89 to 92, around the site's power loss, equalled DuckDB's: 12 answers. So did 45,696 exported batches, from around both faults. No window was
+Windows 89 to 92, around the site's power loss, equalled DuckDB's: 12 answers. All 45,696 exported batches, from around both faults, were as sent. No window was
 missing or repeated at any console. `lab check` exited with 3, since the lab lagged by 411 ms during the recovery, where it allows 400. That can't explain
 a delay of 43 s. Around the first fault it lagged by 34 ms.
 
