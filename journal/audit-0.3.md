@@ -196,3 +196,25 @@ Second 96's window arrived at 119.3 s, just after the next fault, a site's isola
 Separate machines would not share the restarts' CPU; this run can't say how much of the delay they would keep.
 
 Still without a quiet run at full size: `chaos`, `naive-probes`, `site-restart`, `site-isolated`, `probe-churn` and `wide-keys`.
+
+## Commit 1eabe0d on an overloaded machine
+
+Full-size scenarios of the outside checker, once each on fresh seeds, two at a time on 16 cores each. The 32 cores also ran the whole test suite, once or twice over, and a sweep of the simulator, so the load average was 90 to 135.
+The JVM's cache was trained under that load too. On-time figures cover all windows of `anomalies`, including those that a scenario excuses.
+
+| Scenario | Seed | Verdict | On time, % | p99, ms | The checker's lag, ms |
+| --- | --- | --- | --- | --- | --- |
+| `chaos` | 579622606 | Pass | 36.27 | 34,627 | 133 |
+| `busy-site-faults` | 101157054 | **Invalid:** R4, R7, S1, S3, S5, T1, V1, V2 | 0.0 | 116,373 | 1987 |
+| `site-restart` | 853845409 | **Fail:** R6, R7 | 16.38 | 27,607 | 142 |
+| `disk-loss` | 273814755 | Pass | 64.28 | 13,745 | 159 |
+| `naive-probes` | 355467144 | **Fail:** R7 | 90.0 | 3,602 | 80 |
+| `site-isolated` | 550435806 | Pass | 42.64 | 30,127 | 123 |
+| `probe-churn` | 533954222 | Pass | 100.0 | 1,442 | 38 |
+| `lagging-replica` | 753201981 | Pass | 100.0 | 799 | 114 |
+| `harsh` | 145913328 | Pass | 100.0 | 883 | 115 |
+
+No window was wrong or repeated. R6 and R7 are about the stale mark and a status every second, which came up to 1.4 s apart in `site-restart`.
+
+**`busy-site-faults` collapsed.** Its nodes got 2.7 cores in all, and the hot site had not caught up when the run ended, with 8,400 windows undelivered. The checker counted 91,574 batches as lost. The examples that
+we read were exports refused with 503, because their windows were not sealed yet. The run is invalid, since the checker lagged too, but it shows that hedging probes can still hold a starved site down.

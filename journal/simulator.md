@@ -257,3 +257,16 @@ The other three were the simulator's own:
 | 10034 | A probe died at a site that had yet to begin, and the run ended. A site whose only source is missing rightly waits for minutes. | Probes die only once their trio has begun |
 | 500022 | One storm wiped both replicas of a checkpointed table whose input had expired, which [loses it](../docs/replicas.md#checkpointed-tables) | A storm harms at most one of those disks |
 | 700472 | A deaf member held a dead probe's request for 930 ms. That stops its idle time, so `failover_grace` ended 257 ms later than the check allowed. | That wait is timed from the receipt |
+
+## 19,126 small seeds of 2f30eb7
+
+From seed 1,000,000, with `--sites 2 --storms 1`, until a limit of 53 minutes ended the sweep. It drew 498,000 faults and compared 21 million delivered windows. None was wrong. **Ten seeds failed, and seven of them are still open.**
+They replay only on that commit.
+
+| Seeds | Failure | Cause |
+| --- | --- | --- |
+| 1003819, 1008225 | `state-lost` | [Inherited checkpoints](latest-tables.md#inherited-checkpoints-were-a-weaker-copy-than-the-input). Both pass once the table is rebuilt from its input. |
+| 1007179 | `lost-batch` | [An export trusted a damaged index](ingest-log.md#an-export-that-trusted-a-damaged-index). It passes with the fix. |
+| 1003173, 1018881 | A dead probe that declares its failover time held a window for over 850 ms | Not traced. In the first, a deaf member had held its request for 592 ms, so the check may be too strict. |
+| 1004208, 1011562, 1018626 | A dead probe held a window for over 10,250 ms | Not traced. In 1011562 two members were cut off from each other, and one of the three gave up on time. |
+| 1015208, 1016787 | A source was late through no fault of its own, and its receipt said so | Not traced. In both, its site was cut off from its clients at the window's end. In the first that lasted 384 ms. |
