@@ -213,6 +213,7 @@ The JVM's cache was trained under that load too. On-time figures cover all windo
 | `probe-churn` | 533954222 | Pass | 100.0 | 1,442 | 38 |
 | `lagging-replica` | 753201981 | Pass | 100.0 | 799 | 114 |
 | `harsh` | 145913328 | Pass | 100.0 | 883 | 115 |
+| `busy-site` | 731054821 | Pass | 100.0 | 1,343 | 162 |
 
 No window was wrong or repeated. R6 and R7 are about the stale mark and a status every second, which came up to 1.4 s apart in `site-restart`.
 
