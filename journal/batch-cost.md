@@ -68,6 +68,9 @@ Two builds at the same moment, one run each, in ms/s a node. The second also has
 | Binary, 2 million rows/s | 495 | 449 |
 | JSON of 25, 200,000 rows/s | 463 | 357 |
 
+The price is slower receipts. With 100,000 rows/s from probes that hedge blindly after 50 ms, the median receipt went from 14 to 32 ms, and the trio from 1.08
+to 0.84 cores. Windows took the same time.
+
 The gain is least near saturation, where passes are long anyway, and that is where `lab cost` measures.
 
 ## A light node pays for being awake
@@ -110,6 +113,41 @@ without, in both of two runs whose steps were 20% apart. At equal load it cost 7
 Binary batches gained nothing that we could see. They stopped at 5 to 6 million rows/s with each node under one core, probably because a trio's site stage
 takes one window at a time on one thread.
 
+## What it gave
+
+`experiments/cost/final` on an otherwise idle machine with 32 cores, three runs, with the second socket thread. The formats and the peers ran at once on
+cores of their own, and shared a disk. The machine's host withheld up to 500 CPU-seconds of a run. Thousands of rows per CPU-second at the last step that held,
+whose 8 windows equalled DuckDB's every time:
+
+| | Braid | At, million rows/s | Target | Kafka alone, no sync | Kafka alone, with sync |
+| --- | --- | --- | --- | --- | --- |
+| JSON of 25 | 260, 248, 247 | 0.83 | 600 | 164 to 175 | 33 to 60, reaching 0.1 million rows/s at most |
+| JSON of 1,000 | 1,323, 1,255, 1,222 | 4.2 to 5.0 | 2,500 | 510 to 793 | 336 to 492 |
+| Binary | 2,036, 2,152, 2,290 | 6.3 | 5,000 | | |
+
+All three targets are missed. [The earlier figures](site-path.md#what-it-gave) came from other machines, so the gains of about a quarter and a third on large batches
+are not a like-for-like comparison. Small batches gained nothing here, and the socket thread probably takes what the rests save.
+
+Kafka ran at 400,000 rows/s with batched followers, and runs no query. Jet's Core API did 10 to 45 million binary rows per CPU-second in the same runs. Our script cut its
+JSON figure from the output. With its earlier 3.7 million, Kafka without sync and Jet together come to about 160,000 and 450,000 to 650,000.
+
+## Overload
+
+One trio on two cores of the busy machine, at 400,000 rows/s of JSON with a surge of 12 s. One run a row, in millions of rows a second. The lab itself fell
+behind in at least three of them, so they are rough. Nothing was wrong or lost in the four whose verdicts we kept.
+
+| Probes | Offered | Saved during the surge | Best later phase | Last late window, after the surge |
+| --- | --- | --- | --- | --- |
+| Ours | 3.2 | 1.95 | 1.29 | 19 s |
+| Blind | 3.2 | 0.82 | 1.35 | 37 s |
+| Blind, with a profiler attached | 3.2 | 0.35 | 1.39 | Over 43 s |
+| Ours, once a backlog was taken in bulk | 6.3 | 2.90 | 2.61 | 28 s |
+| Blind, the same | 3.2 | 1.28 | 2.12 | 24 s |
+
+Our probes keep the trio at its best rate. Blind ones leave it about 60%, and the target is 90. They upload each body to all three members and again after 3 s, and
+the profile had reading, holding and collecting those bodies, and new connections, at about 30%. We would next leave bodies unread in the kernel while the queue is full.
+No run reached four times the capacity, which grows with the size of the batches.
+
 ## The slice
 
 51 one-core cloud machines with `scenarios/slice.yaml`, in steps of 24 s. Their processors differ by up to a factor of two, and the network's tunnel takes
@@ -131,4 +169,5 @@ At 3.5 million rows/s, with the machines' power really cut, so that unsynced wri
 | One hot node is off for 5 s | Windows took 0.68 to 0.79 s as it went, and up to 1.7 s while it restarted. With no fault they took up to 1.6 s, since probes come and go. |
 | The hot site is off for 2 s | It saved nothing for 13 s, and then 1.35 times its usual rate. Two queries peaked at 21 and 25 s. `anomalies`, which was being split, stood still for 54 s. None was on time again when the input ended, 50 s later. |
 
-No acknowledged batch was missing from the 45,648 that were exported.
+No acknowledged batch was missing from the 45,648 that were exported. One window of the second ramp, at 5.1 million rows/s, went to DuckDB, and all three answers were right.
+These runs came before the changes to restarts and to the copying of state that they prompted.
