@@ -3,6 +3,8 @@ package dev.braid.ingest;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
+import dev.braid.ingest.closing.Forwarded;
+import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
@@ -36,31 +38,31 @@ final class Forwarding {
 
     private final Loop loop;
     private final Calls calls;
+    private final ReadThrough readThrough;
     private final Map<NodeId, Contact> contacts = new HashMap<>();
     private final LinkedHashMap<Long, ExportOutcome.Pages> exports = new LinkedHashMap<>(16, 0.75f, true);
     private long forwardedBytes;
 
-    Forwarding(Loop loop, Calls calls) {
+    Forwarding(Loop loop, Calls calls, ReadThrough readThrough) {
         this.loop = loop;
+        this.readThrough = readThrough;
         this.calls = calls;
     }
 
     void save(Trio trio, String stream, Batch batch, Consumer<SaveOutcome> reply) {
         if (forwardedBytes > MAX_FORWARDED_BYTES)
             reply.accept(new SaveOutcome.Overloaded("too many batches are being forwarded"));
-        else
-            new Save(
-                            trio,
-                            batch,
-                            new WireWriter(batch.bytes().length + 64)
-                                    .text(stream)
-                                    .bytes(batch.bytes()),
-                            reply)
-                    .askNext();
+        else new Save(trio, stream, batch, reply).askNext();
     }
 
-    static void serveSave(TrioMember member, NodeId from, WireReader in, Consumer<WireWriter> reply) {
-        member.save(in.text(), Batch.decode(in.bytes()), 0, from, outcome -> reply.accept(Outcomes.write(outcome)));
+    void serveSave(TrioMember member, NodeId from, WireReader in, Consumer<WireWriter> reply) {
+        long arrivedNanos = loop.nanos() - readThrough.lagNanos();
+        member.save(
+                in.text(),
+                Batch.decode(in.bytes()),
+                0,
+                new Forwarded(from, in.varint()),
+                outcome -> reply.accept(Outcomes.write(outcome).varint(loop.nanos() - arrivedNanos)));
     }
 
     void export(Trio trio, String stream, long first, long last, Consumer<ExportOutcome> reply) {
@@ -129,6 +131,9 @@ final class Forwarding {
 
         long shunnedUntilNanos;
 
+        /** How long the last batch and its answer took on their way. */
+        long transitNanos;
+
         Contact(long nowNanos) {
             heardNanos = shunnedUntilNanos = nowNanos;
         }
@@ -140,7 +145,9 @@ final class Forwarding {
      */
     private final class Save {
         private final Trio trio;
-        private final WireWriter request;
+        private final String stream;
+        private final Batch batch;
+        private final long arrivedNanos = loop.nanos() - readThrough.lagNanos();
         private final Consumer<SaveOutcome> reply;
         private final boolean repeatable;
         private final List<NodeId> untried = new ArrayList<>(3);
@@ -149,22 +156,26 @@ final class Forwarding {
         private boolean ended;
 
         /** All forwarders try a source's members in the same order, so its hedges meet at one and cost a lookup there. */
-        Save(Trio trio, Batch batch, WireWriter request, Consumer<SaveOutcome> reply) {
+        Save(Trio trio, String stream, Batch batch, Consumer<SaveOutcome> reply) {
             this.trio = trio;
-            this.request = request;
+            this.stream = stream;
+            this.batch = batch;
             this.reply = reply;
             repeatable = !batch.isStamped() || batch.isStampedOnce();
             untried.addAll(trio.members());
             Collections.rotate(untried, batch.source().hashCode());
-            forwardedBytes += request.size() + FORWARDING_OVERHEAD_BYTES;
+            forwardedBytes += batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
         }
 
         void askNext() {
             NodeId member = takeUntried();
             Contact contact = contact(member);
-
             int thisAttempt = ++attempt;
-
+            long askedNanos = loop.nanos();
+            WireWriter request = new WireWriter(batch.bytes().length + 64)
+                    .text(stream)
+                    .bytes(batch.bytes())
+                    .varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
             calls.call(
                     new Calls.Target(
                             member, trio.name(), Messenger.Priority.LIVE, repeatable ? SAVE_NANOS : STAMP_NANOS),
@@ -173,13 +184,14 @@ final class Forwarding {
                     in -> {
                         SaveOutcome outcome = Outcomes.readSave(in);
                         contact.heardNanos = loop.nanos();
+                        contact.transitNanos = Math.max(0, contact.heardNanos - askedNanos - in.varint());
                         boolean unable = outcome instanceof SaveOutcome.Unavailable;
                         contact.shunnedUntilNanos = contact.heardNanos + (unable ? SHUN_NANOS : 0);
                         answered(thisAttempt, outcome);
                     },
                     () -> answered(
                             thisAttempt, new SaveOutcome.Unavailable("trio " + trio.name() + " doesn't answer")));
-            if (repeatable && !untried.isEmpty()) watch(contact, loop.nanos());
+            if (repeatable && !untried.isEmpty()) watch(contact, askedNanos);
         }
 
         private NodeId takeUntried() {
@@ -189,7 +201,7 @@ final class Forwarding {
         }
 
         private void watch(Contact contact, long askedNanos) {
-            long patienceNanos = SILENCE_NANOS + 100L * request.size();
+            long patienceNanos = SILENCE_NANOS + 100L * batch.bytes().length;
             long sinceNanos = contact.heardNanos - askedNanos > 0 ? contact.heardNanos : askedNanos;
             watch = loop.schedule(sinceNanos + patienceNanos - loop.nanos(), () -> {
                 if (contact.heardNanos - sinceNanos > 0) {
@@ -210,7 +222,7 @@ final class Forwarding {
                 return;
             }
             ended = true;
-            forwardedBytes -= request.size() + FORWARDING_OVERHEAD_BYTES;
+            forwardedBytes -= batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
             reply.accept(outcome);
         }
     }

@@ -50,7 +50,7 @@ public final class TrioIngest implements Ingest {
         this.messenger = messenger;
         calls = new Calls(platform.loop(), messenger);
         readThrough = new ReadThrough(platform.loop());
-        forwarding = new Forwarding(platform.loop(), calls);
+        forwarding = new Forwarding(platform.loop(), calls, readThrough);
         alarms = new Alarms(platform.loop());
         messenger.listen(Messenger.Channel.INGEST, this::receive);
     }
@@ -254,7 +254,7 @@ public final class TrioIngest implements Ingest {
             case COMPARE -> reply.accept(member.compare(in));
             case LIST -> reply.accept(member.pages.list(in));
             case PULL -> member.pages.pull(in, reply);
-            case SAVE -> Forwarding.serveSave(member, from, in, reply);
+            case SAVE -> forwarding.serveSave(member, from, in, reply);
             case READ_THROUGH ->
                 readThrough.refresh(() -> reply.accept(Forwarders.answer(readThrough, member.failedAt())));
             case EXPORT -> forwarding.serveExport(member, in, reply);

@@ -6,8 +6,10 @@ import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.closing.Availability;
 import dev.braid.ingest.closing.Closer;
+import dev.braid.ingest.closing.Forwarded;
 import dev.braid.ingest.closing.Forwarders;
 import dev.braid.ingest.closing.GracePeriod;
+import dev.braid.ingest.closing.OutageDetector;
 import dev.braid.ingest.closing.PeerWatch;
 import dev.braid.ingest.closing.Polls;
 import dev.braid.ingest.closing.ReadThrough;
@@ -148,7 +150,8 @@ final class TrioMember implements Peer.Handler {
         var forwarders = new Forwarders(calls, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, availability, forwarders, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, readThrough, admission::supply);
-        grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls);
+        var outages = new OutageDetector(roster, this::isIndexNearlyFull);
+        grace = new GracePeriod(loop, pulse, peers, ledger, roster, peerWatch, witness, polls, outages);
         closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
 
         var lateness = new Lateness(ledger, fetcher);
@@ -213,12 +216,17 @@ final class TrioMember implements Peer.Handler {
         return trio;
     }
 
-    void save(String stream, Batch batch, int failoverMillis, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
+    void save(
+            String stream,
+            Batch batch,
+            int failoverMillis,
+            @Nullable Forwarded forwarded,
+            Consumer<SaveOutcome> reply) {
         peerWatch.heard();
         if (batch.isStamped() && recovery.isReady())
             stamper.save(stream, batch, (stamped, outcome) -> saveTimed(stream, stamped, outcome), reply);
         else if (recovery.isReady())
-            saveTimed(stream, batch, witness.follow(stream, batch, failoverMillis, forwarder, reply));
+            saveTimed(stream, batch, witness.follow(stream, batch, failoverMillis, forwarded, reply));
         else reply.accept(new SaveOutcome.Unavailable(merging()));
     }
 
@@ -257,7 +265,7 @@ final class TrioMember implements Peer.Handler {
             pulse.wake();
             return;
         }
-        peerWatch.heard();
+        peerWatch.heardFrom(peer);
         peer.receive(envelope);
     }
 
@@ -323,7 +331,8 @@ final class TrioMember implements Peer.Handler {
             case JUDGED -> closer.receiveJudged(peer, in);
             case SOURCE -> witness.receiveSource(in);
             case RELEASE -> releaseHere();
-            case STATUS, PING -> {}
+            case PING -> peer.send(Item.STATUS);
+            case STATUS -> {}
         }
     }
 
@@ -399,6 +408,10 @@ final class TrioMember implements Peer.Handler {
     private Peer nextPeer() {
         List<NodeId> members = trio.members();
         return Objects.requireNonNull(peers.find(members.get((members.indexOf(self) + 1) % members.size())));
+    }
+
+    private boolean isIndexNearlyFull() {
+        return intake.isIndexNearlyFull();
     }
 
     private boolean isStoring() {

@@ -226,6 +226,36 @@ class AvailabilityTest {
     }
 
     @Test
+    void aCutThatBeginsBetweenTwoSourcesBatchesDoesNotCountFromItsStart() {
+        for (long length = 350; length <= 450; length += 5) {
+            // The members' timers fall at other moments each time.
+            var other = new TestSite(length).run(7 * length % 100).start();
+            other.addProbes(4, false);
+            // The cut swallows its batch and TCP's first retry. The second comes 600 ms after the batch.
+            other.addProbe(0, true).queueMillis = 5;
+            other.run(3000).runToPhase(3);
+            for (int node = 0; node < 3; node++) other.cutFromClients(node);
+            other.run(length).heal();
+            assertThat(other.run(3000).probes.getLast().lateWindows())
+                    .as("a cut of %d ms", length)
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void anOutageIsNoticedWhileAnOldWindowWaitsForADeadSource() {
+        site.addProbes(6, false);
+        site.run(15_000).runToPhase(300).machine(0).kill();
+        site.probes.getFirst().die();
+        site.run(500).machine(0).start();
+        site.requestsVanish = true;
+        site.run(8300).probes.getLast().fallSilent(2600);
+        for (int node = 0; node < 3; node++) site.cutFromClients(node);
+        site.run(1500).heal();
+        assertThat(site.run(15_000).probes.getLast().lateWindows()).isEmpty();
+    }
+
+    @Test
     void sourcesThatHaveSentTheirLastBatchAreNoOutage() {
         for (long leaveMillis = 0; leaveMillis <= 6000; leaveMillis += 750) {
             var other = new TestSite(leaveMillis).start();

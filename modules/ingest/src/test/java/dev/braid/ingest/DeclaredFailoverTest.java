@@ -82,6 +82,20 @@ class DeclaredFailoverTest {
     }
 
     @Test
+    void aRequestThatACutOffMemberAnswersLateDoesNotProlongTheWaitForADeadSource() {
+        for (long healMillis = 100; healMillis < 900; healMillis += 100) {
+            TestSite site = declaring(healMillis, 30);
+            long window = site.runToPhase(400).window();
+            site.isolate(0);
+            site.run(400).probes.getFirst().die();
+            site.run(200 + healMillis).heal();
+            assertThat(site.run(4000).worstDelayMillis(window))
+                    .as("healed %d ms after the window's end", healMillis)
+                    .isLessThan(1030);
+        }
+    }
+
+    @Test
     void aMemberThatStuttersCostsNoMoreThanOneThatIsDead() {
         TestSite site = declaring(1, 90);
         long window = site.window();

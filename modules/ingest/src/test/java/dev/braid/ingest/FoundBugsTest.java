@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
+import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -83,13 +84,14 @@ class FoundBugsTest {
 
     @Test
     void sourcesThatAreRefusedFarAheadOfAWindowDoNotProlongItsWait() {
-        site.addProbes(30, false);
+        site.addProbes(330, false);
         long window = site.run(15_000).runToPhase(300).window();
         site.machine(0).kill();
         site.probes.getFirst().die();
+        site.world.after(Duration.ofMillis(300), () -> site.probes.forEach(probe -> probe.batchMillis = 8));
         // A full index keeps their batches out, and so they fall silent together.
         site.run(9600).probes.forEach(probe -> probe.fallSilent(60_000));
-        assertThat(site.run(2000).windows()).containsKey(window);
+        assertThat(site.run(2000).windows().keySet()).contains(window);
     }
 
     @Test
@@ -134,6 +136,33 @@ class FoundBugsTest {
             other.machine(1).kill();
             assertThat(other.run(13_000).worstDelayMillis(window)).isLessThan(500);
         }
+    }
+
+    @Test
+    void aResendDoesNotMakeASourceThatHasLeftAwaitedByAMemberThatLostItsDisk() {
+        Probe probe = site.addProbes(6, false).getFirst();
+        site.run(3000).probes.getFirst().leave();
+        site.run(12_000).runToPhase(700).machine(0).kill();
+        site.machine(0).disk().wipe();
+        // It takes copies while it syncs what it has merged, and only then works out whom it awaits.
+        site.machine(0).disk().syncNanos = 100_000_000;
+        site.machine(0).start();
+        while (!site.ingest(0).ready()) site.run(1).send(1, TestSite.STREAM, probe.sent.get(9).batch, _ -> {});
+        assertThat(site.ingest(0).release(TestSite.SITE))
+                .as("silent sources that it awaits")
+                .isZero();
+    }
+
+    @Test
+    void theBacklogOfASourceThatARestartedTrioHasForgottenDoesNotMakeItAwaitedAgain() {
+        site.addProbes(6, false);
+        long start = site.run(3000).runToPhase(0).world.millis();
+        site.run(250).save(0, TestSite.batch("a", start, start + 250, false, 1));
+        site.run(9000).world.machines().forEach(Machine::losePower);
+        site.world.machines().forEach(Machine::start);
+        long window = site.run(1500).window();
+        site.save(0, TestSite.batch("a", start + 250, start + 2000, false, 1));
+        assertThat(site.run(12_000).worstDelayMillis(window)).isLessThan(8);
     }
 
     @Test

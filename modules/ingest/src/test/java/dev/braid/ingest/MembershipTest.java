@@ -82,4 +82,21 @@ class MembershipTest {
                         .isEmpty();
             }
     }
+
+    @Test
+    void aSourceThatASlowWayFromItsForwarderHoldsBackIsWaitedFor() {
+        for (int home = 0; home < 6; home++)
+            for (long delayMillis : new long[] {245, 400, 900}) {
+                var site = new TestSite(home, 6);
+                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+                Probe probe = site.start().addProbe(home, true);
+                if (Ingest.trioOf(site.trios, probe.name).members().contains(site.ids.get(home))) continue;
+                site.addProbes(18, false);
+                site.run(3000).wires.extraNanos.put(site.ids.get(home), delayMillis * 1_000_000);
+                site.run(30_000).wires.extraNanos.clear();
+                assertThat(site.run(5000).probes.getFirst().lateWindows())
+                        .as("%d ms from %d", delayMillis, home)
+                        .isEmpty();
+            }
+    }
 }

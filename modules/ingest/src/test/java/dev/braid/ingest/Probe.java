@@ -12,11 +12,10 @@ import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A source that makes a batch every 250 ms. It hedges after 50 ms, or naively keeps to one node for up to 3 s. */
+/** A source that makes batches at a steady pace. It hedges after 50 ms, or naively keeps to one node for up to 3 s. */
 final class Probe {
-    static final long BATCH_MILLIS = 250;
     private static final Logger LOG = LoggerFactory.getLogger(Probe.class);
-    private static final long HEDGE_MILLIS = 50, TIMEOUT_MILLIS = 3000, RETRY_MILLIS = 100;
+    private static final long HEDGE_MILLIS = 50, LONGEST_HEDGE_MILLIS = 250, TIMEOUT_MILLIS = 3000, RETRY_MILLIS = 100;
 
     /** A batch and its first receipt. */
     static final class Sent {
@@ -32,6 +31,7 @@ final class Probe {
     final String name;
     final List<Sent> sent = new ArrayList<>();
     long clockMillis;
+    long batchMillis = 250;
     int rows = 3;
 
     /** What it declares, or 0. */
@@ -49,6 +49,9 @@ final class Probe {
     boolean atFault;
 
     boolean dead;
+
+    /** When a node last gave it a receipt, needed or not. */
+    long answeredMillis;
 
     private final TestSite site;
     private final boolean naive;
@@ -111,7 +114,7 @@ final class Probe {
     }
 
     private void announce() {
-        until = Math.floorDiv(site.world.millis() + clockMillis, BATCH_MILLIS) * BATCH_MILLIS;
+        until = Math.floorDiv(site.world.millis() + clockMillis, batchMillis) * batchMillis;
         emit(TestSite.batch(name, Windows.startMillis(Windows.of(until - 1)), until, false, 0));
     }
 
@@ -119,11 +122,11 @@ final class Probe {
         sent.add(new Sent(batch));
         backlog.add(sent.getLast());
         pump();
-        after(until + BATCH_MILLIS - clockMillis - site.world.millis(), () -> {
+        after(until + batchMillis - clockMillis - site.world.millis(), () -> {
             if (stopped) return;
             stopped = leaving;
-            until += BATCH_MILLIS;
-            emit(TestSite.batch(name, until - BATCH_MILLIS, until, leaving, rows));
+            until += batchMillis;
+            emit(TestSite.batch(name, until - batchMillis, until, leaving, rows));
         });
     }
 
@@ -142,7 +145,8 @@ final class Probe {
 
     private void attempt(Sent one, int target, long hedgeMillis) {
         if (one.receipt != null) return;
-        Runnable moveOn = () -> attempt(one, (target + 1) % site.ids.size(), Math.min(2 * hedgeMillis, BATCH_MILLIS));
+        Runnable moveOn =
+                () -> attempt(one, (target + 1) % site.ids.size(), Math.min(2 * hedgeMillis, LONGEST_HEDGE_MILLIS));
         long deadline = site.world.millis() + TIMEOUT_MILLIS;
         Loop.Timer timer = after(naive ? TIMEOUT_MILLIS : hedgeMillis, moveOn);
         site.send(target, TestSite.STREAM, one.batch, failoverMillis, outcome -> {
@@ -160,6 +164,7 @@ final class Probe {
     }
 
     private void saved(Sent one, int target, SaveOutcome.Saved receipt) {
+        answeredMillis = site.world.millis();
         if (one.receipt != null) {
             if (!receipt.lateWindows().equals(one.receipt.lateWindows()))
                 throw new AssertionError("two receipts differ");

@@ -23,6 +23,9 @@ final class Wires {
     long messages;
     long bytes;
 
+    /** What some nodes' messages take more. */
+    final Map<NodeId, Long> extraNanos = new HashMap<>();
+
     private final World world;
     private final SplittableRandom random;
     private final Map<NodeId, Messenger.Handler> handlers = new HashMap<>();
@@ -70,7 +73,7 @@ final class Wires {
 
     /** Unlike the overlay's, these messages outlive a restart of either end, which is the harder case. */
     private void carry(NodeId from, NodeId to, byte[] message, long sentNanos) {
-        world.afterNanos(delayNanos / 2 + random.nextLong(delayNanos), () -> {
+        world.afterNanos(extraNanos.getOrDefault(from, 0L) + delayNanos / 2 + random.nextLong(delayNanos), () -> {
             Machine machine = world.machine(to.name());
             if (machine.isUp() && !cuts.contains(List.of(from, to))) machine.run(() -> deliver(from, to, message));
             else if (world.nanos() - sentNanos < PATIENCE_NANOS)

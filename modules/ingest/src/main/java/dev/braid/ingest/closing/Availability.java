@@ -19,7 +19,9 @@ public final class Availability {
     final ReadThrough readThrough;
 
     private final Gaps downtime;
-    /** The downtime, and the time in which requests may have been kept from this member. */
+    /** The downtime, and the time in which requests were refused or long kept from this member. */
+    private final Gaps failures;
+    /** The failures, and the moments in which a request may have been held up briefly. */
     private final Gaps gaps;
 
     private long heardAt;
@@ -34,13 +36,14 @@ public final class Availability {
         this.readThrough = readThrough;
         heardAt = shutOutAt = troubledAt = readThrough.nowAt();
         downtime = new Gaps(heardAt);
+        failures = new Gaps(heardAt);
         gaps = new Gaps(heardAt);
     }
 
     /** The gateway has refused a request without learning its source. */
     public void refusedUnknownSource() {
         refusedAt = troubledAt = nowAt();
-        gaps.add(readThrough.at(), refusedAt + RETRY_AFTER_MILLIS);
+        skip(readThrough.at(), refusedAt + RETRY_AFTER_MILLIS);
     }
 
     /** The last moment at which a request may have been refused or lost here. */
@@ -67,6 +70,10 @@ public final class Availability {
         heardAt = nowAt();
     }
 
+    long heardAt() {
+        return heardAt;
+    }
+
     void heardRequest() {
         requestAt = nowAt();
     }
@@ -83,8 +90,10 @@ public final class Availability {
     /** Call only while the peers send heartbeats. */
     void checkLink() {
         if (readThrough.at() - heardAt <= CUT_MILLIS) return;
+        doubt(heardAt, nowAt());
+        if (nowAt() - heardAt < LONG_CUT_MILLIS) return;
         skip(heardAt, nowAt());
-        if (nowAt() - heardAt >= LONG_CUT_MILLIS) shutOut(nowAt());
+        shutOut(nowAt());
     }
 
     /** This member has been unable to save anything since then. */
@@ -101,6 +110,15 @@ public final class Availability {
     }
 
     void skip(long fromAt, long untilAt) {
+        failures.add(fromAt, untilAt);
+        doubt(fromAt, untilAt);
+    }
+
+    /**
+     * A request may have been held up meanwhile, but only briefly. That can use up a source's grace. It can't use up
+     * failover_grace, which would only be drawn out by every false alarm.
+     */
+    void doubt(long fromAt, long untilAt) {
         gaps.add(fromAt, untilAt);
     }
 
@@ -134,7 +152,12 @@ public final class Availability {
         return gaps.countedMillis(fromAt, untilAt);
     }
 
-    long uptimeMillisSince(long fromAt) {
-        return downtime.countedMillis(fromAt, nowAt());
+    /** The same with the doubtful moments counted. */
+    long soundMillis(long fromAt, long untilAt) {
+        return failures.countedMillis(fromAt, untilAt);
+    }
+
+    long uptimeMillis(long fromAt, long untilAt) {
+        return downtime.countedMillis(fromAt, untilAt);
     }
 }

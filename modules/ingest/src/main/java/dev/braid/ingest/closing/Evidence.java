@@ -6,12 +6,12 @@ import dev.braid.wire.WireWriter;
 /**
  * What one member can testify about a source that hasn't covered a window.
  *
- * @param idleMillis the source's {@link IdleTime}
- * @param waitedMillis how far past the window's end the member has read, counting only when it was available
+ * @param idleMillis the source's {@link IdleTime}, with the moments of {@link Availability#doubt} counted
+ * @param silentMillis how long the source has kept this window waiting, beyond doubt
  * @param fault what the member may have done to the source's requests since that was last up to date
  * @param used whether the source has lately sent its batches there
  */
-record Evidence(long idleMillis, long waitedMillis, Fault fault, boolean used) {
+record Evidence(long idleMillis, long silentMillis, Fault fault, boolean used) {
     enum Fault {
         NONE,
         /** A request may have been refused, or answered after the source had stopped waiting. */
@@ -27,11 +27,6 @@ record Evidence(long idleMillis, long waitedMillis, Fault fault, boolean used) {
     }
 
     void write(WireWriter out) {
-        out.varint(idleMillis).varint(waitedMillis).u8(fault.ordinal()).bool(used);
-    }
-
-    /** How long the source has kept this window waiting. */
-    long silentMillis() {
-        return Math.min(idleMillis, waitedMillis);
+        out.varint(idleMillis).varint(silentMillis).u8(fault.ordinal()).bool(used);
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.ingest.closing;
 
+import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.seal.Ledger;
@@ -56,7 +57,8 @@ public final class GracePeriod {
             Roster roster,
             PeerWatch peerWatch,
             RequestWitness witness,
-            Polls polls) {
+            Polls polls,
+            OutageDetector outages) {
         this.loop = loop;
         this.pulse = pulse;
         this.peers = peers;
@@ -65,8 +67,8 @@ public final class GracePeriod {
         this.peerWatch = peerWatch;
         this.witness = witness;
         this.polls = polls;
+        this.outages = outages;
         availability = roster.availability;
-        outages = new OutageDetector(roster, availability);
     }
 
     /** Whether a window has ended, and the next batch may be the one that it lacks. */
@@ -82,6 +84,7 @@ public final class GracePeriod {
         if (roster.awaitedCount() == 0 && !peerWatch.hasJustWoken()) return;
         availability.readThrough.refresh(() -> {
             survey();
+            askPastQuietPeer();
             if (!isRunning() && Windows.endMillis(ledger.judgedBefore()) <= peers.siteMillis()) pulse.wake();
         });
     }
@@ -156,7 +159,7 @@ public final class GracePeriod {
     private GraceVerdict weigh(List<Source> pending, long endedAt, boolean mayPoll) {
         var own = new ArrayList<Evidence>(pending.size());
         long ownRemainingMillis = 0;
-        long waitedMillis = availability.uptimeMillisSince(endedAt);
+        long waitedMillis = availability.uptimeMillis(endedAt, availability.nowAt());
         for (Source source : pending) {
             Evidence evidence = witness.evidence(source, window);
             own.add(evidence);
@@ -213,6 +216,19 @@ public final class GracePeriod {
         if (roster.awaitedCount() > 0) availability.checkLink();
         long first = ledger.judgedBefore();
         outages.survey(first, roster.at(Windows.endMillis(first), peers.siteMillis()));
+    }
+
+    /** Sources that use a peer which is cut off from this member alone look like an outage. The third member hears them. */
+    private void askPastQuietPeer() {
+        for (Peer peer : peers) {
+            if (!peer.isPrompt() || !peerWatch.isQuiet(peers.other(peer))) continue;
+            List<Source> sources = outages.fallingSilent();
+            if (sources.isEmpty()) return;
+            long present = Windows.of(peers.siteMillis());
+            polls.askForSpares(peer, present - 1, sources);
+            polls.askForSpares(peer, present, sources);
+            pulse.wake();
+        }
     }
 
     private static List<SourceId> ids(List<Source> sources) {

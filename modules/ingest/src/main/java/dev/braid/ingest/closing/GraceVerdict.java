@@ -35,7 +35,7 @@ record GraceVerdict(Rule rule, long remainingMillis) {
         long byFailoverGrace = anyTwo(
                 evidence,
                 each -> Math.max(
-                        source.stream.failoverGraceMillis() - each.idleMillis(), failover - each.waitedMillis()));
+                        source.stream.failoverGraceMillis() - each.idleMillis(), failover - each.silentMillis()));
 
         long least = Math.min(byGrace, Math.min(byDeclaration, byFailoverGrace));
         Rule rule =

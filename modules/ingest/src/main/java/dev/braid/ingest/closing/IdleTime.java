@@ -27,9 +27,14 @@ final class IdleTime {
 
     /** As of a moment that has been read through. */
     long millis(long throughAt) {
-        if (availability.shutOutAt() > restartedAt && availability.shutOuts() - shutOutsAtRestart <= MOST_RESTARTS)
-            countFrom(availability.shutOutAt());
+        followShutOuts();
         return idleMillis + (heldRequests > 0 ? 0 : availability.countedMillis(countedUntilAt, throughAt));
+    }
+
+    /** The same, with the moments of {@link Availability#doubt} counted since the source was last heard. */
+    long millisDespiteDoubts(long throughAt) {
+        followShutOuts();
+        return idleMillis + (heldRequests > 0 ? 0 : availability.soundMillis(countedUntilAt, throughAt));
     }
 
     long restartedAt() {
@@ -80,9 +85,10 @@ final class IdleTime {
         return graceMillis / 5;
     }
 
-    /** A peer has held the source's request for so long, which this member couldn't see. */
-    void credit(long millis) {
-        count();
+    /** The source has waited so long for a peer, which this member couldn't see. Its silence since then is its own. */
+    void credit(long millis, long untilAt) {
+        idleMillis = millis(Math.min(untilAt, availability.readThrough.at()));
+        countedUntilAt = Math.max(countedUntilAt, Math.min(untilAt, availability.nowAt()));
         idleMillis = Math.max(0, idleMillis - millis);
     }
 
@@ -90,6 +96,11 @@ final class IdleTime {
         shutOutsAtRestart = availability.shutOuts();
         failovers = 0;
         countFrom(at);
+    }
+
+    private void followShutOuts() {
+        if (availability.shutOutAt() > restartedAt && availability.shutOuts() - shutOutsAtRestart <= MOST_RESTARTS)
+            countFrom(availability.shutOutAt());
     }
 
     private void countFrom(long at) {

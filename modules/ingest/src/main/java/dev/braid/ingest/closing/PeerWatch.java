@@ -24,12 +24,16 @@ public final class PeerWatch {
     /** Time for the members to pass on what came during a pause, which may be the first batches of new sources. */
     private static final long SETTLING_MILLIS = 50;
 
+    /** A heartbeat follows a silent tick, so one comes at least every second tick. */
+    private static final long MISSED_HEARTBEAT_MILLIS = 210;
+
     private static final class Side {
         boolean open;
         boolean ready;
         boolean storing;
         int session = 1;
         long startedAt = ReadThrough.NEVER;
+        long heardAt = ReadThrough.NEVER;
     }
 
     private final StallClock stalls;
@@ -76,16 +80,25 @@ public final class PeerWatch {
         availability.heard(roster.awaitedCount() > 0);
     }
 
+    public void heardFrom(Peer peer) {
+        heard();
+        sides[peer.slot()].heardAt = availability.nowAt();
+    }
+
     /**
-     * Heartbeats let a member tell silent sources from a cut of its own link.
+     * Heartbeats let a member tell silent sources from a cut of its own link. They go round the trio, so a member that
+     * misses one asks both peers, or its predecessor's failure would look like such a cut.
      *
      * @param next the slot of the peer that follows this member in the trio
      * @param waiting whether a window is waiting for sources, when even a brief cut matters
      */
     public void sendHeartbeats(int next, boolean waiting) {
         Peer listener = peers.get(sides[next].storing ? next : 1 - next);
-        if (waiting) for (Peer peer : peers) peer.send(Item.STATUS);
-        else if (roster.awaitedCount() > 0 && listener.wasLeftAlone()) listener.send(Item.STATUS);
+        boolean hasSources = roster.awaitedCount() > 0;
+        if (hasSources && seenAt - availability.heardAt() > MISSED_HEARTBEAT_MILLIS)
+            for (Peer peer : peers) peer.send(Item.PING);
+        else if (waiting) for (Peer peer : peers) peer.send(Item.STATUS);
+        else if (hasSources && listener.wasLeftAlone()) listener.send(Item.STATUS);
     }
 
     public void step(boolean storing) {
@@ -118,6 +131,11 @@ public final class PeerWatch {
     /** The peers that have started since then, one bit each. They accept connections before they can answer them. */
     int startedSince(long at) {
         return (sides[0].startedAt > at ? 1 : 0) | (sides[1].startedAt > at ? 2 : 0);
+    }
+
+    /** Whether nothing has come from a peer for a whole tick. */
+    boolean isQuiet(Peer peer) {
+        return seenAt - sides[peer.slot()].heardAt > TICK_NANOS / 1_000_000;
     }
 
     boolean hasJustWoken() {

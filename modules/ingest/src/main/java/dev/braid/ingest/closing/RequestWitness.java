@@ -46,11 +46,15 @@ public final class RequestWitness {
      * Follows a request from just before its batch is stored.
      *
      * @param failoverMillis what the request declares, or 0
-     * @param forwarder the node outside the trio that the source sent it to, if any
+     * @param forwarded null if the source sent it to this member
      * @return what to call with the outcome, in place of {@code reply}
      */
     public Consumer<SaveOutcome> follow(
-            String stream, Batch batch, int failoverMillis, @Nullable NodeId forwarder, Consumer<SaveOutcome> reply) {
+            String stream,
+            Batch batch,
+            int failoverMillis,
+            @Nullable Forwarded forwarded,
+            Consumer<SaveOutcome> reply) {
         availability.heardRequest();
         var id = new SourceId(stream, batch.source());
         if (id.isOneOff() || !roster.hasRoomFor(id)) return reply;
@@ -58,22 +62,28 @@ public final class RequestWitness {
         if (batch.until() >= source.newestUntil) declare(source, failoverMillis);
         source.heardAt = Math.max(source.heardAt, availability.nowAt());
         if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())) return reply;
+        boolean isNew = batch.until() > source.progress(ledger.judgedBefore());
+        NodeId forwarder = forwarded == null ? null : forwarded.by();
+        long forwardingMillis = forwarded == null ? 0 : forwarded.delayMillis();
         source.idle.hold();
+        if (isNew) source.idle.credit(forwardingMillis, availability.nowAt());
         if (forwarder != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
         long arrivedAt = availability.nowAt() - availability.readThrough.lagNanos() / 1_000_000;
-        boolean isNew = batch.until() > source.progress(ledger.judgedBefore());
         // A source that declares has offered others whatever it made while this member stood still.
         boolean wasOfferedElsewhere = failoverMillis > 0
                 && roster.at(batch.until(), peers.siteMillis()) + failoverMillis < availability.stoppedAt();
         return outcome -> {
             answered(source, outcome, availability.nowAt() - arrivedAt, forwarder);
             // The peers can't see how long the source waited here, and would take that for its own delay.
-            long heldMillis = availability.uptimeMillisSince(arrivedAt);
+            long untilAt = availability.nowAt();
+            // A source that declares has turned to another member by then, which answers for the rest.
+            if (failoverMillis > 0) untilAt = Math.min(untilAt, arrivedAt + failoverMillis);
+            long heldMillis = forwardingMillis + availability.uptimeMillis(arrivedAt, untilAt);
             if (isNew
                     && !wasOfferedElsewhere
                     && heldMillis > NOTABLE_HOLD_MILLIS
                     && source.awaited
-                    && source.idle.isLagging()) for (Peer peer : peers) share(source, peer, heldMillis);
+                    && source.idle.isLagging()) for (Peer peer : peers) share(source, peer, heldMillis, untilAt);
             reply.accept(outcome);
         };
     }
@@ -82,20 +92,23 @@ public final class RequestWitness {
         SourceId id = SourceId.read(in);
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
         long heldMillis = in.varint();
+        long untilAt = heldMillis > 0 ? roster.at(in.varint(), peers.siteMillis()) : ReadThrough.NEVER;
         if (!roster.hasRoomFor(id)) return;
         Source source = roster.source(id);
         source.failoverMillis = failoverMillis;
-        if (heldMillis > 0) source.idle.credit(heldMillis);
+        if (heldMillis > 0) source.idle.credit(heldMillis, untilAt);
     }
 
     /** The source is null if this member has never heard of it. */
     Evidence evidence(@Nullable Source source, long window) {
         long endedAt = roster.at(Windows.endMillis(window), peers.siteMillis());
         long throughAt = availability.readThrough.at();
-        if (source == null) {
-            long waited = availability.countedMillis(endedAt, throughAt);
-            return new Evidence(waited, waited, faultSince(endedAt - Windows.LENGTH_MILLIS), false);
-        }
+        if (source == null)
+            return new Evidence(
+                    availability.soundMillis(endedAt, throughAt),
+                    availability.countedMillis(endedAt, throughAt),
+                    faultSince(endedAt - Windows.LENGTH_MILLIS),
+                    false);
         long sinceAt = source.upToDateAt;
         Fault fault = source.refusedAt > sinceAt ? Fault.SHUT_OUT : faultSince(sinceAt);
         boolean dropped = source.answeredLateAt > sinceAt;
@@ -105,9 +118,10 @@ public final class RequestWitness {
             else throughAt = Math.min(throughAt, forwarder.throughAt);
         }
         long waited = availability.countedMillis(endedAt, throughAt);
+        boolean covers = source.covers(window);
         return new Evidence(
-                source.covers(window) ? waited : source.idle.millis(throughAt),
-                waited,
+                covers ? availability.soundMillis(endedAt, throughAt) : source.idle.millisDespiteDoubts(throughAt),
+                covers ? waited : Math.min(waited, source.idle.millis(throughAt)),
                 dropped && fault == Fault.NONE ? Fault.DROPPED : fault,
                 (source.latelyUsed() & 1 << Roster.SELF) != 0);
     }
@@ -123,7 +137,8 @@ public final class RequestWitness {
         source.failoverMillis = failoverMillis;
         for (int slot = 0; slot < 2; slot++) {
             int session = peerWatch.session(slot);
-            if (changed || source.sharedInSession[slot] != session) share(source, peers.get(slot), 0);
+            if (changed || source.sharedInSession[slot] != session)
+                share(source, peers.get(slot), 0, ReadThrough.NEVER);
             source.sharedInSession[slot] = session;
         }
     }
@@ -142,9 +157,11 @@ public final class RequestWitness {
         } else if (heldMillis > PeerWatch.FAILURE_MILLIS) source.answeredLateAt = now;
     }
 
-    private void share(Source source, Peer peer, long heldMillis) {
+    private void share(Source source, Peer peer, long heldMillis, long untilAt) {
         WireWriter out = peer.send(Item.SOURCE);
         source.id.write(out);
         out.varint(source.failoverMillis).varint(heldMillis);
+        // On the site's clock, since the message may itself be held up by a cut.
+        if (heldMillis > 0) out.varint(peers.siteMillis() - (availability.nowAt() - untilAt));
     }
 }

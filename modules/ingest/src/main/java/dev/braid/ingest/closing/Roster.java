@@ -41,6 +41,7 @@ public final class Roster {
     final Availability availability;
 
     private final Ledger ledger;
+    private final SealedWithout sealedWithout;
     private final LinkedHashMap<SourceId, Source> sources = new LinkedHashMap<>();
     private final ArrayList<Source> awaited = new ArrayList<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
@@ -57,6 +58,7 @@ public final class Roster {
     public Roster(Ledger ledger, Availability availability) {
         this.ledger = ledger;
         this.availability = availability;
+        sealedWithout = new SealedWithout(ledger);
     }
 
     public void configure(Function<String, @Nullable StreamDefinition> definitions) {
@@ -125,10 +127,11 @@ public final class Roster {
         Source source = sources.get(held.source());
         if (source == null || held.until() != source.newestUntil) return held;
         source.use(1 << taker, availability.nowAt());
-        boolean announces = taker == SELF
-                ? mayAnnounce(source, held)
-                : sent.marks().awaitedFrom() >= ledger.sealedBefore() - LOOKBACK_WINDOWS;
-        if (announces && source.mayBeAnnounced()) await(source, held, nowMillis);
+        boolean announces = source.mayBeAnnounced()
+                && (taker == SELF
+                        ? mayAnnounce(source, held)
+                        : sent.marks().awaitedFrom() >= ledger.sealedBefore() - LOOKBACK_WINDOWS);
+        if (announces) await(source, held, nowMillis);
         Marks marks = held.marks();
         if (!source.awaited || marks.awaitedFrom() >= source.awaitedFromWindow) return held;
         return held.with(source.id, new Marks(marks.countsFrom(), marks.ownFrom(), ledger.judgedBefore()));
@@ -137,7 +140,7 @@ public final class Roster {
     /** The label to copy a resent batch under. Its old mark would make a peer that lacks it await a source that is gone. */
     public Label resent(Label held) {
         Source source = sources.get(held.source());
-        if (source != null && (source.awaited || !source.wasGivenUpOn)) return held;
+        if (source != null && (source.awaited || source.mayBeAnnounced())) return held;
         return held.with(
                 held.source(), new Marks(held.marks().countsFrom(), held.marks().ownFrom(), Marks.NEVER));
     }
@@ -360,7 +363,7 @@ public final class Roster {
     private boolean isLeftBehind(Source source, long window) {
         return source.newestUntil < Windows.startMillis(window)
                 && (!isOwedSince(source, Math.max(source.awaitedFromWindow, source.markedFromWindow))
-                        || wasGivenUpOnAfter(source.id, source.newestUntil));
+                        || sealedWithout.names(Windows.of(source.newestUntil), source.id));
     }
 
     /** Whether the seals from a window on are here, and none has given up on the source. */
@@ -379,15 +382,16 @@ public final class Roster {
         long allowedMillis = availability.wasTroubledWithin(stream.failoverGraceMillis())
                 ? stream.outageGraceMillis()
                 : stream.failoverGraceMillis();
-        return batch.until() >= openMillis() - allowedMillis && !wasGivenUpOnAfter(source.id, batch.until());
-    }
-
-    /** A member that lost its disk learns this only from the history, which comes after it has rebuilt its roster. */
-    private boolean wasGivenUpOnAfter(SourceId id, long until) {
-        long window = Windows.of(until);
-        return window < ledger.sealedBefore()
-                && ledger.seal(window) instanceof Seal seal
-                && seal.missing().contains(id);
+        if (batch.until() < openMillis() - allowedMillis) return false;
+        // A restart may have made this member forget a source that was given up on, and is now sending its backlog.
+        long window = Windows.of(batch.until());
+        long first = source.stopsUntil == Source.UNENDING ? window - LOOKBACK_WINDOWS : window;
+        for (; window >= first; window--)
+            if (sealedWithout.names(window, source.id)) {
+                source.wasGivenUpOn = true;
+                return false;
+            }
+        return true;
     }
 
     private void await(Source source, Label batch, long nowMillis) {

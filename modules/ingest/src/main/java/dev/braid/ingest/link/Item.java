@@ -28,7 +28,7 @@ public enum Item {
     RELEASE(false),
     /** Nothing but the status that every message begins with. */
     STATUS(false),
-    /** Asks for nothing but an acknowledgement. */
+    /** Asks for nothing but an answer, at once. */
     PING(true),
     /** Where the sender stands on two overlapping batches. */
     DISPUTE(false),

@@ -89,6 +89,11 @@ public final class Intake {
         save(label, batch.bytes(), false, reply);
     }
 
+    /** Whether some member may be refusing batches that lie far ahead. The three indexes differ a little. */
+    public boolean isIndexNearlyFull() {
+        return store.liveEntries() > MAX_LIVE_ENTRIES * 9 / 10;
+    }
+
     private @Nullable String outOfTime(Batch batch, long now) {
         if (batch.until() > now + MAX_AHEAD_MILLIS) return "the batch ends over 10 s ahead of the site's clock";
         if (batch.from() < Windows.startMillis(ledger.oldestKept()))
