@@ -112,16 +112,18 @@ public final class SimulatedSource {
 
     /** Whether it has died, and this is the first window that the site waited for it in vain. */
     public boolean diedBefore(long window) {
-        if (!dead) return false;
+        return dead && window >= Windows.of(batches.getLast().batch.until()) && window <= lastWindowAwaited();
+    }
+
+    /** A source whose first batch was held up is awaited from a later window than its batches reach. */
+    private long lastWindowAwaited() {
         SentBatch last = batches.getLast();
-        long awaitedFrom = Windows.of(Objects.requireNonNull(last.receipt).openFromMillis());
-        long first = Windows.of(last.batch.until());
-        return window >= first && window <= Math.max(first, awaitedFrom);
+        return Windows.of(Math.max(last.batch.until(), last.receipt == null ? 0 : last.receipt.openFromMillis()));
     }
 
     /** Whether it has fallen silent, or died with this window still to give up on it. */
     public boolean isSilentIn(long window) {
-        return silences > 0 || (dead && Windows.of(batches.getLast().batch.until()) >= window);
+        return silences > 0 || (dead && lastWindowAwaited() >= window);
     }
 
     boolean isPardoned() {
