@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/streams/STREAM/batches}: saved batches, a line each, read only as fast as the client takes them. */
 final class ExportEndpoint {
-    /** Each holds a page of batches. */
-    private static final int MOST_AT_ONCE = 4;
+    /** Each holds a page of batches and some lines, under 1 MiB. They share the background's CPU, however many they are. */
+    private static final int MOST_AT_ONCE = 16;
 
     private static final int STEP_BYTES = 256 << 10;
     private static final int GUESSED_JSON_BYTES_PER_ROW = 64;

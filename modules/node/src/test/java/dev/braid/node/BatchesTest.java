@@ -13,6 +13,7 @@ import dev.braid.ingest.SaveOutcome;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -171,9 +172,22 @@ class BatchesTest {
     }
 
     @Test
+    void sixteenExportsRunAtOnceAndOneMoreIsRefused() throws IOException {
+        post(batch(10_000));
+        var readers = new ArrayList<Wire>();
+        for (int i = 0; i < 16; i++) {
+            node.member.exportOutcome = pages(1000, new AtomicInteger(), null);
+            readers.add(node.connect().request("GET", EXPORT, READ, ""));
+            assertThat(readers.getLast().replyHead().status()).isEqualTo(200);
+        }
+        assertThat(node.call("GET", EXPORT, READ, "").status()).isEqualTo(429);
+        for (Wire reader : readers) reader.close();
+    }
+
+    @Test
     void exportsThatAreAbandonedOrFailFreeTheirPlaceAndNeverLookComplete() throws Exception {
         post(batch(10_000));
-        for (int i = 0; i < 6; i++) {
+        for (int i = 0; i < 20; i++) {
             node.member.exportOutcome = pages(1000, new AtomicInteger(), null);
             try (Wire wire = node.connect().request("GET", EXPORT, READ, "")) {
                 assertThat(wire.replyHead().status()).isEqualTo(200);

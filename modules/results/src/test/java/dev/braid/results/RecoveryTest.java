@@ -283,7 +283,7 @@ class RecoveryTest {
         rig.consoles.removeIf(console -> console.node.equals("a1-1"));
         for (String node : List.of("a1-1", "a2-1")) rig.world.machine(node).pause();
         rig.run(8);
-        assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(Windows.DEADLINE_MILLIS);
+        assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(Windows.DEADLINE_MILLIS - 200);
     }
 
     @Test

@@ -15,6 +15,10 @@ public final class StatusPoller {
     private static final long ASK_EVERY_NANOS = 350_000_000;
     private static final int JAM_STRETCH = 4;
     private static final long ANSWER_NANOS = 300_000_000;
+
+    /** Beyond a round trip. It can be short, since a stand-in starts only when it has found the replicas silent itself. */
+    private static final long SUSPECT_NANOS = 100_000_000;
+
     private static final long FRESH_NANOS = 1_500_000_000;
 
     /** After such a break, as after a pause, silence since the last question proves nothing. */
@@ -74,11 +78,14 @@ public final class StatusPoller {
 
     /** Whether a replica that was just asked has not had the time to answer yet. */
     public boolean pending(NodeId node, Partition partition) {
+        return isAwaited(node, partition, ANSWER_NANOS + 2 * messenger.roundTripNanos(node));
+    }
+
+    private boolean isAwaited(NodeId node, Partition partition, long patienceNanos) {
         Exchange exchange = exchanges.get(new Subject(node, partition));
         return exchange != null
                 && freshAnswer(exchange, node) == null
-                && loop.nanos() - exchange.unansweredSinceNanos
-                        < stretched(ANSWER_NANOS + 2 * messenger.roundTripNanos(node), node);
+                && loop.nanos() - exchange.unansweredSinceNanos < stretched(patienceNanos, node);
     }
 
     /** True if this is the replica's first answer for a while, which somebody may be waiting for. */
@@ -96,7 +103,8 @@ public final class StatusPoller {
     public boolean allSilent(Producer producer, long window) {
         boolean silent = true;
         for (NodeId node : producer.replicas())
-            silent &= ask(node, producer.partition(), window) == null && !pending(node, producer.partition());
+            silent &= ask(node, producer.partition(), window) == null
+                    && !isAwaited(node, producer.partition(), SUSPECT_NANOS + messenger.roundTripNanos(node));
         return silent;
     }
 
