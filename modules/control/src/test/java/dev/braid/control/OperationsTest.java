@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OperationsTest {
     private final Rig rig = Rig.formed(1, Maps.topology(10, 3, 4));
@@ -52,6 +54,25 @@ class OperationsTest {
         assertThat(rig.query("health").holdWindow()).isNotEqualTo(Query.OPEN);
         heal.run();
         rig.await("the end", 10, () -> !rig.query("health").isOpen());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DELETE,queries/extra,''", "POST,queries,global:extra!"})
+    void aChangeThatANewPlacerFinishesIsNotReportedAsRefused(String method, String address, String body) {
+        rig.ok("POST", "queries", "light:extra");
+        rig.run(5);
+        Query old = rig.query("extra");
+        killOnceHeld(rig.machine(rig.placer()));
+        rig.ok(method, address, body);
+        rig.await(
+                "the end",
+                20,
+                () -> rig.catalog().queries().stream().anyMatch(query -> query.id() == old.id() && !query.isOpen()));
+    }
+
+    private void killOnceHeld(Machine placer) {
+        if (rig.query("extra").holdWindow() != Query.OPEN) placer.kill();
+        else rig.world.afterNanos(1_000_000, () -> killOnceHeld(placer));
     }
 
     @Test

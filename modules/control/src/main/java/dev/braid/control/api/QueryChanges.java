@@ -152,7 +152,9 @@ final class QueryChanges {
         checkSources(draft, declared);
         Query old = state.newest(name);
         boolean exists = old != null && (old.isOpen() || old.stoppedBecause() != null);
-        if (old != null && old.isOpen() && state.findHandover(name) == null && isSame(old, declared)) return;
+        // A request that is sent again, as to a new placer, finds its change made or under way.
+        Query coming = state.findHandover(name) instanceof Handover handover ? handover.successor() : old;
+        if (coming != null && coming.isOpen() && isSame(coming, declared)) return;
         if (exists && !declared.replace())
             throw new Refusal(409, "the query " + name + " exists; write CREATE OR REPLACE to change it");
         if (exists && from.isPresent())

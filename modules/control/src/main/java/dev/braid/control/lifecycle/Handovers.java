@@ -89,7 +89,11 @@ public final class Handovers {
         else hold(state, draft, Handover.planned(successor, from, List.of(), draft.version));
     }
 
+    /** The same drop may be under way, as when its request is sent again to a new placer. */
     public void drop(ClusterState state, Draft draft, Query query) {
+        if (state.findHandover(query.name()) instanceof Handover going
+                && going.successor() == null
+                && going.stoppedBecause() == null) return;
         hold(state, draft, Handover.urgent(state.chain(query.name()).getFirst(), null, null, draft.version));
     }
 
