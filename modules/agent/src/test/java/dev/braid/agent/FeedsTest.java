@@ -219,6 +219,24 @@ class FeedsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"2", "10"})
+    void norDoCumulativeIntervalsThatAreShorterThanTheTimeBetweenPings(int intervalsAPing) throws Exception {
+        String text = "";
+        for (int interval = 0; interval < 5 * intervalsAPing; interval++)
+            text += "[10:53:57]~::1 : xmt/rcv/%%loss = %d/0/100%%~".formatted(1 + interval / intervalsAPing);
+        Run run = print("fping", text);
+        assertThat(run.rows()).hasSize(1);
+        assertThat(run.log()).contains("cumulative");
+    }
+
+    @Test
+    void aDeadHostsLossesAreNotHeldBackForLong() throws Exception {
+        assertThat(print("fping", "[10:53:57]~::1 : xmt/rcv/%loss = 1/0/100%~".repeat(12))
+                        .rows())
+                .hasSize(12);
+    }
+
+    @ParameterizedTest
     @CsvSource({"6", "9"})
     void theFinalSummaryTellsWhetherAShortRunWasCumulative(int total) throws Exception {
         String line = "::1 : xmt/rcv/%%loss = %d/0/100%%~";

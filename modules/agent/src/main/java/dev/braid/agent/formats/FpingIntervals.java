@@ -11,9 +11,19 @@ final class FpingIntervals {
     /** An ordinary count grows while the first timeouts run out, and then may wobble up once. */
     private static final int MOST_GROWTHS = 2;
 
+    /**
+     * A total stands still while the intervals are shorter than the time between pings. So does the ordinary count of a dead
+     * host, whose losses can't wait for ever.
+     */
+    private static final int MOST_STANDSTILLS = 10;
+
     private final List<Fping.Summary> held = new ArrayList<>();
     private boolean ordinary;
     private int growths;
+    private int standstills;
+
+    /** Whether some count has grown by more than one, which it can't in an interval shorter than the time between pings. */
+    private boolean leaps;
 
     /**
      * Takes a summary and the same target's from the interval before. Returns the summaries that are now known to be
@@ -28,8 +38,10 @@ final class FpingIntervals {
         }
         if (!ordinary && before.sent() == 0) return List.of(now);
         held.add(now);
-        // A total grows in every interval, unless those are shorter than the time between pings.
-        return ordinary || now.sent() == before.sent() ? release() : List.of();
+        leaps |= now.sent() > before.sent() + 1 || (growths == 0 && before.sent() > 1);
+        if (firstTarget) standstills = now.sent() == before.sent() ? standstills + 1 : 0;
+        boolean repeats = now.sent() == before.sent() && (leaps || standstills > MOST_STANDSTILLS);
+        return ordinary || repeats ? release() : List.of();
     }
 
     boolean isCumulative() {
