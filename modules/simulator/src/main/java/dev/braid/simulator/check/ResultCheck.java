@@ -120,7 +120,7 @@ public final class ResultCheck {
                         what + " leaves out " + query.leftOutSites() + " but named " + got.leftOutSites());
             long late = lateSources.getOrDefault(got.window(), Set.of()).size()
                     + sources.stream()
-                            .filter(source -> source.diedBefore(got.window()))
+                            .filter(source -> source.diedBefore(got.window()) || source.leftUnheardBefore(got.window()))
                             .count();
             if (got.missingSources() > late)
                 throw new Violation(

@@ -69,6 +69,7 @@ public final class SimulatedSource {
     private int pardons;
     private long pardonEndedMillis;
     private long awaitedFromMillis = NOT_AWAITED;
+    private long unheardBeforeWindow;
     private boolean introduced;
     private boolean stopping;
     private boolean stopped;
@@ -113,6 +114,11 @@ public final class SimulatedSource {
     /** Whether it has died, and this is the first window that the site waited for it in vain. */
     public boolean diedBefore(long window) {
         return dead && window >= Windows.of(batches.getLast().batch.until()) && window <= lastWindowAwaited();
+    }
+
+    /** Whether its own silence kept its last batch back until this later window, in which it has no rows, had closed. */
+    public boolean leftUnheardBefore(long window) {
+        return window >= Windows.of(batches.getLast().batch.until()) && window < unheardBeforeWindow;
     }
 
     /** A source whose first batch was held up is awaited from a later window than its batches reach. */
@@ -197,6 +203,8 @@ public final class SimulatedSource {
                 awaitedFromMillis = Math.max(receipt.openFromMillis(), Windows.endMillis(sent.lastWindow()));
         }
         introduced = true;
+        if (sent.batch.last() && awaitedFromMillis == NOT_AWAITED)
+            unheardBeforeWindow = Windows.of(receipt.openFromMillis());
         for (long window : receipt.lateWindows())
             if (Windows.startMillis(window) >= awaitedFromMillis
                     && !(manner == Manner.NAIVE && cluster.clientsAloneWereCut(site, window)))
