@@ -329,7 +329,7 @@ final class TrioMember implements Peer.Handler {
             case ENDORSED -> receipts.receiveEndorsed(peer, in);
             case EVIDENCE -> polls.receiveEvidence(peer, in);
             case JUDGED -> closer.receiveJudged(peer, in);
-            case SOURCE -> witness.receiveSource(in);
+            case SOURCE -> witness.receiveSource(peer, in);
             case RELEASE -> releaseHere();
             case PING -> peer.send(Item.STATUS);
             case STATUS -> {}

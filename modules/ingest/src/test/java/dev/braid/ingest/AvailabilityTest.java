@@ -274,6 +274,16 @@ class AvailabilityTest {
     }
 
     @Test
+    void aSourceThatTheOthersHaveJustLeftAloneIsWaitedForAsASitesOnlyOne() {
+        site.addProbes(3, false);
+        site.run(3000).runToPhase(600).probes.subList(1, 3).forEach(Probe::leave);
+        site.runToPhase(800).requestsVanish = true;
+        for (int node = 0; node < 3; node++) site.cutFromClients(node);
+        site.run(2000).heal();
+        Promises.check(site.run(3000));
+    }
+
+    @Test
     void aSourceThatDiesLongAfterItsMemberCostsOnlyTheGrace() {
         site.addProbes(12, false);
         site.run(15_000).machine(2).kill();

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
 import java.time.Duration;
@@ -115,6 +116,24 @@ class DeclaredFailoverTest {
         site.run(2000).parseMillis[0] = 400;
         site.run(30_000).parseMillis[0] = 0;
         Promises.check(site.run(5000));
+    }
+
+    @Test
+    void soIsOneWhoseReceiptsTakeLongerThanItsFailoverTimeAtEveryMember() {
+        TestSite site = declaring(1, 9);
+        site.probes.forEach(probe -> probe.batchMillis = 1000);
+        site.world.machines().forEach(machine -> machine.disk().syncNanos = 150_000_000);
+        long from = site.run(3000).runToPhase(0).world.millis();
+        for (int sent = 0; sent < 60; sent++, from += 100) {
+            Batch batch = TestSite.batch("a", from - 100, from, false, 1);
+            int first = sent;
+            SaveOutcome outcome = site.await(reply -> {
+                site.send(first % 3, TestSite.STREAM, batch, 100, reply);
+                site.run(100).send((first + 1) % 3, TestSite.STREAM, batch, 100, reply);
+            });
+            if (sent > 10)
+                assertThat(SavingTest.late(outcome)).as("batch %d", sent).isEmpty();
+        }
     }
 
     @Test

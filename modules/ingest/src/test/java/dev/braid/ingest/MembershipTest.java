@@ -2,6 +2,8 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cluster.Trio;
+import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,5 +100,26 @@ class MembershipTest {
                         .as("%d ms from %d", delayMillis, home)
                         .isEmpty();
             }
+    }
+
+    @Test
+    void aForwardedBatchThatReachesACutOffMemberLateDoesNotProlongTheWaitForADeadSource() {
+        for (int node = 0; node < 6; node++) {
+            var site = new TestSite(node, 6);
+            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+            Trio trio = Ingest.trioOf(site.trios, "probe-0");
+            if (!trio.members().contains(site.ids.get(node))) continue;
+            site.start().addProbe((node + 3) % 6, true);
+            site.addProbes(18, false);
+            long window = site.run(3000).runToPhase(700).window();
+            site.isolate(node);
+            site.machine(node).disk().syncNanos = 100_000_000;
+            site.run(100).probes.getFirst().die();
+            site.run(700).heal();
+            site.run(1000).machine(node).disk().syncNanos = 1_000_000;
+            assertThat(site.run(12_000).sealed.get(trio.name()).get(window).atMillis() - Windows.endMillis(window))
+                    .as("node %d", node)
+                    .isLessThan(10_030);
+        }
     }
 }

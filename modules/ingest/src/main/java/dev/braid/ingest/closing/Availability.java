@@ -157,7 +157,7 @@ public final class Availability {
         return failures.countedMillis(fromAt, untilAt);
     }
 
-    long uptimeMillis(long fromAt, long untilAt) {
-        return downtime.countedMillis(fromAt, untilAt);
+    long uptimeMillisSince(long fromAt) {
+        return downtime.countedMillis(fromAt, nowAt());
     }
 }

@@ -159,7 +159,7 @@ public final class GracePeriod {
     private GraceVerdict weigh(List<Source> pending, long endedAt, boolean mayPoll) {
         var own = new ArrayList<Evidence>(pending.size());
         long ownRemainingMillis = 0;
-        long waitedMillis = availability.uptimeMillis(endedAt, availability.nowAt());
+        long waitedMillis = availability.uptimeMillisSince(endedAt);
         for (Source source : pending) {
             Evidence evidence = witness.evidence(source, window);
             own.add(evidence);

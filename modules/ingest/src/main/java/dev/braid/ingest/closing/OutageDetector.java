@@ -35,12 +35,18 @@ public final class OutageDetector {
     void survey(long window, long endedAt) {
         long at = availability.readThrough.at();
         long quiet = at - availability.requestAt();
-        long heardAt = ReadThrough.NEVER;
-        for (Source source : roster.awaited()) heardAt = Math.max(heardAt, source.heardAt);
+        long heardAt = ReadThrough.NEVER, reachedMillis = Long.MAX_VALUE;
+        for (Source source : roster.awaited()) {
+            heardAt = Math.max(heardAt, source.heardAt);
+            if (source.stopsUntil == Source.UNENDING) reachedMillis = Math.min(reachedMillis, source.newestUntil);
+        }
         // Sources that are far ahead may then be silent because the wait for this window keeps their batches out.
         long admittedUntil = indexIsFull.getAsBoolean() ? Windows.startMillis(window + Page.WINDOWS) : Long.MAX_VALUE;
-        int missing = 0, behind = 0, heldUp = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
+        int all = 0, missing = 0, behind = 0, heldUp = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
         for (Source source : roster.awaited()) {
+            // A source that left before all the others fell silent says nothing about why they did.
+            if (source.stopsUntil <= reachedMillis && source.covers(window)) continue;
+            all++;
             long grace = source.stream.graceMillis();
             long overdue = source.newestUntil > admittedUntil
                     ? 0
@@ -62,7 +68,6 @@ public final class OutageDetector {
                 if (overdue > grace - grace / 5) ownShutOut++;
             }
         }
-        int all = roster.awaitedCount();
         if (ownHeldUp > 1 && isHalf(ownHeldUp, own)) availability.doubt(at - SURVEY_MILLIS, at);
         // A cut shows only when batches are overdue, but may have begun just after the last one came.
         if (isHalf(heldUp, all)) availability.doubt(Math.min(heardAt, at - SURVEY_MILLIS), at);

@@ -44,6 +44,7 @@ public final class PeerWatch {
     private final Side[] sides = {new Side(), new Side()};
     private long seenAt;
     private long settledAt = ReadThrough.NEVER;
+    private long aloneUntilAt = ReadThrough.NEVER;
     private boolean able;
     private boolean merged;
 
@@ -82,6 +83,7 @@ public final class PeerWatch {
 
     public void heardFrom(Peer peer) {
         heard();
+        if (seenAt - Math.max(sides[0].heardAt, sides[1].heardAt) > MISSED_HEARTBEAT_MILLIS) aloneUntilAt = seenAt;
         sides[peer.slot()].heardAt = availability.nowAt();
     }
 
@@ -131,6 +133,12 @@ public final class PeerWatch {
     /** The peers that have started since then, one bit each. They accept connections before they can answer them. */
     int startedSince(long at) {
         return (sides[0].startedAt > at ? 1 : 0) | (sides[1].startedAt > at ? 2 : 0);
+    }
+
+    /** Whether both peers have been out of reach since then. */
+    boolean wasAloneSince(long at) {
+        return Math.max(aloneUntilAt - at, seenAt - Math.max(sides[0].heardAt, sides[1].heardAt))
+                > MISSED_HEARTBEAT_MILLIS;
     }
 
     /** Whether nothing has come from a peer for a whole tick. */

@@ -75,20 +75,19 @@ public final class RequestWitness {
         return outcome -> {
             answered(source, outcome, availability.nowAt() - arrivedAt, forwarder);
             // The peers can't see how long the source waited here, and would take that for its own delay.
-            long untilAt = availability.nowAt();
-            // A source that declares has turned to another member by then, which answers for the rest.
-            if (failoverMillis > 0) untilAt = Math.min(untilAt, arrivedAt + failoverMillis);
-            long heldMillis = forwardingMillis + availability.uptimeMillis(arrivedAt, untilAt);
+            long heldMillis = forwardingMillis + availability.uptimeMillisSince(arrivedAt);
+            boolean hasFailedOver = (failoverMillis > 0 || forwarded != null) && peerWatch.wasAloneSince(arrivedAt);
             if (isNew
                     && !wasOfferedElsewhere
+                    && !hasFailedOver
                     && heldMillis > NOTABLE_HOLD_MILLIS
                     && source.awaited
-                    && source.idle.isLagging()) for (Peer peer : peers) share(source, peer, heldMillis, untilAt);
+                    && source.idle.isLagging()) for (Peer peer : peers) share(source, peer, heldMillis);
             reply.accept(outcome);
         };
     }
 
-    public void receiveSource(WireReader in) {
+    public void receiveSource(Peer peer, WireReader in) {
         SourceId id = SourceId.read(in);
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
         long heldMillis = in.varint();
@@ -96,6 +95,8 @@ public final class RequestWitness {
         if (!roster.hasRoomFor(id)) return;
         Source source = roster.source(id);
         source.failoverMillis = failoverMillis;
+        // If another member has taken this batch or a later one since, the source was no longer waiting for that peer.
+        if (source.advancedBy != peer.slot()) untilAt = Math.min(untilAt, source.advancedAt);
         if (heldMillis > 0) source.idle.credit(heldMillis, untilAt);
     }
 
@@ -137,8 +138,7 @@ public final class RequestWitness {
         source.failoverMillis = failoverMillis;
         for (int slot = 0; slot < 2; slot++) {
             int session = peerWatch.session(slot);
-            if (changed || source.sharedInSession[slot] != session)
-                share(source, peers.get(slot), 0, ReadThrough.NEVER);
+            if (changed || source.sharedInSession[slot] != session) share(source, peers.get(slot), 0);
             source.sharedInSession[slot] = session;
         }
     }
@@ -157,11 +157,11 @@ public final class RequestWitness {
         } else if (heldMillis > PeerWatch.FAILURE_MILLIS) source.answeredLateAt = now;
     }
 
-    private void share(Source source, Peer peer, long heldMillis, long untilAt) {
+    private void share(Source source, Peer peer, long heldMillis) {
         WireWriter out = peer.send(Item.SOURCE);
         source.id.write(out);
         out.varint(source.failoverMillis).varint(heldMillis);
-        // On the site's clock, since the message may itself be held up by a cut.
-        if (heldMillis > 0) out.varint(peers.siteMillis() - (availability.nowAt() - untilAt));
+        // Until when, since the message may itself be held up by a cut.
+        if (heldMillis > 0) out.varint(peers.siteMillis());
     }
 }

@@ -323,7 +323,7 @@ public final class Roster {
         long coveredUntil = batch.last() ? source.coverage.nextStart(batch.until()) : batch.until();
         source.coverage.add(batch.from(), coveredUntil, openMillis());
         source.heardAt = availability.nowAt();
-        if (source.progress(ledger.judgedBefore()) > progress) advance(source, nowMillis);
+        if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
@@ -339,7 +339,9 @@ public final class Roster {
     }
 
     /** Notes that a source's gapless coverage has grown. */
-    private void advance(Source source, long nowMillis) {
+    private void advance(Source source, int taker, long nowMillis) {
+        source.advancedAt = availability.nowAt();
+        source.advancedBy = taker;
         long progress = source.progress(ledger.judgedBefore());
         long lag = nowMillis - progress;
         long due = Windows.endMillis(Windows.of(progress));

@@ -41,6 +41,11 @@ final class Source {
     /** The nodes outside the trio that have passed its batches to this member since it was last up to date. */
     final List<NodeId> forwarders = new ArrayList<>(0);
 
+    /** When its gapless coverage last grew, and who had taken that batch. */
+    long advancedAt = ReadThrough.NEVER;
+
+    int advancedBy = Roster.UNKNOWN;
+
     long heardAt;
     /** It has delivered all that it made until then, so earlier failures can't be holding it up. */
     long upToDateAt = ReadThrough.NEVER;
