@@ -1,6 +1,7 @@
 package dev.braid.replica.store;
 
 import dev.braid.platform.DiskFile;
+import dev.braid.platform.DiskFullException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ final class WindowSegment {
 
     private static final int SLOT_BYTES = 16;
     private static final int HEADER_BYTES = WINDOWS * SLOT_BYTES;
+    private static final byte[] NO_SLOT = new byte[SLOT_BYTES];
 
     /** Where a value is. Any thread may read it. */
     record Slot(long window, long position, int length, int checksum) {}
@@ -30,6 +32,8 @@ final class WindowSegment {
         this.file = file;
         file.read(0, header, 0, HEADER_BYTES);
         size = Math.max(HEADER_BYTES, file.size());
+        // A slot that outlasted its value would point at a later one as the file grew.
+        for (int index = 0; index < WINDOWS; index++) if (slot(index) == null) clear(slotAt(index));
     }
 
     @Nullable
@@ -59,9 +63,7 @@ final class WindowSegment {
     }
 
     void forget(Slot slot) {
-        if (!slot.equals(slot(slot.window))) return;
-        int at = slotAt(slot.window);
-        Arrays.fill(header, at, at + SLOT_BYTES, (byte) 0);
+        if (slot.equals(slot(slot.window))) clear(slotAt(slot.window));
     }
 
     void sync(Runnable done) {
@@ -75,6 +77,17 @@ final class WindowSegment {
 
     void release() {
         if (--users == 0) file.close();
+    }
+
+    /** On disk too: a window that came back unasked would seem served, and nobody would compute it again. */
+    private void clear(int at) {
+        if (Arrays.equals(header, at, at + SLOT_BYTES, NO_SLOT, 0, SLOT_BYTES)) return;
+        System.arraycopy(NO_SLOT, 0, header, at, SLOT_BYTES);
+        try {
+            file.write(at, NO_SLOT, 0, SLOT_BYTES);
+        } catch (DiskFullException _) {
+            // Only a file system that copies on write needs room for this. The checksum still guards the value.
+        }
     }
 
     private static int slotAt(long window) {

@@ -46,6 +46,22 @@ class WindowStoreTest {
     }
 
     @Test
+    void aWindowThatWasLostStaysLostAsItsFileGrows() {
+        for (int round = 0; round < 200; round++) {
+            long lost = 256L * round;
+            store.put(lost, value(lost));
+            store.flush();
+            machine.losePower();
+            machine.start();
+            if (!read(lost, 1).isEmpty()) continue;
+            store.put(lost + 1, value(lost + 1));
+            store.flush();
+            store.rest();
+            assertThat(store.has(lost)).as("round %d", round).isFalse();
+        }
+    }
+
+    @Test
     void aFullDiskHoldsNothingNewUntilThereIsRoom() {
         store.put(1, value(1));
         store.flush();
