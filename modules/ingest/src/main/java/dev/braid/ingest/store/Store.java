@@ -9,57 +9,32 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A member's batches, seals and votes, found by window. Memory holds the index of the live pages, and of a few others; the
- * rest is on disk. A later record with the same key replaces an earlier one.
- */
+/** A member's batches, seals and votes, found by window. A later record with the same key replaces an earlier one. */
 public final class Store {
-    private static final int CACHED_OLD_PAGES = 3;
-    private static final int CACHED_CONTENT_BYTES = 16 << 20;
-    private static final int OPEN_OLD_SEGMENTS = 4;
-
-    /** Where one page's index lies. */
-    private static final class PageIndex {
-        final List<Segment.Part> parts = new ArrayList<>(1);
-        long keySum;
-    }
-
     private final Loop loop;
     private final Disk disk;
     private final Log log;
     private final List<Segment> segments = new ArrayList<>();
-    private final TreeMap<Long, PageIndex> indexes = new TreeMap<>();
-    private final TreeMap<Long, Page> pages = new TreeMap<>();
-    private final ArrayDeque<Entry> cached = new ArrayDeque<>();
-    private final ArrayDeque<Segment> opened = new ArrayDeque<>();
+    private final OpenSegments openSegments = new OpenSegments();
+    private final PageIndex index = new PageIndex(openSegments, () -> segments.getLast().salt, this::indexDamaged);
+    private final ContentCache cache = new ContentCache();
     private final LinkedHashMap<Digest, Label> damaged = new LinkedHashMap<>();
 
     private final Metrics.Counter damage;
     private Frontiers progress = Frontiers.NONE;
     private Fence fence = Fence.NONE;
-    private long cachedBytes;
     private long liveFromWindow;
-    private long uncachedThroughWindow = Long.MIN_VALUE;
-    private long uses;
     private long sealsAdded;
-    private long shrunkPages;
-    private long hotNumber;
-    private @Nullable Page hot;
     private int unsyncedAtStart;
     private boolean lostEntries;
 
@@ -78,7 +53,7 @@ public final class Store {
         for (Segment segment : segments) adopt(segment, onSynced);
         segments.getLast().progress = progress;
         segments.getLast().fence = fence;
-        liveFromWindow = progress.settledBefore();
+        liveFrom(progress.settledBefore());
         log = new Log(platform, directory, segments.getLast(), onSynced);
         // The segment that holds the fence may expire before this one is finished.
         if (!fence.equals(Fence.NONE)) note(fence);
@@ -121,22 +96,10 @@ public final class Store {
         Entry entry = log.append(label, content, isNew);
         Segment segment = entry.segment;
         if (segments.getLast().number != segment.number) segments.add(segment);
-        for (long number = Page.of(label.firstWindow()); number <= Page.of(label.lastWindow()); number++) {
-            PageIndex index = indexes.computeIfAbsent(number, _ -> new PageIndex());
-            if (index.parts.isEmpty() || index.parts.getLast().segment.number != segment.number)
-                index.parts.add(Objects.requireNonNull(segment.parts.get(number)));
-            if (isNew) index.keySum += Page.weight(label);
-            Page page = pages.get(number);
-            if (page != null) page.put(entry);
-        }
+        index.add(entry, isNew);
         if (!isNew) damaged.remove(label.key());
         if (label.kind() == Label.Kind.SEAL) sealsAdded++;
-        if (label.kind() == Label.Kind.BATCH && label.lastWindow() >= liveFromWindow) {
-            entry.cached = content;
-            cached.add(entry);
-            cachedBytes += content.length;
-            while (cachedBytes > CACHED_CONTENT_BYTES) uncache();
-        }
+        if (label.kind() == Label.Kind.BATCH && label.lastWindow() >= liveFromWindow) cache.add(entry, content);
         return entry;
     }
 
@@ -147,7 +110,7 @@ public final class Store {
 
     /** The entry with this key among those that touch the window's page, even if it is damaged. */
     public @Nullable Entry find(long window, Digest key) {
-        return load(Page.of(window)).entries.get(key);
+        return index.load(Page.of(window)).entries.get(key);
     }
 
     /** Whether the record is here, and not known to be damaged. */
@@ -165,16 +128,16 @@ public final class Store {
 
     /** A view of a page's entries, which must not be used across an {@link #add}. */
     public Collection<Entry> entries(long page) {
-        return indexes.containsKey(page) ? load(page).entries.values() : List.of();
+        return index.contains(page) ? index.load(page).entries.values() : List.of();
     }
 
     /** A view of the batches that overlap a window, in the order of the log. */
     public List<Entry> batchesIn(long window) {
-        return load(Page.of(window)).batchesIn(window);
+        return index.load(Page.of(window)).batchesIn(window);
     }
 
     public List<Entry> endorsementsIn(long window) {
-        Page page = load(Page.of(window));
+        Page page = index.load(Page.of(window));
         return page.endorsements.stream()
                 .map(page.entries::get)
                 .filter(entry -> entry.label().firstWindow() == window)
@@ -186,8 +149,8 @@ public final class Store {
         List<Label> found = List.of();
         long first = Page.of(label.firstWindow());
         for (long page = first; page <= Page.of(label.lastWindow()); page++) {
-            if (page > first && !indexes.containsKey(page)) continue;
-            for (Label other : load(page).recordsAround(label)) {
+            if (page > first && !index.contains(page)) continue;
+            for (Label other : index.load(page).recordsAround(label)) {
                 boolean seen = page > first && Page.of(other.firstWindow()) < page;
                 if (seen || !other.overlaps(label) || other.key().equals(label.key())) continue;
                 if (found.isEmpty()) found = new ArrayList<>();
@@ -200,7 +163,7 @@ public final class Store {
     /** False if a stored batch overlaps nothing, which is nearly always quick to tell. */
     public boolean hasOverlaps(Label label) {
         for (long page = Page.of(label.firstWindow()); page <= Page.of(label.lastWindow()); page++)
-            if (load(page).hasOverlaps) return true;
+            if (index.load(page).hasOverlaps) return true;
         return false;
     }
 
@@ -214,7 +177,7 @@ public final class Store {
             if (segment.finished && segment.progress.closedBefore() < window) continue;
             for (Segment.Part part :
                     segment.parts.subMap(Page.of(oldest), Page.of(window) + 1).values())
-                lostEntries |= !use(segment).readPart(part, entry -> {
+                lostEntries |= !openSegments.use(segment).readPart(part, entry -> {
                     if (entry.label().kind() == Label.Kind.BATCH) labels.add(entry.label());
                 });
         }
@@ -223,9 +186,7 @@ public final class Store {
 
     /** How many entries the live pages keep in memory. */
     public int liveEntries() {
-        int count = 0;
-        for (Page page : pages.tailMap(Page.of(liveFromWindow)).values()) count += page.entries.size();
-        return count;
+        return index.liveEntries();
     }
 
     /** Whether an index has been rebuilt since the last call, in which case damaged records have gone without a trace. */
@@ -237,31 +198,29 @@ public final class Store {
 
     /** How often a page has turned out to hold less than its {@link #keySum} said, which voids earlier comparisons with peers. */
     public long shrunkPages() {
-        return shrunkPages;
+        return index.shrunkPages();
     }
 
     /** The first page from this one on that holds anything, or {@link Long#MAX_VALUE}. */
     public long nextPage(long page) {
-        Long next = indexes.ceilingKey(page);
-        return next == null ? Long.MAX_VALUE : next;
+        return index.next(page);
     }
 
     /** The sum of a page's keys, which is equal at members that hold the same batches and seals. */
     public long keySum(long page) {
-        PageIndex index = indexes.get(page);
-        return index == null ? 0 : index.keySum;
+        return index.keySum(page);
     }
 
     /** The same for each slice of a page. */
     public long[] sliceSums(long page) {
-        return indexes.containsKey(page) ? load(page).sliceSums : new long[Page.SLICES];
+        return index.contains(page) ? index.load(page).sliceSums : new long[Page.SLICES];
     }
 
     /** An entry's content, or null if it is damaged. */
     public byte @Nullable [] read(Entry entry) {
         if (entry.cached != null) return entry.cached;
         WireReader in = log.pending(entry);
-        if (in == null) in = use(entry.segment).records().read(entry.position);
+        if (in == null) in = openSegments.use(entry.segment).records().read(entry.position);
         if (in == null) {
             Label label = entry.label();
             // A damaged vote may be the only copy, and the peers stand in for it.
@@ -339,14 +298,14 @@ public final class Store {
 
     /** Whether a window is so recent, and so small, that reading its batches won't hold up the loop. */
     public boolean isAtHand(long window) {
-        return window >= liveFromWindow && window > uncachedThroughWindow;
+        return window >= liveFromWindow && !cache.hasEvictedFrom(window);
     }
 
     /** Lets go of what belongs to earlier windows. */
     public void liveFrom(long window) {
         liveFromWindow = window;
-        while (!cached.isEmpty() && cached.peek().label().lastWindow() < window) uncache();
-        trimOldPages();
+        cache.evictBefore(window);
+        index.liveFrom(Page.of(window));
     }
 
     /** Deletes the segments that hold nothing from this window on. */
@@ -354,16 +313,13 @@ public final class Store {
         long page = Page.of(window);
         Segment active = log.active();
         if (!active.parts.isEmpty() && active.parts.lastKey() < page) log.rollSoon();
-        indexes.headMap(page).clear();
-        pages.headMap(page).clear();
-        hot = null;
+        index.dropBefore(page);
         damaged.values().removeIf(label -> label.lastWindow() < window);
         for (Iterator<Segment> all = segments.iterator(); all.hasNext(); ) {
             Segment segment = all.next();
             if (!all.hasNext() || !segment.finished || segment.parts.ceilingKey(page) != null) continue;
             all.remove();
-            opened.remove(segment);
-            segment.close();
+            openSegments.close(segment);
             disk.delete(segment.name);
             log.retryGrowth();
         }
@@ -400,11 +356,7 @@ public final class Store {
         progress = progress.max(segment.progress);
         fence = fence.max(segment.fence);
         damage.add(segment.damagedSpans);
-        for (Segment.Part part : segment.parts.values()) {
-            PageIndex index = indexes.computeIfAbsent(part.page, _ -> new PageIndex());
-            index.parts.add(part);
-            index.keySum += part.keySum;
-        }
+        index.adopt(segment);
         if (segment.finished || segment.number == segments.getLast().number) return;
         unsyncedAtStart++;
         segment.records().file().sync(() -> {
@@ -419,56 +371,8 @@ public final class Store {
         });
     }
 
-    private Page load(long number) {
-        if (number == hotNumber && hot != null) return hot;
-        Page page = pages.get(number);
-        if (page == null) {
-            trimOldPages();
-            page = readPage(number);
-            pages.put(number, page);
-        }
-        page.lastUse = ++uses;
-        hotNumber = number;
-        hot = page;
-        return page;
-    }
-
-    private Page readPage(long number) {
-        var page = new Page(number, segments.getLast().salt);
-        PageIndex index = indexes.get(number);
-        if (index == null) return page;
-        for (Segment.Part part : index.parts)
-            if (!use(part.segment).readPart(part, page::put)) {
-                damage.add(1);
-                lostEntries = true;
-            }
-        long keySum = 0;
-        for (Entry entry : page.entries.values()) keySum += Page.weight(entry.label());
-        if (keySum != index.keySum) shrunkPages++;
-        index.keySum = keySum;
-        return page;
-    }
-
-    private void trimOldPages() {
-        hot = null;
-        SortedMap<Long, Page> old = pages.headMap(Page.of(liveFromWindow));
-        while (old.size() > CACHED_OLD_PAGES) {
-            var oldest = Collections.min(old.entrySet(), Comparator.comparingLong(page -> page.getValue().lastUse));
-            old.remove(oldest.getKey());
-        }
-    }
-
-    private Segment use(Segment segment) {
-        if (!segment.finished || opened.contains(segment)) return segment;
-        if (opened.size() == OPEN_OLD_SEGMENTS) opened.remove().close();
-        opened.add(segment);
-        return segment;
-    }
-
-    private void uncache() {
-        Entry entry = cached.remove();
-        cachedBytes -= Objects.requireNonNull(entry.cached).length;
-        entry.cached = null;
-        uncachedThroughWindow = Math.max(uncachedThroughWindow, entry.label().lastWindow());
+    private void indexDamaged() {
+        damage.add(1);
+        lostEntries = true;
     }
 }

@@ -1,0 +1,36 @@
+package dev.braid.ingest.store;
+
+import java.util.ArrayDeque;
+import java.util.Objects;
+
+/** Keeps the newest batches' bytes in their entries, since the site stages and the peers are about to ask for them. */
+final class ContentCache {
+    private static final int MOST_BYTES = 16 << 20;
+
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private long bytes;
+    private long evictedThroughWindow = Long.MIN_VALUE;
+
+    void add(Entry entry, byte[] content) {
+        entry.cached = content;
+        entries.add(entry);
+        bytes += content.length;
+        while (bytes > MOST_BYTES) evictOldest();
+    }
+
+    /** Whether a batch of this window, or of a later one, has had to go. */
+    boolean hasEvictedFrom(long window) {
+        return window <= evictedThroughWindow;
+    }
+
+    void evictBefore(long window) {
+        while (!entries.isEmpty() && entries.peek().label().lastWindow() < window) evictOldest();
+    }
+
+    private void evictOldest() {
+        Entry entry = entries.remove();
+        bytes -= Objects.requireNonNull(entry.cached).length;
+        entry.cached = null;
+        evictedThroughWindow = Math.max(evictedThroughWindow, entry.label().lastWindow());
+    }
+}
