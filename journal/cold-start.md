@@ -120,3 +120,29 @@ with such options, 14 to 66 s without the cache's profiles, and 10 to 29 s with 
 trios of four. In the two profiled runs it was 17 and 22 s. A node listens after 2 s and has merged after 6. The rest is the backlog, and the replay
 of 59 windows for `anomalies`, whose two replicas were both on the trio. Compiling still takes nearly half of those 12 s, and only machine code in
 the cache would end that.
+
+## Where a restart's first seconds go
+
+The checker's `rush` still had a worst window of 5.4 s, against a target of 5, and we hoped for one slow step. Three nodes of a busy site were restarted on their real
+data with no clients, and the first node's threads were sampled every 4 ms:
+
+| From the launcher's start | s |
+| --- | --- |
+| The JVM has touched its first 128 MiB of heap | 0.35 to 1 |
+| The catalog is read | 0.6 to 0.95 |
+| The log is scanned, the peers are greeted, and HTTP listens | 1.1 to 1.35 |
+| Merged | 1.4 to 1.55 |
+
+With 1,000 probes knocking, the merge ended after 3.5 to 4 s. We expected to find the loop refusing requests, but it already holds them unparsed, and its profile was flat. It
+simply waited for a core for half of the time, behind the two compilers.
+
+The one large single item was the kernel clearing pages. A small heap is touched when it is taken, and this virtual machine needs 2 to 5 ms for a MiB. That delayed the start,
+and then stopped the node again at each growth under the backlog: 2 CPU-seconds in 4 s over the three nodes. A restart no longer touches its heap ahead. Idle, the catalog was then read after
+0.52 and 0.60 s, against 0.95 and 0.64. The pages still cost the same when they are first used, and under load the gain was lost in the noise of a busy machine.
+Touching them from a spare thread would help only on such machines, needs the heap's address, and was not built.
+
+These runs had 12 cores for the checker and 15 nodes, and that was too few to judge anything else. While its probes are refused or hedge, the checker takes 3 to 7 cores at a higher priority
+than the nodes. `rush` there had windows of 11 s, and `busy-site-faults` was invalid.
+
+That `rush` also failed S5, with 80 batches "lost". They were not: a node ran four exports at most, the checker keeps up to 16 going, and it gives up on a range that is refused for too long.
+An export holds under 1 MiB and uses only spare CPU, so four was needlessly few. The limit is now 16.

@@ -42,3 +42,18 @@ those five once its site mate has been silent for 50 ms, and the rest after the 
 At first it fetched them at once, and did so over a full ocean cable beside a site mate that was well.
 The outside checker's `pause` ran once with this, on a machine with a load average near 190. Receipts took up to 5 s and most windows were
 late, so it says nothing about these figures. None was wrong or missing.
+
+## One wait is enough
+
+`pause` still had a window of 2,240 ms when it froze both replicas. The consumer gave the replicas 300 ms and two round trips to answer, which across an ocean is
+900 ms, and only then called a stand-in that gives them 600 ms more. The first wait was borrowed from `waiting_for`, where a wrong guess names a healthy site to an analyst.
+Here a wrong guess costs little, since the stand-in checks for itself. So the consumer now calls after one round trip and 100 ms.
+
+| Option | Scripted worst window, ms | |
+| --- | --- | --- |
+| Both waits | 1,946 | |
+| **One round trip and 100 ms, then the stand-in's 600** | 1,740 | Chosen |
+| Call as soon as a window is overdue | Not built | A dead probe makes a window overdue every few seconds, and each call compiles a stage and opens a spool |
+| A site mate steps in unasked when the replica's heartbeats stop | Not built | It would act on every single fault, to gain 400 ms in a double one |
+
+What is left is the 400 ms until a consumer first looks, and the round trips that fetch the history.
