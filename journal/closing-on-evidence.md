@@ -49,6 +49,39 @@ for ever, so short gaps are subtracted, and only a long one restarts the count, 
 | 1 of 144 | A resend through a peer carried its old mark to a member with an empty disk, which then awaited a dead source alone | The peer clears the mark. And as a cure for every such state, a member drops a silent source that three seals in a row have done without. |
 | 2 of 100 | A member fetched a dead source's old batches while it still awaited it, and marked them with the present window. Its next start took that for a sign of life. | A fetched batch keeps the mark that it came with |
 
+## False alarms
+
+A sweep of 19,126 [simulator](simulator.md) seeds left five windows that waited too long and two late sources, and a further sweep added more. A trace of each
+member's evidence, and of every stretch of time that it didn't count and why, explained each within minutes. Most had one root. A member's signs of an
+outage are guesses when its trio has few sources, and every guess stopped every clock.
+
+The simulator times a dead probe's window in one seed of ten, and with batches of 250 or 300 ms only. So we wrote `OrdinaryDayTest`, which does only that on a trio alone, at 45 CPU-ms a seed
+and with batches of up to 1 s.
+
+| Code | Seeds of `OrdinaryDayTest` that fail |
+| --- | --- |
+| Before | 89 of 2,000, most by 10 s where 0.6 s is allowed |
+| With doubts, heartbeats to both peers, and a peer's sources overdue only up to its last message | 3 of 2,000 |
+| The same with heartbeats in a ring and asked for when missed | 14 of 4,000. At least three were the test's: it now allows for a held request. |
+| With the third member asked for a quiet peer's sources instead (chosen) | 0 of 4,000 |
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 1004208, 1018626, 2002772 | Brief alarms added up over 10 s. With batches that straddle windows, half of the sources are "missing" for 100 to 200 ms of most windows, and a member that had gone on took that off the older window's count. | Such a moment is a *doubt*. It stops the count for `grace`, which one lost segment can use up, and not for `failover_grace`. |
+| The new test | Heartbeats go round the trio. With batches of 500 ms or more, a member whose predecessor had failed heard nobody for 400 ms, and testified that it had been cut off. That voided the declared failover time. | It asks both peers after 210 ms. Heartbeats to both would have doubled what is [a fifth of a light node's work](batch-cost.md#a-light-node-pays-for-being-awake). |
+| 1011562 | Two members were cut from each other, and each took the other's sources for an outage. | A member that sees half of the sources fall overdue while one peer is quiet fetches their batches from the other. Leaving that peer's sources out of the count failed when sources moved between the two, and would have hidden real outages. |
+| 1003173, 1018881, 5000899 | A member that had been cut off answered a request which the source had long since got saved elsewhere. Its report of the time held wiped out the dead source's silence. | The report says until when. It ends at the next batch that another member took, and isn't sent if the holder was alone and the source could fail over. |
+| 1016787 | A whole site was cut off for 6 s while an old window waited. The sources were eight windows ahead, so their silence was ignored, and then all four were given up on. | It is ignored only while the index is nearly full. The test for that used to mimic a full index, and now fills it. |
+| 1015208 | A cut of 384 ms showed only when the others' next batches were overdue, so 100 ms of it didn't count. TCP's retry came 3 ms too late. | The doubt reaches back to the last batch heard. |
+| 2003070 | A forwarder's way to the trio took a detour of 245 ms, which counted against a source that sends one batch at a time. | The forwarder measures the trip and passes it on. |
+| 4001216 | Two of a trio's three sources had just left, so the third one's silence was less than half. | Sources that left before all the others fell silent aren't counted. Leaving out every source that has left would hold the last window of a run for 5 minutes if one probe had just died. |
+| 2003564 | A restarted trio had forgotten a source that it had given up on, and took its backlog for an announcement. | It looks at the 16 seals before such a batch. |
+| 2003646 | A resend carried the old mark of a source that had left to a member with an old disk. | The mark is cleared for those too. |
+
+One fix was wrong at first. We ended every report of a held request at the source's declared failover time, since the source has turned to a second member by then. But
+that member reports nothing if it already has the copy. With slow disks at all three, a source was then late after 18 batches. No seed showed that; we found it by
+reading, and it is now in `DeclaredFailoverTest`.
+
 ## The site's clock
 
 A peer's clock was the highest reading of the last 2 s. When every message queued for longer, both estimates fell back, the median with them, and

@@ -61,7 +61,8 @@ bgpdump 1.6.2 gave the same rows with `-m`, `-M`, `-p`, `-u` and `-t change`.
 
 `-Q N,cumulative` prints the same lines as `-Q N`, with running totals. The agent used to refuse it at the sixth growing interval, by when 10 pings had become 30 rows. Taking differences would give the
 right counts, but not the times: the mean has three digits, which soon say nothing of one interval. So a summary that could be a running total is now held back. A count, a loss or a maximum that falls, or a minimum
-that rises, proves the intervals ordinary, usually at the second. Three growths prove them cumulative. A count that stays the same is taken for ordinary, since that is how a dead host looks, so cumulative intervals shorter than the
-time between pings can still overcount until the third growth. Debian's fping predates the option, so this was tested on written lines only.
+that rises, proves the intervals ordinary, usually at the second. Three growths prove them cumulative. A count that stays the same is how a dead host looks, and also a total between two pings. We first took it for ordinary, and cumulative intervals shorter than the
+time between pings overcounted until the third growth. Such a total grows by one at a time, so a repeat now waits only while that is so, and for ten intervals at most: the two inputs are the same
+line for line, and a dead host's losses can't wait for ever. Pings that are over ten cumulative intervals apart can still overcount. Debian's fping predates the option, so this was tested on written lines only.
 
 The live feeds were tested only against stand-ins written from their message formats.

@@ -233,6 +233,9 @@ Each wait for a log line delayed all later faults, by 47 s in the end. The scena
 `braid query drop changing` ended after 9 s with status 2 and "changing is being changed; try again in a few seconds". The placer had lost power just after it took the command.
 The next placer finished that same drop, and the command was never repeated. So an operator is told to try again for a change that is already going through.
 
+The node that took the command had sent it again to the new placer, which refused it because that very drop was under way. A replacement had the same fault. Both now
+wait for the change that they find under way if it is their own, and `OperationsTest` kills the placer in the middle of each.
+
 ### What these runs did not check
 
 - That all consoles switch at the same window when a query is replaced or dropped during a power loss. Only the other member of its shared job was checked.
