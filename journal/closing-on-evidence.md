@@ -63,7 +63,7 @@ and with batches of up to 1 s.
 | Before | 89 of 2,000, most by 10 s where 0.6 s is allowed |
 | With doubts, heartbeats to both peers, and a peer's sources overdue only up to its last message | 3 of 2,000 |
 | The same with heartbeats in a ring and asked for when missed | 14 of 4,000. At least three were the test's: it now allows for a held request. |
-| With the third member asked for a quiet peer's sources instead (chosen) | 0 of 4,000 |
+| With the third member asked for a quiet peer's sources instead (chosen) | 0 of 4,000, and later 1 of 6,000: 0.9 s for 0.6, beside a cut between two members that never got a detour |
 
 | Seeds | Cause | Fix |
 | --- | --- | --- |

@@ -235,8 +235,12 @@ final class TestSite {
         return await(reply -> machine(node).run(() -> ingest(node).export(SITE, STREAM, first, last, reply)));
     }
 
-    /** Asks until the node vouches for the range, and reads it all. */
+    /** Asks until the node vouches for the range, and reads it all. An export that meets damage fails, and mends it. */
     List<ExportOutcome.SavedBatch> export(int node, long first, long last) {
+        return export(node, first, last, 3);
+    }
+
+    private List<ExportOutcome.SavedBatch> export(int node, long first, long last, int retries) {
         ExportOutcome outcome = open(node, first, last);
         for (int tries = 0; outcome instanceof ExportOutcome.NotYet && tries < 100; tries++)
             outcome = run(200).open(node, first, last);
@@ -246,8 +250,11 @@ final class TestSite {
         while (true) {
             List<ExportOutcome.SavedBatch> page = await(reply -> machine(node)
                     .run(() -> pages.next(reply, reason -> {
-                        throw new AssertionError("the export failed: " + reason);
+                        if (retries == 0 || !reason.contains("damage"))
+                            throw new AssertionError("the export failed: " + reason);
+                        reply.accept(null);
                     })));
+            if (page == null) return export(node, first, last, retries - 1);
             if (page.isEmpty()) return all;
             all.addAll(page);
         }
