@@ -42,7 +42,7 @@ final class IngestEndpoint {
         columns = schema.describe();
     }
 
-    Outcome post(URI node, Batch batch) {
+    Outcome post(URI node, Batch batch, int declaredMillis) {
         boolean overloaded = false;
         long retryAfterMillis = 0;
         try {
@@ -50,7 +50,7 @@ final class IngestEndpoint {
             connection.setRequestProperty("Content-Type", oneOffs ? "application/json" : "application/vnd.braid.batch");
             connection.setRequestProperty("Braid-Columns", columns);
             // With one address there is no second node to promise.
-            if (nodes.count() > 1) connection.setRequestProperty("Braid-Failover-Ms", String.valueOf(failoverMillis));
+            if (nodes.count() > 1) connection.setRequestProperty("Braid-Failover-Ms", String.valueOf(declaredMillis));
             connection.setDoOutput(true);
             connection.getOutputStream().write(oneOffs ? asOneOff(batch) : batch.bytes());
             overloaded = connection.getResponseCode() == 429;

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * BatchSender} and the lab's probes share it. Times are milliseconds on a monotonic clock. One thread at a time.
  *
  * <p>The oldest batch goes first. A batch whose receipt is slower than recent ones is hedged, which means offered to a
- * second node too. Early hedges have a budget, and the one that keeps the declared failover time needs none.
+ * second node too. Early hedges have a budget, and the one that keeps the declared {@link FailoverTime} needs none.
+ * While the whole site is slow, a source spreads its batches over the nodes, so that each takes what it can.
  *
  * @param <N> a node
  * @param <B> a batch
@@ -29,12 +30,13 @@ public final class SendSchedule<N, B> {
     private static final long HOME_RETRY_MILLIS = 10_000;
 
     /** One request. Report its outcome once, to {@link #saved} or {@link #failed}. */
-    public record Offer<N, B>(N node, B batch, long atMillis) {}
+    public record Offer<N, B>(N node, B batch, long atMillis, int failoverMillis) {}
 
     private final class Target {
         final N node;
         long notBeforeMillis = Long.MIN_VALUE;
         int failures;
+        int unanswered;
 
         Target(N node) {
             this.node = node;
@@ -58,7 +60,7 @@ public final class SendSchedule<N, B> {
     private final RandomGenerator random;
     private final int mostInFlight;
     private final long leastHedgeMillis;
-    private final long latestHedgeMillis;
+    private final FailoverTime failover;
     private List<Target> targets;
     private Target home;
     private Target preferred;
@@ -75,9 +77,8 @@ public final class SendSchedule<N, B> {
         this.random = random;
         this.mostInFlight = mostInFlight;
         hedgeBudget = inFlightLimit = mostInFlight;
-        // The last fifth is for a late timer and a new connection.
-        latestHedgeMillis = failoverMillis * 4L / 5;
-        this.leastHedgeMillis = Math.min(leastHedgeMillis, latestHedgeMillis);
+        failover = new FailoverTime(failoverMillis);
+        this.leastHedgeMillis = Math.min(leastHedgeMillis, failover.latestHedgeMillis());
         targets = nodes.stream().map(Target::new).toList();
         preferred = home = targets.get(random.nextInt(targets.size()));
     }
@@ -124,7 +125,9 @@ public final class SendSchedule<N, B> {
             if (triesHome) homeRetryMillis = nowMillis + HOME_RETRY_MILLIS;
             else if (batch.offers == 1 && !batch.open.isEmpty()) hedgeBudget = Math.max(0, hedgeBudget - 1);
             if (batch.offers++ == 0) batch.firstOfferMillis = nowMillis;
-            batch.open.add(new Offer<>(triesHome ? home.node : target.node, batch.batch, nowMillis));
+            Target asked = triesHome ? home : target;
+            asked.unanswered++;
+            batch.open.add(new Offer<>(asked.node, batch.batch, nowMillis, failover.declare(batch.order)));
             return batch.open.getLast();
         }
         return null;
@@ -136,7 +139,8 @@ public final class SendSchedule<N, B> {
 
     /** Takes a receipt, and forgets its batch. */
     public void saved(Offer<N, B> offer, long nowMillis) {
-        boolean first = close(offer);
+        Pending batch = close(offer);
+        boolean first = batch != null;
         long tookMillis = nowMillis - offer.atMillis();
         if (targetOf(offer) instanceof Target target) {
             target.failures = 0;
@@ -144,8 +148,11 @@ public final class SendSchedule<N, B> {
                 homeRetryMillis = nowMillis + HOME_RETRY_MILLIS / 2 + random.nextLong(HOME_RETRY_MILLIS);
             if (first || (target.equals(home) && tookMillis <= hedgeMillis())) preferred = target;
         }
-        if (!first) return;
+        if (batch == null) return;
         remove(offer.batch());
+        failover.saved(batch.order, offer.failoverMillis(), tookMillis);
+        // A busy site needs all its nodes, also those that were the last to start.
+        if (failover.isSiteBusy()) for (Target target : targets) target.failures /= 2;
         inFlightLimit = Math.min(mostInFlight, inFlightLimit + 1);
         hedgeBudget = Math.min(mostInFlight, hedgeBudget + HEDGES_PER_RECEIPT);
         learn(tookMillis);
@@ -165,27 +172,29 @@ public final class SendSchedule<N, B> {
         // The random part keeps sources that were refused together from coming back together.
         long pause = Math.max(backoff, retryAfterMillis) + random.nextLong(1 + Math.min(backoff, 200));
         target.notBeforeMillis = Math.max(target.notBeforeMillis, nowMillis + pause);
+        if (targets.stream().allMatch(each -> each.failures > 0)) failover.siteIsBusy();
     }
 
     private long dueMillis(Pending batch, int place) {
-        long promised = batch.offers == 1 ? batch.firstOfferMillis + latestHedgeMillis : NEVER;
+        long promised = batch.offers == 1 ? batch.firstOfferMillis + failover.latestHedgeMillis() : NEVER;
         if (batch.open.size() > 1) return NEVER;
         if (place >= inFlightLimit) return promised;
         if (batch.open.isEmpty()) return Long.MIN_VALUE;
         boolean paid = batch.offers > 1 || hedgeBudget >= 1;
-        return batch.open.getFirst().atMillis() + (paid ? hedgeMillis() : latestHedgeMillis);
+        return batch.open.getFirst().atMillis() + (paid ? hedgeMillis() : failover.latestHedgeMillis());
     }
 
     /** A source that left its home node sends it a spare copy now and then, so that finding it still down costs no time. */
     private boolean triesHome(Pending batch, long nowMillis) {
         return batch.offers == 1
                 && batch.open.size() == 1
+                && !failover.isSiteBusy()
                 && !preferred.equals(home)
                 && !isAsked(batch, home)
                 && nowMillis >= Math.max(homeRetryMillis, home.notBeforeMillis);
     }
 
-    /** Of the nodes that don't have the batch: the one free soonest, then the one that failed least, then in turn. */
+    /** Of the nodes that don't have the batch: the one free soonest, then the more promising, then in turn. */
     private @Nullable Target choose(Pending batch, long nowMillis) {
         Target best = null;
         int first = targets.indexOf(preferred);
@@ -196,9 +205,14 @@ public final class SendSchedule<N, B> {
                     ? -1
                     : Long.compare(
                             Math.max(nowMillis, target.notBeforeMillis), Math.max(nowMillis, best.notBeforeMillis));
-            if (best == null || sooner < 0 || (sooner == 0 && target.failures < best.failures)) best = target;
+            if (best == null || sooner < 0 || (sooner == 0 && isMorePromising(target, best))) best = target;
         }
         return best;
+    }
+
+    private boolean isMorePromising(Target one, Target other) {
+        if (one.failures != other.failures) return one.failures < other.failures;
+        return failover.isSiteBusy() && one.unanswered < other.unanswered;
     }
 
     private boolean isAsked(Pending batch, Target target) {
@@ -208,8 +222,9 @@ public final class SendSchedule<N, B> {
 
     /** TCP's retransmission timer (RFC 6298), over receipt times. */
     private long hedgeMillis() {
-        if (meanReceiptMillis < 0) return latestHedgeMillis;
-        return Math.clamp((long) (meanReceiptMillis + 4 * receiptDeviationMillis), leastHedgeMillis, latestHedgeMillis);
+        long latestMillis = failover.latestHedgeMillis();
+        if (meanReceiptMillis < 0) return latestMillis;
+        return Math.clamp((long) (meanReceiptMillis + 4 * receiptDeviationMillis), leastHedgeMillis, latestMillis);
     }
 
     private void learn(long tookMillis) {
@@ -218,10 +233,11 @@ public final class SendSchedule<N, B> {
         meanReceiptMillis += ((double) tookMillis - meanReceiptMillis) / 8;
     }
 
-    /** False if the batch has already been forgotten. */
-    private boolean close(Offer<N, B> offer) {
-        for (Pending batch : pending) if (batch.open.remove(offer)) return true;
-        return false;
+    /** Null if the batch has already been forgotten. */
+    private @Nullable Pending close(Offer<N, B> offer) {
+        if (targetOf(offer) instanceof Target target && target.unanswered > 0) target.unanswered--;
+        for (Pending batch : pending) if (batch.open.remove(offer)) return batch;
+        return null;
     }
 
     private @Nullable Target targetOf(Offer<N, B> offer) {

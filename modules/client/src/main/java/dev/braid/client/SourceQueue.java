@@ -103,7 +103,7 @@ final class SourceQueue {
 
     private void attempt(Offer<URI, Delivery> offer) {
         Delivery delivery = offer.batch();
-        Outcome outcome = endpoint.post(offer.node(), delivery.batch);
+        Outcome outcome = endpoint.post(offer.node(), delivery.batch, offer.failoverMillis());
         locked(() -> {
             switch (outcome) {
                 case Outcome.Saved(Receipt receipt, List<String> trio) -> {

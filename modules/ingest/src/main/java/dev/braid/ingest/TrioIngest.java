@@ -127,8 +127,7 @@ public final class TrioIngest implements Ingest {
 
     @Override
     public boolean isStartingTogether() {
-        for (TrioMember member : members.values())
-            if (member.recovery.isReady() || member.peers.anyStoring()) return false;
+        for (TrioMember member : members.values()) if (!member.isStartingTogether()) return false;
         return !members.isEmpty();
     }
 

@@ -112,6 +112,7 @@ final class TrioMember implements Peer.Handler {
     private Catalog catalog;
     private long ticks;
     private boolean retired;
+    private boolean trioHasStarted;
     private boolean passIsComing;
 
     TrioMember(
@@ -244,6 +245,15 @@ final class TrioMember implements Peer.Handler {
     long failedAt() {
         peerWatch.wake();
         return availability.failedAt();
+    }
+
+    /** Whether no two members have been able to save a batch since this one started. */
+    boolean isStartingTogether() {
+        if (trioHasStarted) return false;
+        int storing = recovery.isReady() ? 1 : 0;
+        for (Peer peer : peers) if (peer.isStoring()) storing++;
+        trioHasStarted = storing >= 2;
+        return !trioHasStarted;
     }
 
     boolean hasJustWoken() {

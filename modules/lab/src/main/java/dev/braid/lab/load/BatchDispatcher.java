@@ -8,7 +8,8 @@ interface BatchDispatcher {
     interface Flight {
         int batch();
 
-        void post(NodeClient node, NodeClient.Reply reply);
+        /** @param failoverMillis what the request declares, or 0 */
+        void post(NodeClient node, int failoverMillis, NodeClient.Reply reply);
 
         /** Takes any reply. A receipt or a final refusal settles the batch. */
         void answered(NodeClient node, int status, byte[] body);

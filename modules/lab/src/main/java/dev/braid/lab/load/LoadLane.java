@@ -67,9 +67,9 @@ final class LoadLane {
         return clients.computeIfAbsent(url, _ -> new NodeClient(loop, URI.create(url)));
     }
 
-    byte[] requestHead(PlannedSource source) {
-        String failover = source.manner() == PlannedSource.Manner.ADAPTIVE
-                ? "\r\nBraid-Failover-Ms: " + settings.failoverMs()
+    byte[] requestHead(PlannedSource source, int failoverMillis) {
+        String failover = failoverMillis > 0
+                ? "\r\nBraid-Failover-Ms: " + failoverMillis
                 : "";
         return ("POST /v1/streams/" + source.stream() + "/batches HTTP/1.1\r\nHost: "
                         + source.site().name() + "\r\nAuthorization: Bearer " + token + failover + "\r\nContent-Type: "

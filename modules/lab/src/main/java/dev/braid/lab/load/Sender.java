@@ -23,13 +23,14 @@ final class Sender {
 
     private final LoadLane lane;
     private final PlannedSource source;
-    private final byte[] head;
     private final List<NodeClient> nodes;
     private final BatchDispatcher dispatcher;
     private final Set<Integer> inFlight = new HashSet<>();
     private final List<Integer> refused = new ArrayList<>();
     private final Map<Integer, List<Long>> lateWindows = new TreeMap<>();
     private byte @Nullable [] nextBody;
+    private byte[] head;
+    private int declaredMillis;
     private int made;
     private int sent;
     private boolean ended;
@@ -38,7 +39,7 @@ final class Sender {
     Sender(LoadLane lane, PlannedSource source) {
         this.lane = lane;
         this.source = source;
-        head = lane.requestHead(source);
+        head = lane.requestHead(source, 0);
         nodes = source.ingestNodes().stream()
                 .map(Plan.Node::url)
                 .map(lane::clientOf)
@@ -122,7 +123,9 @@ final class Sender {
         }
 
         @Override
-        public void post(NodeClient node, NodeClient.Reply reply) {
+        public void post(NodeClient node, int failoverMillis, NodeClient.Reply reply) {
+            if (failoverMillis != declaredMillis) head = lane.requestHead(source, failoverMillis);
+            declaredMillis = failoverMillis;
             lane.requests++;
             node.post(head, body, reply);
         }
@@ -158,7 +161,7 @@ final class Sender {
                     (System.nanoTime() - firstSentNanos) / 1000);
             if (StatelessRandom.hits(StatelessRandom.roll(source.index(), batch), lane.settings.resendPct())) {
                 NodeClient other = nodes.get((nodes.indexOf(node) + 1) % nodes.size());
-                post(other, (status, reply, _) -> answered(other, status, reply));
+                post(other, declaredMillis, (status, reply, _) -> answered(other, status, reply));
             }
             land();
         }
