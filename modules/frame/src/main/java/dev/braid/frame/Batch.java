@@ -27,10 +27,7 @@ public final class Batch {
     private Batch(byte[] bytes) {
         this.bytes = bytes;
         var in = new WireReader(bytes);
-        int version = in.u8();
-        if (version != SPAN_FORMAT && version != ONE_OFF_FORMAT)
-            throw new MalformedException("unknown batch format " + version);
-        oneOff = version == ONE_OFF_FORMAT ? new OneOff(in.oneOf(TIMINGS), in.digest()) : null;
+        oneOff = readOneOff(in);
         source = in.text();
         from = in.varint();
         until = from + in.varint();
@@ -81,6 +78,21 @@ public final class Batch {
     /** Reads only the header of bytes that came from {@link #bytes()}. */
     public static Batch decode(byte[] bytes) {
         return new Batch(bytes);
+    }
+
+    /** Where a batch begins, from just the first of its bytes. */
+    public static long peekFrom(byte[] head) {
+        var in = new WireReader(head);
+        readOneOff(in);
+        in.text();
+        return in.varint();
+    }
+
+    private static @Nullable OneOff readOneOff(WireReader in) {
+        int version = in.u8();
+        if (version != SPAN_FORMAT && version != ONE_OFF_FORMAT)
+            throw new MalformedException("unknown batch format " + version);
+        return version == ONE_OFF_FORMAT ? new OneOff(in.oneOf(TIMINGS), in.digest()) : null;
     }
 
     /** As {@link #appendTo(Rows)}, for bytes from a client, which must have the stream's columns as they are or were. */

@@ -4,6 +4,7 @@ import dev.braid.frame.Batch;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.gateway.http.Body;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Json;
 import dev.braid.gateway.http.Refusal;
@@ -75,14 +76,14 @@ final class BatchIntake {
         exchange.readBody(
                 MOST_BODY_BYTES,
                 body -> queue.add(
-                        body.length,
-                        turnOf(body, binary),
+                        body.size(),
+                        turnOf(body.head(), binary),
                         new Upload(exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
     }
 
     /** A source that is a little behind must catch up to be awaited again. A backfill gets in line with the newest. */
-    private long turnOf(byte[] body, boolean binary) {
-        long window = BodyPreview.firstWindow(body, binary);
+    private long turnOf(byte[] head, boolean binary) {
+        long window = BodyPreview.firstWindow(head, binary);
         return window >= backend.ingest().oldestOpenWindow() - CATCH_UP_WINDOWS
                 ? window
                 : Windows.of(loop.wallMillis());
@@ -119,7 +120,7 @@ final class BatchIntake {
         private final @Nullable String siteInAddress;
         private final int failoverMillis;
         private final boolean binary;
-        private final byte[] body;
+        private final Body body;
         private final String ownSite = backend.site().name();
         private final long startNanos = loop.nanos();
 
@@ -130,7 +131,7 @@ final class BatchIntake {
                 @Nullable String siteInAddress,
                 int failoverMillis,
                 boolean binary,
-                byte[] body) {
+                Body body) {
             this.exchange = exchange;
             this.pass = pass;
             this.stream = stream;
@@ -148,17 +149,18 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            long fingerprint = binary || body.length < LEAST_LOOKED_UP_BYTES ? 0 : BodyPreview.fingerprint(body);
+            long fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? 0 : BodyPreview.fingerprint(body);
             String site = siteInAddress != null ? siteInAddress : ownSite;
             Batch known = fingerprint == 0 ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);
             if (known != null) {
                 repeatedBodies.add(1);
+                body.release();
                 save(new ParsedBatch(known, null, null, null, List.of(), List.of()));
                 done.run();
                 return;
             }
             String key = exchange.request().header("idempotency-key");
-            decoder.decode(stream, body, binary, key, offLoop, outcome -> {
+            decoder.decode(stream, body.take(), binary, key, offLoop, outcome -> {
                 switch (outcome) {
                     case BatchDecoder.Outcome.Good(var parsed) -> {
                         if (fingerprint != 0 && parsed.isJustItsBatch())

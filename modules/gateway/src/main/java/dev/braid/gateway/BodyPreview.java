@@ -1,6 +1,7 @@
 package dev.braid.gateway;
 
 import dev.braid.frame.Batch;
+import dev.braid.gateway.http.Body;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
@@ -17,11 +18,11 @@ final class BodyPreview {
 
     private BodyPreview() {}
 
-    /** The window in which the batch seems to begin. It only orders the queue, so it needn't be right. */
+    /** The window in which a batch seems to begin, from its first bytes. It only orders the queue, so it needn't be right. */
     static long firstWindow(byte[] body, boolean binary) {
         if (binary) {
             try {
-                return Windows.of(Batch.decode(body).from());
+                return Windows.of(Batch.peekFrom(body));
             } catch (MalformedException e) {
                 return UNKNOWN_WINDOW;
             }
@@ -38,11 +39,11 @@ final class BodyPreview {
     }
 
     /** Two checksums with different polynomials, which processors compute some hundred times as fast as JSON is parsed. */
-    static long fingerprint(byte[] body) {
+    static long fingerprint(Body body) {
         var first = new CRC32C();
         var second = new CRC32();
-        first.update(body);
-        second.update(body);
-        return (first.getValue() << 32 | second.getValue()) + body.length;
+        body.addTo(first);
+        body.addTo(second);
+        return (first.getValue() << 32 | second.getValue()) + body.size();
     }
 }

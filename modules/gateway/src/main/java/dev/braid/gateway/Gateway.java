@@ -117,7 +117,7 @@ public final class Gateway implements HttpServer.Handler {
         else if (!subject.equals("streams")) pass.require(Role.READ).requireAllSites();
         Map<String, String> parameters = exchange.request().parameters();
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(MOST_CONTROL_BODY_BYTES, body -> {
-            var request = new Control.Request(method, List.copyOf(path), parameters, body);
+            var request = new Control.Request(method, List.copyOf(path), parameters, body.take());
             backend.loop()
                     .defer(() -> backend.control()
                             .handle(

@@ -1,16 +1,28 @@
 package dev.braid.gateway.http;
 
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.zip.Checksum;
 
-/** A request's body on its way in. It grows as bytes arrive, so a slow sender holds only about what it has sent. */
-final class Body {
+/**
+ * A request's body. It grows as bytes arrive, so a slow sender holds only about what it has sent.
+ *
+ * <p>What follows its head is kept in blocks that are used again. Under overload bodies wait for seconds, and most are
+ * repeats that are never parsed. As arrays of their own, copying and collecting them took a sixth of a node's time.
+ */
+public final class Body {
     private static final byte[] EMPTY = new byte[0];
+
+    /** The head of a body that fills no block is all of it. That of a longer one has room for a batch's first fields. */
+    private static final int LONG_HEAD_BYTES = 1 << 10;
 
     private final BodyBudget budget;
     private final int limitBytes;
-    private final int expectedBytes;
-    private byte[] bytes = EMPTY;
+    private final int mostHeadBytes;
+    private final List<byte[]> blocks = new ArrayList<>(0);
+    private byte[] head = EMPTY;
     private int size;
     private int chargedBytes;
 
@@ -19,40 +31,82 @@ final class Body {
         this.budget = budget;
         this.limitBytes = limitBytes;
         if (declaredBytes > limitBytes) throw tooLarge();
-        expectedBytes = declaredBytes < 0 ? limitBytes : (int) declaredBytes;
+        mostHeadBytes =
+                declaredBytes >= 0 && declaredBytes <= BodyBudget.BLOCK_BYTES ? (int) declaredBytes : LONG_HEAD_BYTES;
     }
 
-    void append(ByteBuf piece) {
-        int length = piece.readableBytes();
-        if (length > limitBytes - size) throw tooLarge();
-        if (size + length > bytes.length) grow(size + length);
-        piece.readBytes(bytes, size, length);
-        size += length;
-    }
-
-    int size() {
+    public int size() {
         return size;
     }
 
-    /** The budget stays charged until {@link #release()}, for what is made of the bytes. */
-    byte[] take() {
-        byte[] whole = size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
-        bytes = EMPTY;
+    /** Its first bytes: all of them, or at least a thousand. */
+    public byte[] head() {
+        return size < head.length ? Arrays.copyOf(head, size) : head;
+    }
+
+    public void addTo(Checksum checksum) {
+        checksum.update(head, 0, Math.min(size, head.length));
+        int at = head.length;
+        for (byte[] block : blocks) {
+            checksum.update(block, 0, Math.min(size - at, block.length));
+            at += block.length;
+        }
+    }
+
+    /** All its bytes, which it then no longer holds. The budget stays charged until the reply, for what is made of them. */
+    public byte[] take() {
+        byte[] whole = size == head.length ? head : Arrays.copyOf(head, size);
+        int at = head.length;
+        for (byte[] block : blocks) {
+            System.arraycopy(block, 0, whole, at, Math.min(size - at, block.length));
+            at += block.length;
+        }
+        drop();
         return whole;
     }
 
-    void release() {
+    /** Gives up bytes that nobody will read, and their part of the budget. */
+    public void release() {
         budget.release(chargedBytes);
         chargedBytes = 0;
-        bytes = EMPTY;
+        drop();
     }
 
-    private void grow(int neededBytes) {
-        int capacity = Math.max(neededBytes, (int) Math.min(expectedBytes, 2L * neededBytes));
-        if (!budget.tryGrow(chargedBytes, capacity))
+    void append(ByteBuf piece) {
+        if (piece.readableBytes() > limitBytes - size) throw tooLarge();
+        int neededBytes = size + piece.readableBytes();
+        if (neededBytes > head.length && head.length < mostHeadBytes) {
+            int capacity = (int) Math.min(mostHeadBytes, 2L * neededBytes);
+            charge(capacity);
+            head = Arrays.copyOf(head, capacity);
+        }
+        if (size < head.length) fill(head, size, piece);
+        while (piece.isReadable()) {
+            if (size == chargedBytes) {
+                charge(chargedBytes + BodyBudget.BLOCK_BYTES);
+                blocks.add(budget.takeBlock());
+            }
+            fill(blocks.getLast(), (size - head.length) % BodyBudget.BLOCK_BYTES, piece);
+        }
+    }
+
+    private void fill(byte[] array, int at, ByteBuf piece) {
+        int length = Math.min(array.length - at, piece.readableBytes());
+        piece.readBytes(array, at, length);
+        size += length;
+    }
+
+    private void charge(int totalBytes) {
+        if (!budget.tryGrow(chargedBytes, totalBytes))
             throw new Refusal(429, "this node holds too many request bodies; send it again, here or to another node");
-        chargedBytes = capacity;
-        bytes = Arrays.copyOf(bytes, capacity);
+        chargedBytes = totalBytes;
+    }
+
+    private void drop() {
+        blocks.forEach(budget::giveBack);
+        blocks.clear();
+        head = EMPTY;
+        size = 0;
     }
 
     private Refusal tooLarge() {

@@ -1,12 +1,19 @@
 package dev.braid.gateway.http;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /** The memory that all request bodies share, from their first byte until their reply. */
 final class BodyBudget {
+    static final int BLOCK_BYTES = 16 << 10;
+
     /** Bodies over this size leave a quarter of the budget to the smaller ones, which are a site's live batches. */
     private static final int LARGE_BYTES = 256 << 10;
 
     private final long limitBytes;
     private final Runnable exhausted;
+    private final Deque<byte[]> idleBlocks = new ArrayDeque<>();
+    private int leastIdleBlocks;
     private long usedBytes;
 
     BodyBudget(long limitBytes, Runnable exhausted) {
@@ -26,6 +33,23 @@ final class BodyBudget {
 
     void release(int bytes) {
         usedBytes -= bytes;
+    }
+
+    /** It holds what its last body left there. */
+    byte[] takeBlock() {
+        byte[] block = idleBlocks.pollLast();
+        leastIdleBlocks = Math.min(leastIdleBlocks, idleBlocks.size());
+        return block != null ? block : new byte[BLOCK_BYTES];
+    }
+
+    void giveBack(byte[] block) {
+        idleBlocks.add(block);
+    }
+
+    /** Lets go of half of the blocks that nothing has needed since the last call. */
+    void trim() {
+        for (int spare = Math.ceilDiv(leastIdleBlocks, 2); spare > 0; spare--) idleBlocks.remove();
+        leastIdleBlocks = idleBlocks.size();
     }
 
     long usedBytes() {

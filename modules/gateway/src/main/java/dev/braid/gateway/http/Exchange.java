@@ -32,7 +32,7 @@ public final class Exchange {
             DefaultHttpHeadersFactory.headersFactory().withNameValidation(false).newHeaders();
     private boolean keepAlive;
     private @Nullable Body body;
-    private Consumer<byte[]> bodyReader = _ -> {};
+    private Consumer<Body> bodyReader = _ -> {};
     private @Nullable ReplyStream stream;
     private @Nullable FullHttpResponse unwritten;
     private boolean received;
@@ -66,8 +66,8 @@ public final class Exchange {
         return left;
     }
 
-    /** Calls the reader with the whole body, unless that is too big, too slow or cut short. */
-    public void readBody(int limitBytes, Consumer<byte[]> reader) {
+    /** Calls the reader with the whole body, unless that is too big, too slow or cut short. The reply empties it. */
+    public void readBody(int limitBytes, Consumer<Body> reader) {
         body = new Body(connection.bodyBudget(), limitBytes, HttpUtil.getContentLength(head, -1L));
         bodyReader = reader;
         if (HttpUtil.is100ContinueExpected(head))
@@ -157,7 +157,7 @@ public final class Exchange {
         Body incoming = body;
         if (incoming == null) return;
         incoming.append(piece);
-        if (last) bodyReader.accept(incoming.take());
+        if (last) bodyReader.accept(incoming);
     }
 
     /** Nothing more of the request will be understood, so the connection ends with the answer. */

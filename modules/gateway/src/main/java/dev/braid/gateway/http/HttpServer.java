@@ -158,6 +158,7 @@ public final class HttpServer {
     }
 
     private void tick() {
+        bodyBudget.trim();
         for (HttpConnection connection : List.copyOf(strangers)) connection.tick(TICK_SECONDS);
         for (HttpConnection connection : List.copyOf(trusted)) connection.tick(TICK_SECONDS);
     }
