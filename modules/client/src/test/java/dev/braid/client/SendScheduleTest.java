@@ -52,8 +52,51 @@ class SendScheduleTest {
         assertThat(hedgeDelay()).isEqualTo(50);
         receiptsTake(200, 40);
         assertThat(hedgeDelay()).isBetween(200L, 250L);
-        receiptsTake(2000, 40);
+        receiptsTake(3000, 1);
         assertThat(hedgeDelay()).isEqualTo(400);
+    }
+
+    @Test
+    void aBusySiteIsToldALongerTimeWhichBindsOnlyOnceItHasAReceipt() {
+        receiptsTake(3000, 1);
+        Offer<String, Integer> unheard = addBatch().getFirst();
+        assertThat(unheard.failoverMillis()).isEqualTo(2500);
+        assertThat(schedule.wakeMillis()).isEqualTo(now + 400);
+        schedule.saved(unheard, now += 3000);
+        assertThat(hedgeDelay()).isEqualTo(2000);
+
+        receiptsTake(5, 16);
+        assertThat(addBatch().getFirst().failoverMillis()).isEqualTo(500);
+        assertThat(schedule.wakeMillis()).isLessThanOrEqualTo(now + 400);
+    }
+
+    @Test
+    void aReceiptForABatchThatAlsoDeclaredTheUsualTimeProvesNothing() {
+        Offer<String, Integer> first = addBatch().getFirst();
+        addBatch();
+        schedule.saved(first, now += 3000);
+        schedule.saved(due().getFirst(), now += 3000);
+        assertThat(hedgeDelay()).isEqualTo(400);
+    }
+
+    @Test
+    void aBacklogAfterAnOutageGoesToEveryNodeAndOnlyOnce() {
+        for (var offers = addBatch(); !offers.isEmpty(); offers = due())
+            schedule.failed(offers.getFirst(), now, false, 0);
+        for (; made < 100; made++) schedule.add(made, made);
+        now += 1000;
+        var open = new ArrayList<Offer<String, Integer>>();
+        var asked = new ArrayList<String>();
+        for (; !schedule.isEmpty(); now += 10) {
+            while (!open.isEmpty() && now - open.getFirst().atMillis() >= 700) schedule.saved(open.removeFirst(), now);
+            for (var offer : due()) {
+                open.add(offer);
+                asked.add(offer.node());
+            }
+        }
+        assertThat(asked).hasSizeLessThanOrEqualTo(108);
+        for (String node : schedule.nodes())
+            assertThat(asked).filteredOn(node::equals).hasSizeGreaterThan(20);
     }
 
     @Test

@@ -73,12 +73,20 @@ final class BatchIntake {
         if (binary) checkColumns(request.header("braid-columns"), stream);
         int failoverMillis = failoverMillis(request.header("braid-failover-ms"));
         String siteInAddress = request.parameters().get("site");
+        // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of use.
+        if (failoverMillis == 0) exchange.onBodyDropped(bytes -> queue.refuseLast(bytes, () -> turnAway(exchange)));
         exchange.readBody(
                 MOST_BODY_BYTES,
                 body -> queue.add(
                         body.size(),
                         turnOf(body.head(), binary),
                         new Upload(exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
+    }
+
+    private void turnAway(Exchange exchange) {
+        backend.ingest().turnedAway();
+        exchange.refuse(new Refusal(
+                429, "this node has more batches than it can parse; send it again, here or to another node"));
     }
 
     /** A source that is a little behind must catch up to be awaited again. A backfill gets in line with the newest. */
@@ -175,9 +183,7 @@ final class BatchIntake {
 
         @Override
         public void refuse() {
-            backend.ingest().turnedAway();
-            exchange.refuse(new Refusal(
-                    429, "this node has more batches than it can parse; send it again, here or to another node"));
+            turnAway(exchange);
         }
 
         private void save(ParsedBatch parsed) {

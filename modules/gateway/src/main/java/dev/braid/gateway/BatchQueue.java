@@ -118,6 +118,22 @@ final class BatchQueue {
         drainSoon();
     }
 
+    /** Refuses a request whose body was dropped, once no other of its size is waiting or it has waited as long as any may. */
+    void refuseLast(int bodyBytes, Runnable refusal) {
+        add(bodyBytes, Long.MAX_VALUE, new Job() {
+            @Override
+            public void run(boolean offLoop, Runnable done) {
+                refusal.run();
+                done.run();
+            }
+
+            @Override
+            public void refuse() {
+                refusal.run();
+            }
+        });
+    }
+
     /** When the oldest body that has yet to reach ingest was read, or the present if there is none. */
     long oldestNanos() {
         return unfinished.isEmpty() ? loop.nanos() : unfinished.element().sinceNanos;

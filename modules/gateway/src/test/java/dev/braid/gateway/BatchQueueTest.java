@@ -124,6 +124,18 @@ class BatchQueueTest {
     }
 
     @Test
+    void aDroppedBodyIsRefusedOnlyOnceTheOthersHaveGoneOrItHasWaitedTwoSeconds() {
+        for (int others : new int[] {50, 5000}) {
+            var waits = new ArrayList<Long>();
+            long since = loop.nanos;
+            queue.refuseLast(1000, () -> waits.add((loop.nanos - since) / MILLI));
+            add(others, 1000);
+            while (!loop.deferred.isEmpty()) loop.pass();
+            assertThat(waits).containsExactly(Math.min(others, 2000L));
+        }
+    }
+
+    @Test
     void aBacklogGoesInTurnAndInBulk() {
         List<Integer> order = addTwenty(6);
         loop.pass();

@@ -59,6 +59,32 @@ class DeclaredFailoverTest {
     }
 
     @Test
+    void aSourceMayRelyOnALongerTimeFromItsFirstReceipt() {
+        for (Consumer<TestSite> failure : FAILURES) {
+            TestSite site = declaring(1, 30);
+            Probe probe = site.addProbe(0, false).declare(FAILOVER_MILLIS);
+            site.run(2000).runToPhase(700);
+            probe.declare(2500);
+            failure.accept(site.runToPhase(990));
+            assertThat(site.run(8000).probes.getLast().lateWindows()).isEmpty();
+        }
+    }
+
+    @Test
+    void aShorterTimeBindsASourceOnlyAfterFiveSeconds() {
+        for (int sinceMillis : new int[] {300, 6000}) {
+            TestSite site = declaring(1, 30);
+            Probe probe = site.addProbe(0, false).declare(2500);
+            site.run(2000);
+            probe.declare(FAILOVER_MILLIS);
+            long window = site.run(sinceMillis).runToPhase(600).window();
+            site.machine(0).kill();
+            probe.die();
+            assertThat(site.run(6000).worstDelayMillis(window) / 100).isEqualTo(sinceMillis < 5000 ? 30 : 10);
+        }
+    }
+
+    @Test
     void theWaitsForDifferentSourcesDoNotAddUp() {
         TestSite site = declaring(1, 90);
         long window = site.window();

@@ -72,22 +72,24 @@ public final class Body {
         drop();
     }
 
-    void append(ByteBuf piece) {
+    /** False if the budget has no room for it. */
+    boolean append(ByteBuf piece) {
         if (piece.readableBytes() > limitBytes - size) throw tooLarge();
         int neededBytes = size + piece.readableBytes();
         if (neededBytes > head.length && head.length < mostHeadBytes) {
             int capacity = (int) Math.min(mostHeadBytes, 2L * neededBytes);
-            charge(capacity);
+            if (!charge(capacity)) return false;
             head = Arrays.copyOf(head, capacity);
         }
         if (size < head.length) fill(head, size, piece);
         while (piece.isReadable()) {
             if (size == chargedBytes) {
-                charge(chargedBytes + BodyBudget.BLOCK_BYTES);
+                if (!charge(chargedBytes + BodyBudget.BLOCK_BYTES)) return false;
                 blocks.add(budget.takeBlock());
             }
             fill(blocks.getLast(), (size - head.length) % BodyBudget.BLOCK_BYTES, piece);
         }
+        return true;
     }
 
     private void fill(byte[] array, int at, ByteBuf piece) {
@@ -96,10 +98,10 @@ public final class Body {
         size += length;
     }
 
-    private void charge(int totalBytes) {
-        if (!budget.tryGrow(chargedBytes, totalBytes))
-            throw new Refusal(429, "this node holds too many request bodies; send it again, here or to another node");
+    private boolean charge(int totalBytes) {
+        if (!budget.tryGrow(chargedBytes, totalBytes)) return false;
         chargedBytes = totalBytes;
+        return true;
     }
 
     private void drop() {

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its one answer, which may come before the body has been read, or after the client has left. */
@@ -33,6 +34,7 @@ public final class Exchange {
     private boolean keepAlive;
     private @Nullable Body body;
     private Consumer<Body> bodyReader = _ -> {};
+    private @Nullable IntConsumer dropped;
     private @Nullable ReplyStream stream;
     private @Nullable FullHttpResponse unwritten;
     private boolean received;
@@ -74,6 +76,14 @@ public final class Exchange {
             channel.writeAndFlush(
                     new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
                     channel.voidPromise());
+    }
+
+    /**
+     * If there is no room for the body, and it can be skipped, the listener gets its length and owes the answer. Otherwise
+     * that is a 429 at once.
+     */
+    public void onBodyDropped(IntConsumer listener) {
+        dropped = listener;
     }
 
     public Exchange header(CharSequence name, CharSequence value) {
@@ -156,8 +166,8 @@ public final class Exchange {
         received = last;
         Body incoming = body;
         if (incoming == null) return;
-        incoming.append(piece);
-        if (last) bodyReader.accept(incoming);
+        if (!incoming.append(piece)) dropBody();
+        else if (last) bodyReader.accept(incoming);
     }
 
     /** Nothing more of the request will be understood, so the connection ends with the answer. */
@@ -202,6 +212,13 @@ public final class Exchange {
                 && !HttpUtil.isTransferEncodingChunked(head)
                 && keepAlive
                 && HttpUtil.getContentLength(head, 0L) <= MOST_SKIPPED_BYTES;
+    }
+
+    private void dropBody() {
+        releaseBody();
+        if (dropped == null || !canSkipBody())
+            throw new Refusal(429, "this node holds too many request bodies; send it again, here or to another node");
+        dropped.accept(HttpUtil.getContentLength(head, 0));
     }
 
     private void releaseBody() {

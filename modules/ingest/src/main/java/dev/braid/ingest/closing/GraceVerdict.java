@@ -17,7 +17,7 @@ record GraceVerdict(Rule rule, long remainingMillis) {
      */
     static GraceVerdict of(Source source, @Nullable Evidence[] evidence, int usedMembers) {
         long grace = source.stream.graceMillis();
-        long failover = grace + source.failoverMillis;
+        long failover = grace + source.bindingFailoverMillis();
         boolean declared = source.failoverMillis > 0;
 
         long byGrace = anyTwo(evidence, each -> grace - each.silentMillis());

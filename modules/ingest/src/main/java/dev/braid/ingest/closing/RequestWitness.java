@@ -94,7 +94,7 @@ public final class RequestWitness {
         long untilAt = heldMillis > 0 ? roster.at(in.varint(), peers.siteMillis()) : ReadThrough.NEVER;
         if (!roster.hasRoomFor(id)) return;
         Source source = roster.source(id);
-        source.failoverMillis = failoverMillis;
+        source.declare(failoverMillis);
         // If another member has taken this batch or a later one since, the source was no longer waiting for that peer.
         if (source.advancedBy != peer.slot()) untilAt = Math.min(untilAt, source.advancedAt);
         if (heldMillis > 0) source.idle.credit(heldMillis, untilAt);
@@ -135,7 +135,7 @@ public final class RequestWitness {
 
     private void declare(Source source, int failoverMillis) {
         boolean changed = source.failoverMillis != failoverMillis;
-        source.failoverMillis = failoverMillis;
+        source.declare(failoverMillis);
         for (int slot = 0; slot < 2; slot++) {
             int session = peerWatch.session(slot);
             if (changed || source.sharedInSession[slot] != session) share(source, peers.get(slot), 0);

@@ -16,6 +16,9 @@ final class Source {
     /** A source that takes the members in turn comes back to one within so many batches, and a second. */
     private static final int LATELY_BATCHES = 3;
 
+    /** Longer than a request waits at a member. */
+    private static final long SHORTENING_MILLIS = 5000;
+
     final SourceId id;
     final CoveredTime coverage = new CoveredTime();
     final IdleTime idle;
@@ -70,13 +73,32 @@ final class Source {
     /** An operator has said not to wait for it up to this window. */
     long releasedThroughWindow = Marks.NEVER;
 
+    private final Availability availability;
+    private int formerFailoverMillis;
+    private long formerBindsUntilAt = ReadThrough.NEVER;
     private final long[] usedAt = {ReadThrough.NEVER, ReadThrough.NEVER, ReadThrough.NEVER};
 
     Source(SourceId id, StreamDefinition stream, Availability availability) {
         this.id = id;
         this.stream = stream;
+        this.availability = availability;
         idle = new IdleTime(availability);
         heardAt = availability.nowAt();
+    }
+
+    void declare(int millis) {
+        if (millis > 0 && millis < failoverMillis) {
+            formerFailoverMillis = bindingFailoverMillis();
+            formerBindsUntilAt = availability.nowAt() + SHORTENING_MILLIS;
+        }
+        failoverMillis = millis;
+    }
+
+    /** A shorter time binds it only after a while, since declarations that different members pass on can overtake each other. */
+    int bindingFailoverMillis() {
+        return availability.nowAt() < formerBindsUntilAt
+                ? Math.max(formerFailoverMillis, failoverMillis)
+                : failoverMillis;
     }
 
     /** How far it has covered time, from the start of a window. */
