@@ -73,7 +73,8 @@ final class BatchIntake {
         if (binary) checkColumns(request.header("braid-columns"), stream);
         int failoverMillis = failoverMillis(request.header("braid-failover-ms"));
         String siteInAddress = request.parameters().get("site");
-        // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of use.
+        // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of
+        // use.
         if (failoverMillis == 0) exchange.onBodyDropped(bytes -> queue.refuseLast(bytes, () -> turnAway(exchange)));
         exchange.readBody(
                 MOST_BODY_BYTES,

@@ -33,6 +33,20 @@ class RecoveryTest {
     }
 
     @Test
+    void aTrioIsStartingUntilTwoMembersCanSave() {
+        site.addProbes(6, false);
+        site.run(3000);
+        for (int node = 0; node < 3; node++) site.machine(node).kill();
+        for (int node = 1; node < 3; node++) site.machine(node).disk().syncNanos = 500_000_000;
+        for (int node = 0; node < 3; node++) site.machine(node).start();
+        assertThat(site.world.runUntil(() -> site.ingest(0).ready(), Duration.ofSeconds(5)))
+                .isTrue();
+        assertThat(site.ingest(1).ready() || site.ingest(2).ready()).isFalse();
+        assertThat(site.ingest(0).isStartingTogether()).isTrue();
+        assertThat(site.run(5000).ingest(0).isStartingTogether()).isFalse();
+    }
+
+    @Test
     void aRestartWaitsForBothPeersUntilAnOperatorOverridesIt() {
         site.addProbes(6, false);
         site.run(3000).machine(2).kill();

@@ -24,10 +24,12 @@ final class ClockworkIngest implements Ingest, SealedLog {
     private final World world;
     private final Loop loop;
     private final LongSupplier oldestKept;
+    private final LongSupplier heldAt;
     private final List<Runnable> listeners = new ArrayList<>();
     private long sealedBefore;
 
-    ClockworkIngest(World world, Loop loop, LongSupplier oldestKept) {
+    ClockworkIngest(World world, Loop loop, LongSupplier oldestKept, LongSupplier heldAt) {
+        this.heldAt = heldAt;
         this.world = world;
         this.loop = loop;
         this.oldestKept = oldestKept;
@@ -39,9 +41,10 @@ final class ClockworkIngest implements Ingest, SealedLog {
     }
 
     private void seal() {
-        sealedBefore = Windows.of(world.millis() - SEAL_MILLIS);
+        long open = Windows.of(world.millis() - SEAL_MILLIS);
+        sealedBefore = Math.min(open, heldAt.getAsLong());
         listeners.forEach(Runnable::run);
-        loop.schedule((Windows.endMillis(sealedBefore) + SEAL_MILLIS - world.millis()) * 1_000_000, this::seal);
+        loop.schedule((Windows.endMillis(open) + SEAL_MILLIS - world.millis()) * 1_000_000, this::seal);
     }
 
     @Override

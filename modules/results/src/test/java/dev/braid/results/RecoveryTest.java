@@ -99,6 +99,23 @@ class RecoveryTest {
     }
 
     @Test
+    void aReplicaThatRestartsWhileItsTwinLacksInputWaitsForItAndReplaysNothing() {
+        rig.knobs.values().forEach(knobs -> knobs.frameBytes = 20_000);
+        rig.start(HISTORY).run(70);
+        rig.sealsHeldAt = Rig.FIRST + 71;
+        rig.consoles.removeIf(console -> console.node.equals("b1-1"));
+        rig.wipe("b1-1");
+        rig.run(5);
+        long startsBefore = rig.knobs.get("b1-1").freshStarts;
+        rig.world.machine("b1-1").start();
+        rig.run(8);
+        rig.sealsHeldAt = Long.MAX_VALUE;
+        rig.run(15);
+        assertThat(rig.knobs.get("b1-1").restores).isEqualTo(1);
+        assertThat(rig.knobs.get("b1-1").freshStarts).isEqualTo(startsBefore);
+    }
+
+    @Test
     void aSnapshotOfManyPiecesArrivesWhole() {
         rig.knobs.values().forEach(knobs -> {
             knobs.stateBytes = 700_000;

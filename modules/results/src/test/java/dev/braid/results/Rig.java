@@ -65,6 +65,7 @@ final class Rig {
 
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
     long heapBytes = 384L << 20;
+    long sealsHeldAt = Long.MAX_VALUE;
     long oldestInput;
 
     private final SplittableRandom random;
@@ -317,7 +318,7 @@ final class Rig {
 
     private void boot(Platform platform, NodeId self) {
         var overlay = new Overlay(platform, self, topology, List.of(new byte[32]), relayBytesPerSecond);
-        var ingest = new ClockworkIngest(world, platform.loop(), () -> oldestInput);
+        var ingest = new ClockworkIngest(world, platform.loop(), () -> oldestInput, () -> sealsHeldAt);
         Function<QueryPlan, CompiledQuery> compiler = plan -> new ToyQuery(plan, knobs.get(self.name()));
         programs.put(
                 self.name(),

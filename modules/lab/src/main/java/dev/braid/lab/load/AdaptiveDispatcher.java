@@ -38,7 +38,11 @@ final class AdaptiveDispatcher implements BatchDispatcher {
     private void sendWhatIsDue() {
         long now = nowMillis();
         while (schedule.next(now) instanceof SendSchedule.Offer<NodeClient, Flight> offer)
-            offer.batch().post(offer.node(), offer.failoverMillis(), (status, body, retryAfter) -> answered(offer, status, body, retryAfter));
+            offer.batch()
+                    .post(
+                            offer.node(),
+                            offer.failoverMillis(),
+                            (status, body, retryAfter) -> answered(offer, status, body, retryAfter));
         if (timer != null) timer.cancel(false);
         timer = schedule.wakeMillis() == SendSchedule.NEVER
                 ? null

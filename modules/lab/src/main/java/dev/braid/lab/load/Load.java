@@ -53,7 +53,8 @@ public final class Load implements AutoCloseable {
 
     private int threadsFor(int sources) {
         Scenario.Probes probes = plan.scenario().probes();
-        double surge = probes.surges().stream().mapToDouble(Scenario.Surge::factor).reduce(1, Math::max);
+        double surge =
+                probes.surges().stream().mapToDouble(Scenario.Surge::factor).reduce(1, Math::max);
         double needed = sources
                 * (surge * probes.rowsPerSecond() / probes.count() / ROWS_PER_THREAD
                         + 1000.0 / probes.batchMs() / BATCHES_PER_THREAD);

@@ -68,9 +68,7 @@ final class LoadLane {
     }
 
     byte[] requestHead(PlannedSource source, int failoverMillis) {
-        String failover = failoverMillis > 0
-                ? "\r\nBraid-Failover-Ms: " + failoverMillis
-                : "";
+        String failover = failoverMillis > 0 ? "\r\nBraid-Failover-Ms: " + failoverMillis : "";
         return ("POST /v1/streams/" + source.stream() + "/batches HTTP/1.1\r\nHost: "
                         + source.site().name() + "\r\nAuthorization: Bearer " + token + failover + "\r\nContent-Type: "
                         + encoder.contentType(source) + "\r\nContent-Length: ")

@@ -64,6 +64,15 @@ public final class Dataflow {
                         replica.partition().equals(partition) && replica.node().equals(self));
     }
 
+    /** Whether consumers read this node's replica of it. */
+    public boolean servesHere(Partition partition) {
+        for (Replica replica : replicas(partition.query(), partition.stage(), partition.zone()))
+            if (replica.serving()
+                    && replica.partition().equals(partition)
+                    && replica.node().equals(self)) return true;
+        return false;
+    }
+
     public boolean isServed(Partition partition) {
         for (Replica replica : replicas(partition.query(), partition.stage(), partition.zone()))
             if (replica.serving() && replica.partition().equals(partition)) return true;

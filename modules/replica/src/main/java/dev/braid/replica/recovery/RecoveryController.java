@@ -36,6 +36,11 @@ public final class RecoveryController {
     private static final long OVERDUE_MILLIS = 1200;
     private static final long SNAPSHOT_BAR_NANOS = 15_000_000_000L;
 
+    /** How long a restarted replica may leave the work to its twin. A twin that is stuck for a reason of its own needs help. */
+    private static final long PATIENCE_NANOS = 30_000_000_000L;
+
+    private static final double FULL_LOAD = 0.9;
+
     private final Assignment assignment;
     private final Loop loop;
     private final Outlets outlets;
@@ -46,6 +51,7 @@ public final class RecoveryController {
     private final CatchUpProgress progress = new CatchUpProgress();
     private final Metrics.Counter replays;
     private final Metrics.Counter snapshots;
+    private final long startedNanos;
     private @Nullable StageRun live;
     private @Nullable StateCopy fetch;
     private long snapshotsFromNanos;
@@ -60,7 +66,7 @@ public final class RecoveryController {
         loop = assignment.context.loop();
         outlets = assignment.outlets;
         policy = new CatchUpPolicy(assignment.context);
-        snapshotsFromNanos = loop.nanos();
+        snapshotsFromNanos = startedNanos = loop.nanos();
         Metrics metrics = assignment.context.platform().metrics();
         String help = "Times that a replica started or jumped ahead";
         replays = metrics.counter("braid_replica_starts_total", help, "from", "replay");
@@ -101,6 +107,7 @@ public final class RecoveryController {
         policy.observe(wanted, outlets.needed(wanted));
         StageRun before = live;
         if (before == null) {
+            if (leavesToTwin(twins)) return;
             long target = twins.next() > 0 ? twins.next() : wanted;
             if (target == Outlets.NONE) target = Math.max(reached, spool.end());
             if (target == 0 && isUnreadJob()) target = assignment.context.liveEdge();
@@ -150,6 +157,20 @@ public final class RecoveryController {
         reached = live.gives();
         live.close();
         live = null;
+    }
+
+    /**
+     * Whether a restarted replica had better wait for its twin's snapshot. A twin gives none while it lacks input, but a replay
+     * would end at the same gap, and would meanwhile slow the trios that are trying to close it. Nor can a full node help a
+     * twin that is late.
+     */
+    private boolean leavesToTwin(TwinStatus twins) {
+        if (!twins.twinWillGive() || loop.nanos() - startedNanos > PATIENCE_NANOS) return false;
+        if (assignment.unbounded()
+                || assignment.stage.historyWindows() <= 2 * SLACK_WINDOWS
+                || !assignment.dataflow().servesHere(assignment.partition)) return false;
+        boolean late = twins.servingNext() < assignment.context.liveEdge() - SLACK_WINDOWS;
+        return twins.donors().isEmpty() || (late && loop.load() > FULL_LOAD);
     }
 
     /** Nobody reads a new shared job until it is on time, so no consumer will say where it should start. */

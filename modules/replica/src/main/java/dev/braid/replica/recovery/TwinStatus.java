@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param holder a twin that has the frame that was asked about
  * @param donors those whose snapshots together are the shortest way to the front: a twin, some other slices, or none
  * @param slicesWillGive whether some serving slice with this replica's keys has state to give, if not just now
+ * @param twinWillGive the same of a serving twin
  * @param answering those that answer at all
  */
 public record TwinStatus(
@@ -32,6 +33,7 @@ public record TwinStatus(
         @Nullable NodeId holder,
         List<Donor> donors,
         boolean slicesWillGive,
+        boolean twinWillGive,
         List<NodeId> answering) {
     private static final int MOST_ASKED = 3;
 
@@ -42,6 +44,7 @@ public record TwinStatus(
         StatusPoller poller = assignment.context.poller();
         boolean settled = true;
         boolean slicesWillGive = false;
+        boolean twinWillGive = false;
         NodeId holder = null;
         long next = 0;
         long servingNext = 0;
@@ -57,6 +60,7 @@ public record TwinStatus(
             if (twin.serving()) servingNext = Math.max(servingNext, status.next());
             boolean same = twin.partition().equals(assignment.partition);
             slicesWillGive |= !same && status.divides();
+            twinWillGive |= same && twin.serving() && status.divides();
             if (same && holder == null && status.holds()) holder = twin.node();
             if (status.snapshotWindows() != ReplicaMessage.Status.NO_SNAPSHOT && (same || status.divides()))
                 best.merge(
@@ -72,12 +76,13 @@ public record TwinStatus(
                 holder,
                 donors(assignment.partition, asked, best),
                 slicesWillGive,
+                twinWillGive,
                 answering);
     }
 
     /** The same, for a replica that knows that the silent ones are gone. */
     public TwinStatus withoutTheSilent() {
-        return new TwinStatus(true, true, next, servingNext, holder, donors, slicesWillGive, answering);
+        return new TwinStatus(true, true, next, servingNext, holder, donors, slicesWillGive, twinWillGive, answering);
     }
 
     private static List<Donor> donors(Partition own, List<Replica> asked, Map<Partition, Donor> best) {

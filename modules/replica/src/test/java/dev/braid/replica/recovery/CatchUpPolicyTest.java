@@ -29,7 +29,8 @@ class CatchUpPolicyTest {
         policy = new CatchUpPolicy(context);
         world.runFor(Duration.ofSeconds(10));
         next = context.liveEdge() - 10;
-        twins = new TwinStatus(true, true, next + 10, next + 10, null, List.of(), false, List.of(new NodeId("twin")));
+        twins = new TwinStatus(
+                true, true, next + 10, next + 10, null, List.of(), false, false, List.of(new NodeId("twin")));
     }
 
     @Test
