@@ -30,6 +30,7 @@ public final class Log {
     /** These bound the index in memory, and what a start has to scan. */
     private static final int SEGMENT_ENTRIES = 32_768, SEGMENT_BYTES = 64 << 20;
 
+    private static final long KEEP_LARGE_NANOS = 5_000_000_000L;
     private static final long FULL_RETRY_NANOS = 500_000_000;
 
     private final Platform platform;
@@ -57,6 +58,7 @@ public final class Log {
     private long growAgainAtNanos;
     private long lastSyncNanos;
     private long syncNanos;
+    private long largeCommitNanos;
 
     Log(Platform platform, String directory, Segment active, Runnable onSynced) {
         this.platform = platform;
@@ -157,7 +159,7 @@ public final class Log {
         };
         file.writeAndSync(writes, () -> {
             written.records().dropCache();
-            writing = records.array().length > MOST_GROWTH_BYTES ? new WireWriter(GROWTH_BYTES) : records.clear();
+            writing = emptied(records);
             if (zerosUntil > 0) grown(zerosUntil);
             long tookNanos = platform.loop().nanos() - startNanos;
             syncTime.record(tookNanos);
@@ -169,6 +171,14 @@ public final class Log {
             if (rolled) written.finish();
             onSynced.run();
         });
+    }
+
+    /** A large buffer is kept while commits are large. Growing one afresh for each took a fifteenth of an overloaded node. */
+    private WireWriter emptied(WireWriter records) {
+        long now = platform.loop().nanos();
+        if (records.size() > MOST_GROWTH_BYTES / 2) largeCommitNanos = now;
+        boolean spare = records.array().length > MOST_GROWTH_BYTES && now - largeCommitNanos > KEEP_LARGE_NANOS;
+        return spare ? new WireWriter(GROWTH_BYTES) : records.clear();
     }
 
     /** Begins a new segment at the next commit, so that this one can expire. */
