@@ -13,7 +13,8 @@ public interface Replicas {
     /**
      * How one replica is doing.
      *
-     * @param nextWindow the one after the last that it has given, or where it is if it has given none
+     * @param nextWindow the one after the last that it has given, or if it has given none, the present less
+     *     the windows of input that it lacks
      * @param caughtUp whether its output is right and it is waiting for input, not working through a backlog
      * @param digests of its last few frames, by window
      * @param safeBeforeWindow it could restart from its own disk without input from before this window

@@ -20,11 +20,11 @@ class NarrowCableTest {
         catchUp(seed, Long.MAX_VALUE, 90);
     }
 
-    /** Its input is about five eighths of the usual traffic, so even a cable that never idled would need over a minute. */
+    /** Its input is about five eighths of the usual traffic, so the backlog would take minutes. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void andOverThatCableIfNoNodeRelays(long seed) {
-        catchUp(seed, 0, 240);
+        catchUp(seed, 0, 90);
     }
 
     private void catchUp(long seed, long relayBytesPerSecond, int withinSeconds) {

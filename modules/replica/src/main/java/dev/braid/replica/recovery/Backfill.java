@@ -89,7 +89,7 @@ public final class Backfill {
     /** The lowest wanted window that neither the spool nor the live run will give. */
     long firstLacking(long from) {
         StageRun live = recovery.live();
-        long end = Math.min(live == null ? 0 : live.gives(), assignment.limit());
+        long end = Math.min(live == null ? 0 : recovery.owesBefore(live), assignment.limit());
         long window = outlets.firstWanted(from);
         while (window < end && spool.has(window)) window = outlets.firstWanted(window + 1);
         return window < end ? window : Outlets.NONE;
@@ -159,7 +159,6 @@ public final class Backfill {
     }
 
     private long endFor(long wanted) {
-        return Math.min(
-                wanted + REACH_WINDOWS, Objects.requireNonNull(recovery.live()).gives());
+        return Math.min(wanted + REACH_WINDOWS, recovery.owesBefore(Objects.requireNonNull(recovery.live())));
     }
 }

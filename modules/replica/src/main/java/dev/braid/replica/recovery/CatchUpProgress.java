@@ -1,65 +1,80 @@
 package dev.braid.replica.recovery;
 
-import dev.braid.replica.run.Pace;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Notices that a replica is not gaining on its twin. The catch-up lane may carry less than the live rate.
- */
+/** Watches how fast a replica gains on its twin. Catch-up has only what live traffic leaves, which may be too little. */
 final class CatchUpProgress {
-    /** Long enough for the catch-up lane to gather speed across an ocean. */
-    static final long PATIENCE_NANOS = 3_000_000_000L;
+    /** Long enough for catch-up to gather speed across an ocean. */
+    private static final long SPAN_NANOS = 5_000_000_000L;
 
-    /** Time enough for a ration to gain the last windows. */
+    private static final int SLOW_SPANS = 2;
+    private static final long EASES_AFTER_NANOS = 3_000_000_000L;
+
+    /** Time enough for catch-up to gain the last windows. */
     private static final long EASING_NANOS = 15_000_000_000L;
 
-    private static final long BREAK_NANOS = 1_000_000_000;
+    private static final long SECOND_NANOS = 1_000_000_000;
 
+    /** Begins when a window is finished, so that an outage doesn't pass for a slow link. */
+    private record Span(long lag, long sinceNanos) {}
+
+    private final int historyWindows;
     private long observedNanos;
     private long beganNanos;
-    private long sinceNanos;
-    private long lagThen;
-    private boolean starved;
-    private boolean jumped;
     private long farBehindNanos;
     private boolean easing;
+    private long next;
+    private @Nullable Span span;
+    private int slowSpans;
 
-    /** Notes by how many windows the twin leads. A break in these calls means that the replica was on time, or paused. */
-    void observe(long lag, long now) {
-        if (now - observedNanos > BREAK_NANOS) {
-            starved = jumped = false;
-            beganNanos = now;
-            lagThen = 0;
-        }
-        observedNanos = now;
-        if (lagThen < CatchUpPolicy.SLACK_WINDOWS || lag < lagThen - 1) {
-            lagThen = lag;
-            sinceNanos = now;
-        }
-        starved |= now - sinceNanos > PATIENCE_NANOS;
-        if (lag >= CatchUpPolicy.SLACK_WINDOWS) farBehindNanos = now;
-        easing = (starved || now - beganNanos > 2 * PATIENCE_NANOS)
-                && lag > 0
-                && (easing || lag >= CatchUpPolicy.SLACK_WINDOWS)
-                && now - farBehindNanos < EASING_NANOS;
+    CatchUpProgress(int historyWindows) {
+        this.historyWindows = historyWindows;
     }
 
-    /** Whether it should keep to its ration until it is level. The last two windows at once would fill a narrow cable. */
+    /**
+     * Notes the run's next window, and by how many the twin leads. A break in these calls means that the replica was on
+     * time, or paused.
+     */
+    void observe(long nextWindow, long lag, long now) {
+        boolean afresh = now - observedNanos > SECOND_NANOS;
+        boolean farBehind = lag >= CatchUpPolicy.SLACK_WINDOWS;
+        observedNanos = now;
+        if (afresh) beganNanos = now;
+        if (farBehind) farBehindNanos = now;
+        easing = now - beganNanos > EASES_AFTER_NANOS
+                && lag > 0
+                && (easing || farBehind)
+                && now - farBehindNanos < EASING_NANOS;
+
+        if (afresh || !farBehind) {
+            span = null;
+            slowSpans = 0;
+        } else if (nextWindow > next && (span == null || now - span.sinceNanos >= SPAN_NANOS)) {
+            if (span != null) slowSpans = outlastsHistory(span, lag, now) ? slowSpans + 1 : 0;
+            span = new Span(lag, now);
+        }
+        next = nextWindow;
+    }
+
+    /** A replica with little history jumps ahead whenever it lags, which hides that it never arrives. */
+    void jumped(long nextWindow) {
+        if (span != null) slowSpans++;
+        span = null;
+        next = nextWindow;
+    }
+
+    /** Whether it should stay on catch-up until it is level. The last two windows at once would fill a narrow cable. */
     boolean eases() {
         return easing;
     }
 
-    /** A replica with little history jumps ahead whenever it lags, which hides that it never arrives. */
-    void jump() {
-        starved |= jumped;
-        jumped = true;
+    /** Whether the backlog will take longer than a whole history of live input does. */
+    boolean isSlowerThanStartingOver() {
+        return slowSpans >= SLOW_SPANS;
     }
 
-    /** The catch-up lane was found too slow in some other way. */
-    void starve() {
-        starved = true;
-    }
-
-    Pace adjust(Pace pace) {
-        return starved && pace.background() ? Pace.BOOSTED_CATCH_UP : pace;
+    private boolean outlastsHistory(Span ended, long lag, long now) {
+        double gainPerSecond = (double) (ended.lag - lag) * SECOND_NANOS / (now - ended.sinceNanos);
+        return gainPerSecond * historyWindows < lag;
     }
 }

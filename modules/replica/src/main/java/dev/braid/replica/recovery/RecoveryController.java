@@ -1,5 +1,6 @@
 package dev.braid.replica.recovery;
 
+import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a replica's live run where it is of use. Unmet wants say what consumers still need, and twins say where the
  * others are. A run that is behind goes on, starts afresh further ahead or takes a twin's snapshot, whichever moves the
- * fewest bytes.
+ * fewest bytes. If the link has no room for those bytes, it starts over at the present and lets its history fill.
  */
 public final class RecoveryController {
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryController.class);
@@ -48,7 +49,7 @@ public final class RecoveryController {
     private final WindowStore spool;
     private final StageRun.Listener listener;
     private final CatchUpPolicy policy;
-    private final CatchUpProgress progress = new CatchUpProgress();
+    private final CatchUpProgress progress;
     private final Metrics.Counter replays;
     private final Metrics.Counter snapshots;
     private final long startedNanos;
@@ -56,6 +57,7 @@ public final class RecoveryController {
     private @Nullable StateCopy fetch;
     private long snapshotsFromNanos;
     private long reached;
+    private boolean startedOver;
 
     public RecoveryController(
             Assignment assignment, RestartPoints restartPoints, WindowStore spool, StageRun.Listener listener) {
@@ -67,6 +69,7 @@ public final class RecoveryController {
         outlets = assignment.outlets;
         policy = new CatchUpPolicy(assignment.context);
         snapshotsFromNanos = startedNanos = loop.nanos();
+        progress = new CatchUpProgress(assignment.stage.historyWindows());
         Metrics metrics = assignment.context.platform().metrics();
         String help = "Times that a replica started or jumped ahead";
         replays = metrics.counter("braid_replica_starts_total", help, "from", "replay");
@@ -98,7 +101,7 @@ public final class RecoveryController {
 
     /** Called often while the replica is not on time. */
     public void steer(TwinStatus twins) {
-        progress.observe(lag(twins), loop.nanos());
+        progress.observe(live == null ? 0 : live.next(), lag(twins), loop.nanos());
         if (fetch != null) {
             if (fetch.persist(twins)) return;
             endFetch();
@@ -124,8 +127,39 @@ public final class RecoveryController {
         // A replay that starts slowly would be begun again and again for a gain of a few windows.
         long replayHandicap = before.right() ? 0 : before.gives() - restartPoints.startFor(before.gives());
         if (policy.decided(twins)) moveTo(target, target - before.next() - SLACK_WINDOWS, replayHandicap, twins);
-        if (before.equals(live))
-            before.pace(progress.adjust(policy.pace(before.next(), before.gives(), twins, progress.eases())));
+        if (!before.equals(live)) return;
+        Pace pace = policy.pace(before.next(), before.gives(), twins, progress.eases());
+        if (isFillingHistory() && lag(twins) < 2 * SLACK_WINDOWS) before.pace(Pace.LIVE);
+        else if (pace.background() && progress.isSlowerThanStartingOver() && mayStartOver(before)) startOver(twins);
+        else before.pace(pace);
+    }
+
+    /** Earlier windows won't come from the live run. One that fills its history leaves those at the front to its twin. */
+    long owesBefore(StageRun run) {
+        return isFillingHistory() ? run.next() - SLACK_WINDOWS : run.gives();
+    }
+
+    /** For how many windows to come the live run will only fill its history, after it has started over. */
+    public long windowsToFill() {
+        return live != null && isFillingHistory() ? Math.max(0, live.gives() - assignment.context.liveEdge()) : 0;
+    }
+
+    private boolean isFillingHistory() {
+        return startedOver && live != null && !live.right();
+    }
+
+    private boolean mayStartOver(StageRun run) {
+        return assignment.hasShortHistory()
+                && assignment.tables.isEmpty()
+                && !run.working()
+                && assignment.limit() == Query.OPEN;
+    }
+
+    /** Live input is all that this takes, so it fits any link that had room for the replica when it was on time. */
+    private void startOver(TwinStatus twins) {
+        LOG.info("{} gains too slowly on its twin, and drops its backlog", assignment);
+        replayTo(twins.servingNext() + 1 + assignment.stage.historyWindows(), Pace.LIVE);
+        startedOver = true;
     }
 
     /** Moves a run that is still building its history back, if live consumers turn out to need an earlier window. */
@@ -147,14 +181,14 @@ public final class RecoveryController {
         endFetch();
         snapshots.add(1);
         LOG.info("{} goes on from a snapshot of window {}", assignment, snapshot.window());
-        live = new StageRun(
-                assignment, snapshot, snapshot.window(), progress.adjust(Pace.BACKGROUND_CATCH_UP), listener);
+        live = new StageRun(assignment, snapshot, snapshot.window(), Pace.BACKGROUND_CATCH_UP, listener);
     }
 
     /** Ends the live run. The next call of {@link #steer} starts another. */
     public void drop() {
         if (live == null) return;
-        reached = live.gives();
+        reached = isFillingHistory() ? live.next() : live.gives();
+        startedOver = false;
         live.close();
         live = null;
     }
@@ -181,7 +215,6 @@ public final class RecoveryController {
 
     /** A slow fetch ends behind the front. Another at once would end there too, for ever. */
     private void endFetch() {
-        if (fetch != null && fetch.isHurried()) progress.starve();
         if (fetch != null) fetch.close();
         fetch = null;
         snapshotsFromNanos = loop.nanos() + SNAPSHOT_BAR_NANOS;
@@ -231,8 +264,8 @@ public final class RecoveryController {
         } else if (replayCost != Long.MAX_VALUE
                 && replayCost <= budget - replayHandicap
                 && (live == null || !live.seeding())) {
-            if (live != null) progress.jump();
-            replayTo(target, progress.adjust(policy.pace(restartPoints.startFor(target), target, twins, false)));
+            progress.jumped(restartPoints.startFor(target));
+            replayTo(target, policy.pace(restartPoints.startFor(target), target, twins, false));
         }
     }
 

@@ -8,8 +8,6 @@ import dev.braid.replica.run.StageRun;
 
 /** Gives a replica's state to a twin, or its share of that to a new slice. The live run only freezes it, and goes on. */
 public final class SnapshotDonor {
-    private static final int SHORT_HISTORY_WINDOWS = 120;
-
     private final Assignment assignment;
 
     /** The last whole snapshot's size over the state's size in memory. */
@@ -21,9 +19,9 @@ public final class SnapshotDonor {
 
     /** How many windows of input weigh as much as a snapshot. */
     public int costInWindows(NodeId reader) {
-        // Over a narrow cable a replay can be rationed, and a snapshot would crowd out live frames.
-        boolean shortHistory = assignment.stage.historyWindows() <= SHORT_HISTORY_WINDOWS;
-        if (shortHistory && assignment.context.messenger().narrow(reader)) return ReplicaMessage.Status.NO_SNAPSHOT;
+        // Over a narrow cable a snapshot would crowd out live frames, and a short history soon fills by itself.
+        if (assignment.hasShortHistory() && assignment.context.messenger().narrow(reader))
+            return ReplicaMessage.Status.NO_SNAPSHOT;
         return (int)
                 Math.min(1e6, packing * (double) assignment.stateBytes() / (double) (1 + assignment.inputBytes.mean()));
     }

@@ -45,10 +45,6 @@ final class StateCopy {
         return hopeful;
     }
 
-    boolean isHurried() {
-        return fetches.stream().anyMatch(SnapshotFetches.Fetch::isHurried);
-    }
-
     void close() {
         fetches.forEach(SnapshotFetches.Fetch::close);
     }

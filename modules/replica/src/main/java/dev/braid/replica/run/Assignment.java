@@ -21,6 +21,8 @@ import java.util.function.LongConsumer;
 
 /** A partition that this node was told to run: what the catalog says of it, and what its runs share. */
 public final class Assignment {
+    private static final int SHORT_HISTORY_WINDOWS = 120;
+
     public final StageContext context;
     public final Partition partition;
     public final Stage stage;
@@ -107,6 +109,11 @@ public final class Assignment {
 
     public boolean unbounded() {
         return stage.historyWindows() == Stage.UNBOUNDED;
+    }
+
+    /** Whether live input alone rebuilds its state within a time that is worth waiting. */
+    public boolean hasShortHistory() {
+        return !unbounded() && stage.historyWindows() <= SHORT_HISTORY_WINDOWS;
     }
 
     List<String> zonesFeeding(Stage.Edge edge) {

@@ -9,9 +9,7 @@ public enum Pace {
     /** Behind, and somebody is waiting for it: many windows at once. */
     URGENT_CATCH_UP,
     /** Behind, and nobody is waiting for it: many windows at once if they are small, in the bandwidth that is left over. */
-    BACKGROUND_CATCH_UP,
-    /** Nobody is waiting for it, but it is not gaining: its tables travel as live traffic. */
-    BOOSTED_CATCH_UP;
+    BACKGROUND_CATCH_UP;
 
     /** Whether it makes do with the bandwidth that is left over. */
     public boolean background() {

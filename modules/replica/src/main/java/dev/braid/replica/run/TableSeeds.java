@@ -13,15 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the tables that a run must be filled with before its first window, from the trios that feed them or from an earlier version. */
 final class TableSeeds {
+    /** As with a snapshot, what catch-up hasn't brought by then comes as live traffic. */
+    private static final long HURRY_NANOS = 3_000_000_000L;
+
     private record Share(LatestTable table, String trio, TableFetch fetch) {}
 
     private final Assignment assignment;
+    private final long startNanos;
     private final List<Share> shares = new ArrayList<>();
     private @Nullable InheritedSeeds inherited;
 
     /** None, for a run whose state has its tables. */
     TableSeeds(Assignment assignment) {
         this.assignment = assignment;
+        startNanos = assignment.context.loop().nanos();
     }
 
     TableSeeds(Assignment assignment, long window, TableFetch.Listener listener) {
@@ -57,7 +62,8 @@ final class TableSeeds {
     }
 
     void urgent(boolean urgent) {
-        for (Share share : shares) share.fetch().urgent(urgent);
+        boolean overdue = assignment.context.loop().nanos() - startNanos > HURRY_NANOS;
+        for (Share share : shares) share.fetch().urgent(urgent || overdue);
     }
 
     List<Computation.Seed> takeArrived() {

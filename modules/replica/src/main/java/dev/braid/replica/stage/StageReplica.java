@@ -165,7 +165,7 @@ public final class StageReplica {
         long given = Math.max(producedBefore, live != null && live.finishing() ? next + 1 : 0);
         return new Replicas.Report(
                 assignment.partition,
-                given > 0 ? given : next,
+                given > 0 ? given : next - recovery.windowsToFill(),
                 live != null && live.right() && (level || (recovery.onTime() && isProven(live))),
                 new TreeMap<>(digests),
                 assignment.worker.nanosPerWindow(),

@@ -81,10 +81,6 @@ public final class SnapshotFetches {
             return refused;
         }
 
-        public boolean isHurried() {
-            return hurried;
-        }
-
         public long window() {
             return window;
         }
