@@ -2,6 +2,7 @@ package dev.braid.overlay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cluster.NodeId;
 import org.junit.jupiter.api.Test;
 
 /** Cables that narrow all at once, under traffic with bursts of routing changes. */
@@ -71,6 +72,18 @@ class NarrowCablesTest {
         double timesUsual = (globe.bytes(Globe.OCEANIA, Globe.AMERICA) - before) / usual / 23;
         System.out.printf("short queue: %.2f times the usual Mbit/s%n", timesUsual);
         assertThat(timesUsual).isLessThan(1.25);
+    }
+
+    @Test
+    void aNodeThatSendsNoBulkHearsFromItsSiteThatTheCableIsFull() {
+        var receiver = new NodeId("sao-1");
+        job.traffic.stream(100, "sao-1", "mad-2");
+        job.traffic.stream(40_000, "sao-1", "mad-1");
+        globe.run(10);
+        assertThat(globe.overlay("mad-2").narrow(receiver)).isFalse();
+        globe.cap(Globe.EUROPE, Globe.SOUTH, 0.8, 250);
+        globe.run(10);
+        assertThat(globe.overlay("mad-2").narrow(receiver)).isTrue();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Partition;
 import dev.braid.world.CappedLink;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,17 +18,31 @@ class NarrowCableTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void aWokenTwinCatchesUpOverDetoursWithoutDelayingConsoles(long seed) {
-        catchUp(seed, Long.MAX_VALUE, 90);
+        catchUp(seed, Long.MAX_VALUE);
     }
 
     /** Its input is about five eighths of the usual traffic, so the backlog would take minutes. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16})
     void andOverThatCableIfNoNodeRelays(long seed) {
-        catchUp(seed, 0, 90);
+        catchUp(seed, 0);
     }
 
-    private void catchUp(long seed, long relayBytesPerSecond, int withinSeconds) {
+    @Test
+    void oneThatIsFillingItsHistoryGoesBackIfItsTwinsLeave() {
+        wakeUnderCap(1, 0);
+        rig.run(30);
+        assertThat(rig.report("b2-3", REGION_A).caughtUp()).isFalse();
+        rig.world.network().change(path -> path.bottleneck = null);
+        rig.replicas.removeIf(replica ->
+                replica.partition().equals(REGION_A) && replica.node().name().startsWith("a"));
+        rig.publish();
+        rig.run(15);
+        rig.assertCurrent();
+    }
+
+    /** Returns the worst delay under the cap before the pause. */
+    private long wakeUnderCap(long seed, long relayBytesPerSecond) {
         rig = new Rig(seed);
         rig.relayBytesPerSecond = relayBytesPerSecond;
         rig.knobs.values().forEach(knobs -> {
@@ -49,10 +64,15 @@ class NarrowCableTest {
         rig.world.machine("b2-3").pause();
         rig.run(30);
         rig.world.machine("b2-3").resume();
-        from = rig.now();
+        return healthy;
+    }
+
+    private void catchUp(long seed, long relayBytesPerSecond) {
+        long healthy = wakeUnderCap(seed, relayBytesPerSecond);
+        long from = rig.now();
         rig.run(4);
         assertThat(rig.report("b2-3", REGION_A).caughtUp()).isFalse();
-        rig.world.runUntil(() -> rig.report("b2-3", REGION_A).caughtUp(), Duration.ofSeconds(withinSeconds - 4));
+        rig.world.runUntil(() -> rig.report("b2-3", REGION_A).caughtUp(), Duration.ofSeconds(86));
 
         System.out.printf(
                 "worst %d ms, and %d while catching up for %d s%n",

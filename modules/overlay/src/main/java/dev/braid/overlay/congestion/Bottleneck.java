@@ -15,6 +15,7 @@ import java.util.List;
 public final class Bottleneck {
     private static final long OVERLOAD_NANOS = 1100 * Nanos.MILLI;
     private static final long OVERLOAD_MEMORY_NANOS = 6 * Nanos.SECOND;
+    private static final long LIMIT_IS_CURRENT_NANOS = 10 * Nanos.SECOND;
 
     public final Congestion congestion;
     final List<Pacer.Flow> flows = new ArrayList<>(2);
@@ -66,6 +67,7 @@ public final class Bottleneck {
             if (spareIsLive) liveLine.add(flow.waitingBytes(Lane.SPARE), Long.MIN_VALUE);
         }
         live.makeWayForCatchUp(catchUp.backlogged(now));
+        live.expectLimit(now - limitedAt < LIMIT_IS_CURRENT_NANOS);
         if (liveLine.isEmpty()) return catchUpLine.send(liveLine.freeAt(), now);
         long liveAt = liveLine.send(now, now);
         if (liveAt != now) return liveAt;
@@ -99,8 +101,13 @@ public final class Bottleneck {
     }
 
     /** Whether bytes that are sent for safety's sake would delay nothing. */
-    boolean hasRoom(long now) {
+    public boolean hasRoom(long now) {
         return !congestion.present(now) && !(paced() && queuedLately(now));
+    }
+
+    /** A node of this region has found it full. One that sends only small frames would never learn that by itself. */
+    void heardOfLimit(long now) {
+        limitedAt = now;
     }
 
     /** Whether it has shown its limit in the last minutes. */

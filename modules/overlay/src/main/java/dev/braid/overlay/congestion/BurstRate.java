@@ -54,6 +54,7 @@ final class BurstRate implements RateController {
     private boolean limited;
 
     private boolean besideCatchUp;
+    private boolean limitExpected;
     /** Whether packets were last dropped with no long queue before. */
     private boolean shortQueue;
 
@@ -72,6 +73,11 @@ final class BurstRate implements RateController {
     /** Catch-up needs all the time that it can get, so beside it bulk hardly waits for the small frames. */
     void makeWayForCatchUp(boolean backlogged) {
         besideCatchUp = backlogged;
+    }
+
+    /** Whether the link is full just now, so that a first burst had better take the whole second. */
+    void expectLimit(boolean expected) {
+        limitExpected = expected;
     }
 
     /** How long the link needs for a second's traffic, as far as is known. */
@@ -118,7 +124,8 @@ final class BurstRate implements RateController {
         if (!detour && !sawQueue && calmBursts > 0 && !congestion.lately(now)) spreadNanos /= 2;
 
         if (now - burstAt > OUTDATED_NANOS) {
-            spreadNanos = congestion.present(now) ? FULL_NANOS : Math.min(spreadNanos, FULL_NANOS);
+            spreadNanos = congestion.present(now) || limitExpected ? FULL_NANOS : Math.min(spreadNanos, FULL_NANOS);
+            sawQueue |= limitExpected;
         }
 
         limited = spreadNanos > FULL_NANOS * 3 / 4

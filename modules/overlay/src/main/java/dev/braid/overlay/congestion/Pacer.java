@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends all of a node's packets that aren't urgent: at each bottleneck by priority, and as fast as its rate allows. */
@@ -36,7 +37,11 @@ public final class Pacer {
     }
 
     /** @param place the peer's region, or its site inside this region, or its name inside this site */
-    private record Key(Route route, Reach reach, String place) {}
+    private record Key(Route route, Reach reach, String place) {
+        boolean isStraightToRegion() {
+            return route.isDirect() && reach == Reach.WORLD;
+        }
+    }
 
     public final NodeConditions conditions;
     private final Loop loop;
@@ -61,6 +66,13 @@ public final class Pacer {
             if (route.relays() > 1) relays.add(share(route.second()));
             long spread = reach != Reach.WORLD ? 0 : route.isDirect() ? DIRECT_SPREAD_NANOS : DETOUR_SPREAD_NANOS;
             return new Bottleneck(loop, reach, relays, spread);
+        });
+    }
+
+    /** Notes that the straight ways to some regions are full. */
+    public void heardOfLimits(Predicate<String> regions) {
+        bottlenecks.forEach((key, bottleneck) -> {
+            if (key.isStraightToRegion() && regions.test(key.place)) bottleneck.heardOfLimit(loop.nanos());
         });
     }
 
@@ -95,7 +107,7 @@ public final class Pacer {
     public void forgetUnused(long now) {
         bottlenecks
                 .entrySet()
-                .removeIf(entry -> !(entry.getKey().route.isDirect() && entry.getKey().reach == Reach.WORLD)
-                        && entry.getValue().unusedNanos(now) > FORGET_NANOS);
+                .removeIf(entry ->
+                        !entry.getKey().isStraightToRegion() && entry.getValue().unusedNanos(now) > FORGET_NANOS);
     }
 }

@@ -51,7 +51,7 @@ public final class Links {
     final Geography geography;
     final Detours detours;
     final NodeConditions conditions;
-    final Pacer pacer;
+    public final Pacer pacer;
     final WireWriter body = new WireWriter(2 * Network.MAX_DATAGRAM_BYTES);
     private final Network network;
     private final Keyring keyring;

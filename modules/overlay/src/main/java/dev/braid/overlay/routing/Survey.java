@@ -101,6 +101,7 @@ public final class Survey {
         relay.tick();
         while (!visits.isEmpty() && now - visits.element().at > VISIT_NANOS) conclude(visits.remove(), now);
         boolean hurry = now - startedAt < HURRY_NANOS && findings.size() < round.size() + visits.size();
+        if (ticks % TICKS_PER_VISIT == 0) warnOwnSite();
         if ((ticks++ % TICKS_PER_VISIT != 0 && !hurry) || round.isEmpty()) return;
         Node node = round.remove();
         Link link = links.to(node.id());
@@ -109,8 +110,14 @@ public final class Survey {
         visits.add(new Visit(node, now));
     }
 
-    private void conclude(Visit visit, long now) {
+    /** Any node of the site may be asked to take over this one's streams, at a moment's notice. */
+    private void warnOwnSite() {
+        if (report().legs().stream().noneMatch(Report.Leg::congested)) return;
+        for (Node mate : geography.topology().site(geography.self().site()).nodes())
+            if (links.peer(mate.id().code()) instanceof Peer peer) sendReport(peer, false);
+    }
 
+    private void conclude(Visit visit, long now) {
         Site site = geography.topology().findSite(visit.node.site());
         Peer peer = links.existing(visit.node.id().code());
         if (site == null
@@ -164,7 +171,10 @@ public final class Survey {
 
     private void readReport(Link from, WireReader in) {
         boolean wantsAnswer = in.bool();
-        heard(from, Report.read(in));
+        Report report = Report.read(in);
+        if (from.reach() != Reach.WORLD)
+            links.pacer.heardOfLimits(region -> report.to(region) instanceof Report.Leg leg && leg.congested());
+        if (from.reach() != Reach.SITE) heard(from, report);
         if (wantsAnswer) sendReport(from, false);
     }
 

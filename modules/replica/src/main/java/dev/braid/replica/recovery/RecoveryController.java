@@ -148,8 +148,10 @@ public final class RecoveryController {
         return startedOver && live != null && !live.right();
     }
 
+    /** A lagged input's first frame comes at once, and late in a second it would run into the next second's frames. */
     private boolean mayStartOver(StageRun run) {
-        return assignment.hasShortHistory()
+        return Math.floorMod(loop.wallMillis(), Windows.LENGTH_MILLIS) < Windows.LENGTH_MILLIS / 3
+                && assignment.hasShortHistory()
                 && assignment.tables.isEmpty()
                 && !run.working()
                 && assignment.limit() == Query.OPEN;
@@ -158,7 +160,9 @@ public final class RecoveryController {
     /** Live input is all that this takes, so it fits any link that had room for the replica when it was on time. */
     private void startOver(TwinStatus twins) {
         LOG.info("{} gains too slowly on its twin, and drops its backlog", assignment);
-        replayTo(twins.servingNext() + 1 + assignment.stage.historyWindows(), Pace.LIVE);
+        // The twin's answer may be a window old, and a window that has ended would come on top of the next.
+        long present = Math.clamp(assignment.context.liveEdge(), twins.servingNext(), twins.servingNext() + 1);
+        replayTo(present + assignment.stage.historyWindows(), Pace.LIVE);
         startedOver = true;
     }
 
