@@ -301,9 +301,11 @@ public final class Path {
         doubtedBytes = 0;
     }
 
+    /** A jam may excuse a silence, but bulk for a peer that has stopped would keep that jam going by itself. */
     public boolean hasRoom(Lane lane) {
+        boolean silent = doubted && answeredAt - doubtedAt < 0;
         return window.hasRoom(lane, flightBytes)
-                && (!suspect()
+                && (!(suspect() || silent)
                         || flightBytes
                                 < (lane == Lane.URGENT ? 16L : bottleneck.paced() ? 4 : 1) * PacketChunk.MAX_BYTES);
     }
