@@ -87,6 +87,18 @@ class NarrowCablesTest {
     }
 
     @Test
+    void aReceiverThatFreezesBehindAJamIsNotSentItsFramesAgainAndAgain() {
+        job.traffic.stream(40_000, "mad-2", "per-1", "per-3");
+        globe.run(10);
+        globe.cap(Globe.OCEANIA, Globe.EUROPE, 0.55, 250);
+        globe.run(10);
+        globe.machine("mad-2").pause();
+        long before = globe.bytes("per", "mad-2");
+        globe.run(6);
+        assertThat(globe.bytes("per", "mad-2") - before).isLessThan(4 * 40_000);
+    }
+
+    @Test
     void aJammedCableIsCut() {
         job.capAll(1.3);
         globe.run(15);

@@ -15,7 +15,7 @@ import java.util.List;
 public final class Bottleneck {
     private static final long OVERLOAD_NANOS = 1100 * Nanos.MILLI;
     private static final long OVERLOAD_MEMORY_NANOS = 6 * Nanos.SECOND;
-    private static final long LIMIT_IS_CURRENT_NANOS = 10 * Nanos.SECOND;
+    private static final long LIMIT_MEMORY_NANOS = 60 * Nanos.SECOND;
 
     public final Congestion congestion;
     final List<Pacer.Flow> flows = new ArrayList<>(2);
@@ -67,7 +67,7 @@ public final class Bottleneck {
             if (spareIsLive) liveLine.add(flow.waitingBytes(Lane.SPARE), Long.MIN_VALUE);
         }
         live.makeWayForCatchUp(catchUp.backlogged(now));
-        live.expectLimit(now - limitedAt < LIMIT_IS_CURRENT_NANOS);
+        live.expectLimit(now - limitedAt < LIMIT_MEMORY_NANOS);
         if (liveLine.isEmpty()) return catchUpLine.send(liveLine.freeAt(), now);
         long liveAt = liveLine.send(now, now);
         if (liveAt != now) return liveAt;

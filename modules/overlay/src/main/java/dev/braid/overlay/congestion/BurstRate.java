@@ -75,7 +75,7 @@ final class BurstRate implements RateController {
         besideCatchUp = backlogged;
     }
 
-    /** Whether the link is full just now, so that a first burst had better take the whole second. */
+    /** Whether the link was full lately, so that a first burst had better take the whole second. */
     void expectLimit(boolean expected) {
         limitExpected = expected;
     }

@@ -86,7 +86,8 @@ final class PacketWriter {
                 session.challenge(refused, packet == null ? refused.route().reversed() : packet.back()), body);
     }
 
-    void arrived(PathHeader packet, long now) {
+    /** Each bare probe gets an answer of its own, or a whole train of them would hang on one. */
+    void arrived(PathHeader packet, boolean bare, long now) {
         AckTracker arrivals = null;
         for (int i = 0; i < inbound.size(); i++) if (inbound.get(i).path == packet.path()) arrivals = inbound.get(i);
         if (arrivals == null) {
@@ -95,7 +96,7 @@ final class PacketWriter {
             inbound.add(arrivals);
         }
         arrivals.add(packet, now);
-        if (arrivals.full()) acknowledge(arrivals.back, now);
+        if (bare || arrivals.full()) acknowledge(arrivals.back, now);
     }
 
     /** Sends the acknowledgements that can wait no longer, and returns when the next is due. */

@@ -173,7 +173,7 @@ public final class Peer implements Link {
         flushSoon();
         if (verdict == Session.Verdict.PAIRED) restart(header.route(), now);
         if (packet != null) {
-            packets.arrived(packet, now);
+            packets.arrived(packet, in.remaining() == 0, now);
             paths.hint(header.route(), packet.back(), now);
         }
         while (in.remaining() > 0) {

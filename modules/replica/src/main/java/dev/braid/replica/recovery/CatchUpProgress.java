@@ -46,10 +46,10 @@ final class CatchUpProgress {
                 && (easing || farBehind)
                 && now - farBehindNanos < EASING_NANOS;
 
-        if (afresh || !farBehind) {
+        if (afresh || lag <= 0) {
             span = null;
             slowSpans = 0;
-        } else if (nextWindow > next && (span == null || now - span.sinceNanos >= SPAN_NANOS)) {
+        } else if (farBehind && nextWindow > next && (span == null || now - span.sinceNanos >= SPAN_NANOS)) {
             if (span != null) slowSpans = outlastsHistory(span, lag, now) ? slowSpans + 1 : 0;
             span = new Span(lag, now);
         }
@@ -65,7 +65,7 @@ final class CatchUpProgress {
 
     /** Whether it should stay on catch-up until it is level. The last two windows at once would fill a narrow cable. */
     boolean eases() {
-        return easing;
+        return easing && !isSlowerThanStartingOver();
     }
 
     /** Whether the backlog will take longer than a whole history of live input does. */

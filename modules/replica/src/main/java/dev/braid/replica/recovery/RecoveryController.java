@@ -34,6 +34,9 @@ public final class RecoveryController {
     /** What fetching its tables afresh is taken to cost, in windows of input. */
     private static final int SEED_WINDOWS = 120;
 
+    /** So short a backlog is not worth a whole history without a twin, and comes as live traffic if it must. */
+    private static final int LIVE_LAG_WINDOWS = 2 * SLACK_WINDOWS;
+
     private static final long OVERDUE_MILLIS = 1200;
     private static final long SNAPSHOT_BAR_NANOS = 15_000_000_000L;
 
@@ -129,8 +132,9 @@ public final class RecoveryController {
         if (policy.decided(twins)) moveTo(target, target - before.next() - SLACK_WINDOWS, replayHandicap, twins);
         if (!before.equals(live)) return;
         Pace pace = policy.pace(before.next(), before.gives(), twins, progress.eases());
-        if (isFillingHistory() && lag(twins) < 2 * SLACK_WINDOWS) before.pace(Pace.LIVE);
-        else if (pace.background() && progress.isSlowerThanStartingOver() && mayStartOver(before)) startOver(twins);
+        boolean tooSlow = pace.background() && progress.isSlowerThanStartingOver();
+        if ((tooSlow || isFillingHistory()) && lag(twins) <= LIVE_LAG_WINDOWS) before.pace(Pace.LIVE);
+        else if (tooSlow && mayStartOver(before)) startOver(twins);
         else before.pace(pace);
     }
 
