@@ -87,6 +87,18 @@ class NarrowCablesTest {
     }
 
     @Test
+    void aCableThatHasWidenedIsNoLongerTakenForNarrow() {
+        var receiver = new NodeId("sao-1");
+        job.traffic.stream(40_000, "sao-1", "mad-1");
+        globe.cap(Globe.EUROPE, Globe.SOUTH, 0.8, 250);
+        globe.run(10);
+        assertThat(globe.overlay("mad-1").narrow(receiver)).isTrue();
+        globe.cap(Globe.EUROPE, Globe.SOUTH, 1000, 250);
+        globe.run(40);
+        assertThat(globe.overlay("mad-1").narrow(receiver)).isFalse();
+    }
+
+    @Test
     void aReceiverThatFreezesBehindAJamIsNotSentItsFramesAgainAndAgain() {
         job.traffic.stream(40_000, "mad-2", "per-1", "per-3");
         globe.run(10);

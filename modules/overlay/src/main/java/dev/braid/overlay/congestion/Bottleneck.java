@@ -78,7 +78,6 @@ public final class Bottleneck {
 
     /** While detours take two thirds of the load, a link that needs a third of the time is still too narrow. */
     private void reviewLoad(long now) {
-        if (!hasRoom(now)) limitedAt = now;
         boolean relapse = now - overloadedAt < 10 * OVERLOAD_MEMORY_NANOS;
         long limit = overloaded(now) ? BurstRate.FULL_NANOS / 3 : relapse ? BurstRate.FULL_NANOS : OVERLOAD_NANOS;
         if (live.spreadNanos() >= limit && queuedLately(now)) overloadedAt = now;
@@ -110,9 +109,9 @@ public final class Bottleneck {
         limitedAt = now;
     }
 
-    /** Whether it has shown its limit in the last minutes. */
+    /** Whether it has shown its limit in the last minutes, and no room since. */
     public boolean narrow(long now) {
-        return congestion.lately(now) || now - limitedAt < Congestion.REMEMBERED_NANOS;
+        return congestion.present(now) || now - limitedAt < Congestion.REMEMBERED_NANOS;
     }
 
     /** A link that goes on dropping much, however its bursts are spread, is overloaded too. */
@@ -129,6 +128,8 @@ public final class Bottleneck {
     void answered(boolean queued, long now) {
         answeredAt = usedAt = now;
         if (queued) queuedAt = now;
+        if (!hasRoom(now)) limitedAt = now;
+        else if (live.showsRoom()) limitedAt = now - Nanos.AGES;
     }
 
     /** Whether a packet of this burst or the last came late. */

@@ -44,6 +44,7 @@ final class BurstRate implements RateController {
     /** Its two parts: what the newest packets call for, and the least that a peak or a loss does. */
     private long tailNanos = -1, leastNanos = -1;
 
+    private long newestQueueNanos;
     private long lastDemandBytes;
     private long deliveredBytes;
     private long droppedBytes;
@@ -80,6 +81,11 @@ final class BurstRate implements RateController {
         limitExpected = expected;
     }
 
+    /** Whether this burst, though sent all at once, has met no queue. */
+    boolean showsRoom() {
+        return spreadNanos() == 0 && deliveredBytes > 8 * PacketChunk.MAX_BYTES;
+    }
+
     /** How long the link needs for a second's traffic, as far as is known. */
     long spreadNanos() {
         return Math.max(spreadNanos, neededNanos);
@@ -97,6 +103,11 @@ final class BurstRate implements RateController {
                 opensAt = now + headStartNanos(now);
         }
 
+        // What would still be in the queue when the next small frames are ready waits for them here instead.
+        long leftNanos =
+                (Windows.LENGTH_MILLIS - Math.floorMod(loop.wallMillis(), Windows.LENGTH_MILLIS)) * Nanos.MILLI;
+        if (newestQueueNanos > leftNanos + LEAST_TARGET_NANOS && now - opensAt >= 0)
+            opensAt = now + leftNanos + HEAD_START_NANOS / 4;
         return opensAt;
     }
 
@@ -105,9 +116,10 @@ final class BurstRate implements RateController {
         long packetGap = (long) (PacketChunk.MAX_BYTES * (Nanos.SECOND / bytesPerSecond()));
         long offset = (long) (phase * Math.min(packetGap, spreadNanos / 5));
         if (besideCatchUp) return HEAD_START_NANOS / 8 + offset;
-        long spare = congestion.present(now)
-                ? HEAD_START_NANOS * 3 / 4
-                : Math.clamp(FULL_NANOS - spreadNanos, HEAD_START_NANOS / 4, HEAD_START_NANOS);
+        // On a link that was full lately, absent senders may come back in any second, and need its time.
+        long most = limitExpected ? HEAD_START_NANOS * 3 / 4 : HEAD_START_NANOS;
+        long least = congestion.present(now) ? HEAD_START_NANOS / 2 : HEAD_START_NANOS / 4;
+        long spare = Math.clamp(FULL_NANOS - spreadNanos, least, most);
         // What moves onto a detour later in the second has no small frames to wait for.
         long expected = detour
                 ? Math.max(0, 300 - Math.floorMod(loop.wallMillis(), Windows.LENGTH_MILLIS)) * Nanos.MILLI
@@ -168,6 +180,7 @@ final class BurstRate implements RateController {
     public void delivered(SentPacket packet, long queueNanos, long hiddenNanos, long now) {
 
         deliveredBytes += packet.bytes;
+        newestQueueNanos = queueNanos;
 
         sawQueue |= queueNanos > LEAST_TARGET_NANOS;
         shortQueue &= queueNanos < SHORT_QUEUE_NANOS && !congestion.lately(now);
