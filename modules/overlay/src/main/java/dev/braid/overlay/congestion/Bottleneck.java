@@ -29,7 +29,9 @@ public final class Bottleneck {
     private double loss;
     private long answeredAt;
     private long queuedAt;
-    private long limitedAt;
+    /** When this node last found it full, and when this node or a neighbour did. */
+    private long fullAt, limitedAt;
+
     private long overflowAt;
     private long overflowBeganAt;
     private long overloadedAt;
@@ -47,7 +49,7 @@ public final class Bottleneck {
         catchUpLine = new PacedLine(reach == Reach.SITE ? null : catchUp, relays, now);
 
         usedAt = now;
-        answeredAt = queuedAt = limitedAt = overflowAt = overloadedAt = now - Nanos.AGES;
+        answeredAt = queuedAt = fullAt = limitedAt = overflowAt = overloadedAt = now - Nanos.AGES;
     }
 
     /** Sends the first packet in line if it is due. Returns when to call again, which is {@code now} after a packet. */
@@ -100,8 +102,13 @@ public final class Bottleneck {
     }
 
     /** Whether bytes that are sent for safety's sake would delay nothing. */
-    public boolean hasRoom(long now) {
+    boolean hasRoom(long now) {
         return !congestion.present(now) && !(paced() && queuedLately(now));
+    }
+
+    /** Whether this node has found it full since about its last route report. */
+    public boolean full(long now) {
+        return congestion.present(now) || now - fullAt < 4 * Nanos.SECOND;
     }
 
     /** A node of this region has found it full. One that sends only small frames would never learn that by itself. */
@@ -128,8 +135,8 @@ public final class Bottleneck {
     void answered(boolean queued, long now) {
         answeredAt = usedAt = now;
         if (queued) queuedAt = now;
-        if (!hasRoom(now)) limitedAt = now;
-        else if (live.showsRoom()) limitedAt = now - Nanos.AGES;
+        if (!hasRoom(now)) limitedAt = fullAt = now;
+        else if (live.showsRoom(now)) limitedAt = now - Nanos.AGES;
     }
 
     /** Whether a packet of this burst or the last came late. */

@@ -82,8 +82,8 @@ final class BurstRate implements RateController {
     }
 
     /** Whether this burst, though sent all at once, has met no queue. */
-    boolean showsRoom() {
-        return spreadNanos() == 0 && deliveredBytes > 8 * PacketChunk.MAX_BYTES;
+    boolean showsRoom(long now) {
+        return now - burstAt < Nanos.SECOND && spreadNanos() == 0 && deliveredBytes > 8 * PacketChunk.MAX_BYTES;
     }
 
     /** How long the link needs for a second's traffic, as far as is known. */

@@ -135,7 +135,7 @@ public final class Peer implements Link {
                 path.delays.measured() && !path.down(),
                 path.delays.recentRoundTripNanos(),
                 path.feedback.loss(),
-                !path.bottleneck.hasRoom(links.loop.nanos()),
+                path.bottleneck.full(links.loop.nanos()),
                 path.unansweredNanos(links.loop.nanos()));
     }
 
