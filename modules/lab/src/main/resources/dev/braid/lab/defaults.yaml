@@ -6,6 +6,7 @@ cluster:
   sites: 5
   cities: []
   nodes_per_site: 3
+  cores_per_node: 0
   probes_per_trio: 1000000
   spare_nodes: []
   spare_sites: []

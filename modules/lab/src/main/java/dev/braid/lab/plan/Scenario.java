@@ -32,6 +32,7 @@ public record Scenario(
             int sites,
             List<String> cities,
             int nodesPerSite,
+            int coresPerNode,
             int probesPerTrio,
             List<String> spareNodes,
             List<String> spareSites,

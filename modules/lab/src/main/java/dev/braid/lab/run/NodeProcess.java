@@ -54,7 +54,7 @@ final class NodeProcess {
         String file = node.spare() ? ClusterFiles.GROWN_CLUSTER : ClusterFiles.CLUSTER;
         List<String> arguments = List.of("node", "--cluster", file, "--name", node.name(), "--data", data.toString());
         command = setup.launcher()
-                .child(setup.wrapper(), setup.javaOptions(), arguments)
+                .child(setup.wrapper().apply(node), setup.javaOptions(), arguments)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         logs.resolve(node.name() + ".log").toFile()));

@@ -20,11 +20,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** One host's node processes, and a meter of what they use. */
 public final class NodeProcesses implements AutoCloseable {
-    /** The wrapper is a command that runs each node, such as {@code nice}. */
-    public record Setup(Launcher launcher, Path data, Path logs, List<String> wrapper, String javaOptions) {}
+    /** The wrapper gives a command that runs a node, such as {@code nice}. */
+    public record Setup(
+            Launcher launcher, Path data, Path logs, Function<Plan.Node, List<String>> wrapper, String javaOptions) {}
 
     /** How far into a second a node is least busy: its last window is done, and its next batches have not come. */
     private static final int QUIET_MILLIS = 650;

@@ -56,6 +56,7 @@ public final class Run implements AutoCloseable {
                 .size();
         plan = PlanBuilder.of(
                 scenario, Hosts.thisMachine(), FreePorts.firstOf(PlanBuilder.PORTS_PER_NODE * nodeCount), emulated);
+        var processors = Processors.divide(place.cpus(), nodeCount, scenario.cluster().coresPerNode());
         var launcher = new Launcher(place.nodeHome(), place.directory());
         tokens = ClusterFiles.write(plan, launcher);
         Path directory = launcher.directory();
@@ -66,7 +67,7 @@ public final class Run implements AutoCloseable {
                         launcher,
                         directory.resolve("data"),
                         directory.resolve("logs"),
-                        wrapper(place),
+                        node -> wrapper(processors.of(plan.nodes().indexOf(node))),
                         scenario.cluster().javaOptions()));
         try {
             emulator = emulated ? new EmulatorProcess(new Launcher(place.labHome(), directory), nodes.reaper) : null;
@@ -90,9 +91,9 @@ public final class Run implements AutoCloseable {
     }
 
     /** Nodes yield to the lab, whose lag would spoil the run. */
-    private static List<String> wrapper(Place place) {
+    private static List<String> wrapper(@Nullable String cpus) {
         var wrapper = new ArrayList<>(List.of("nice", "-n", "5"));
-        if (place.cpus() != null) wrapper.addAll(List.of("taskset", "-c", place.cpus()));
+        if (cpus != null) wrapper.addAll(List.of("taskset", "-c", cpus));
         return wrapper;
     }
 
