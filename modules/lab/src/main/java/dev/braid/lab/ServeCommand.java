@@ -32,7 +32,11 @@ final class ServeCommand implements Callable<Integer> {
         host.requirePart(plan.nodes().stream().map(Plan.Node::host).toList(), "nodes");
         var launcher = new Launcher(LabCommand.home(), host.directory);
         var setup = new NodeProcesses.Setup(
-                launcher, data, host.out, _ -> List.of(), plan.scenario().cluster().javaOptions());
+                launcher,
+                data,
+                host.out,
+                _ -> List.of(),
+                plan.scenario().cluster().javaOptions());
         String token = RunTokens.in(host.directory).read();
         Interrupt interrupt = Interrupt.catchSignals();
         try (var nodes = new NodeProcesses(plan, host.name, setup)) {

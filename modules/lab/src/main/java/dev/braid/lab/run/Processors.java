@@ -42,14 +42,16 @@ final class Processors {
 
     private static String allowed() throws IOException {
         for (String line : Files.readAllLines(Path.of("/proc/self/status")))
-            if (line.startsWith(ALLOWED)) return line.substring(ALLOWED.length()).strip();
+            if (line.startsWith(ALLOWED))
+                return line.substring(ALLOWED.length()).strip();
         throw new IOException("this system doesn't say which processors there are, so give --cpus");
     }
 
     private static List<Integer> parse(String list) throws IOException {
         var all = new ArrayList<Integer>();
         for (String range : list.split(",", -1)) {
-            if (!range.matches("\\d{1,4}(-\\d{1,4})?")) throw new IOException(list + " is no list of processors, such as 0-2,5");
+            if (!range.matches("\\d{1,4}(-\\d{1,4})?"))
+                throw new IOException(list + " is no list of processors, such as 0-2,5");
             String[] ends = range.split("-", -1);
             IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
                     .forEach(all::add);

@@ -56,7 +56,8 @@ public final class Run implements AutoCloseable {
                 .size();
         plan = PlanBuilder.of(
                 scenario, Hosts.thisMachine(), FreePorts.firstOf(PlanBuilder.PORTS_PER_NODE * nodeCount), emulated);
-        var processors = Processors.divide(place.cpus(), nodeCount, scenario.cluster().coresPerNode());
+        var processors =
+                Processors.divide(place.cpus(), nodeCount, scenario.cluster().coresPerNode());
         var launcher = new Launcher(place.nodeHome(), place.directory());
         tokens = ClusterFiles.write(plan, launcher);
         Path directory = launcher.directory();

@@ -80,8 +80,14 @@ final class CatchUpPolicy {
         }
         if (!decided(twins) && !holdsUp && next == gives) return Pace.PROBING;
         boolean alone = wanted != Outlets.NONE && twins.allAnswered() && twins.servingNext() == 0;
+        // Nobody reads a joiner yet, but once it leads replicas that are late it is the consoles' quickest way to the
+        // front.
+        boolean leads =
+                wanted == Outlets.NONE && twins.servingNext() > 0 && next >= twins.servingNext() + SLACK_WINDOWS;
         boolean recent = gives > context.liveEdge() - NEEDED_WINDOWS;
-        return recent && !passed && (holdsUp || alone || stuck()) ? Pace.URGENT_CATCH_UP : Pace.BACKGROUND_CATCH_UP;
+        return recent && !passed && (holdsUp || alone || leads || stuck())
+                ? Pace.URGENT_CATCH_UP
+                : Pace.BACKGROUND_CATCH_UP;
     }
 
     private boolean stuck() {

@@ -98,6 +98,12 @@ public final class RecoveryController {
         if (assignment.context.liveEdge() <= first + SLACK_WINDOWS && spool.end() == 0) replayTo(first, Pace.LIVE);
     }
 
+    /** Follows the catalog. */
+    public void connect() {
+        if (live != null) live.connect();
+        if (fetch != null) fetch.prefetch.connect();
+    }
+
     public void woken() {
         policy.woken();
     }
@@ -126,10 +132,11 @@ public final class RecoveryController {
                 moveTo(Math.max(target, restartPoints.checkpointWindow()), Long.MAX_VALUE, 0, twins);
             return;
         }
+        before.follow(twins.next());
         long target = wanted == Outlets.NONE ? twins.next() : wanted;
         // A replay that starts slowly would be begun again and again for a gain of a few windows.
         long replayHandicap = before.right() ? 0 : before.gives() - restartPoints.startFor(before.gives());
-        if (policy.decided(twins)) moveTo(target, target - before.next() - SLACK_WINDOWS, replayHandicap, twins);
+        if (policy.decided(twins)) moveTo(target, target - before.fetchesFrom() - SLACK_WINDOWS, replayHandicap, twins);
         if (!before.equals(live)) return;
         Pace pace = policy.pace(before.next(), before.gives(), twins, progress.eases());
         boolean tooSlow = pace.background() && progress.isSlowerThanStartingOver();
@@ -184,12 +191,13 @@ public final class RecoveryController {
     }
 
     private void partFetched() {
-        Snapshot snapshot = fetch == null ? null : fetch.snapshot();
-        if (snapshot == null) return;
-        endFetch();
+        StateCopy copy = fetch;
+        if (copy == null || !(copy.snapshot() instanceof Snapshot snapshot)) return;
+        fetch = null;
+        barSnapshots();
         snapshots.add(1);
         LOG.info("{} goes on from a snapshot of window {}", assignment, snapshot.window());
-        live = new StageRun(assignment, snapshot, snapshot.window(), Pace.BACKGROUND_CATCH_UP, listener);
+        live = StageRun.from(snapshot, copy.prefetch, assignment, listener);
     }
 
     /** Ends the live run. The next call of {@link #steer} starts another. */
@@ -221,10 +229,14 @@ public final class RecoveryController {
                 && job.served().isEmpty();
     }
 
-    /** A slow fetch ends behind the front. Another at once would end there too, for ever. */
     private void endFetch() {
         if (fetch != null) fetch.close();
         fetch = null;
+        barSnapshots();
+    }
+
+    /** A slow fetch ends behind the front. Another at once would end there too, for ever. */
+    private void barSnapshots() {
         snapshotsFromNanos = loop.nanos() + SNAPSHOT_BAR_NANOS;
     }
 
@@ -268,7 +280,7 @@ public final class RecoveryController {
                     "{} fetches a snapshot from {}",
                     assignment,
                     donors.stream().map(TwinStatus.Donor::node).toList());
-            fetch = new StateCopy(assignment, donors, this::partFetched);
+            fetch = new StateCopy(assignment, donors, this::partFetched, listener::disputed);
         } else if (replayCost != Long.MAX_VALUE
                 && replayCost <= budget - replayHandicap
                 && (live == null || !live.seeding())) {

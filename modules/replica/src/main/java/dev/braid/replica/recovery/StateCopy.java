@@ -3,10 +3,12 @@ package dev.braid.replica.recovery;
 import dev.braid.catalog.Partition;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.run.Assignment;
+import dev.braid.replica.run.Prefetch;
 import dev.braid.replica.run.Snapshot;
 import dev.braid.replica.transfer.SnapshotFetches;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers a partition's state from the replicas that have its keys: one twin, or the slices that it is to take over from. */
@@ -14,10 +16,13 @@ final class StateCopy {
     /** A donor's answer may be a second old, and all must still have the window ahead of them. */
     private static final int LEAD_WINDOWS = 2;
 
+    /** The input that follows the state. Whoever takes the snapshot takes this too. */
+    final Prefetch prefetch;
+
     private final List<SnapshotFetches.Fetch> fetches = new ArrayList<>();
 
     /** {@code ended} runs whenever one donor has given or refused its part. */
-    StateCopy(Assignment assignment, List<TwinStatus.Donor> donors, Runnable ended) {
+    StateCopy(Assignment assignment, List<TwinStatus.Donor> donors, Runnable ended, Consumer<String> disputed) {
         Partition own = assignment.partition;
         long window = donors.stream().mapToLong(TwinStatus.Donor::next).max().orElseThrow()
                 + (donors.size() > 1 ? LEAD_WINDOWS : 0);
@@ -25,6 +30,9 @@ final class StateCopy {
             var name = new ReplicaMessage.StateName(donor.partition(), window, false, own.slice(), own.slices());
             fetches.add(assignment.context.fetches().start(donor.node(), name, false, ended));
         }
+        int cost = donors.stream().mapToInt(TwinStatus.Donor::cost).max().orElseThrow();
+        prefetch = new Prefetch(assignment, window, cost, disputed);
+        prefetch.follow(window);
     }
 
     /** Null until every part has come. */
@@ -38,6 +46,7 @@ final class StateCopy {
 
     /** Asks again for what seems lost. False once it is not worth waiting any longer. */
     boolean persist(TwinStatus twins) {
+        prefetch.follow(twins.next());
         boolean hopeful = isOfOneWindow();
         for (SnapshotFetches.Fetch fetch : fetches)
             hopeful &=
@@ -47,6 +56,7 @@ final class StateCopy {
 
     void close() {
         fetches.forEach(SnapshotFetches.Fetch::close);
+        prefetch.close();
     }
 
     private boolean isOfOneWindow() {

@@ -1,6 +1,7 @@
 package dev.braid.replica.run;
 
 import dev.braid.catalog.Partition;
+import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
@@ -14,6 +15,7 @@ import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.output.FrameCache;
 import dev.braid.replica.output.Outlets;
 import dev.braid.replica.resources.Worker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -114,6 +116,31 @@ public final class Assignment {
     /** Whether live input alone rebuilds its state within a time that is worth waiting. */
     public boolean hasShortHistory() {
         return !unbounded() && stage.historyWindows() <= SHORT_HISTORY_WINDOWS;
+    }
+
+    /** One for each edge and each zone that feeds it. They have yet to be connected. */
+    List<ZoneInput> openInputs(long from, ZoneInput.Listener listener) {
+        var inputs = new ArrayList<ZoneInput>();
+        List<Stage.Edge> edges = stage.inputs();
+        for (int i = 0; i < edges.size(); i++) {
+            Stage.Edge edge = edges.get(i);
+            for (String zone : zonesFeeding(edge))
+                inputs.add(new ZoneInput(
+                        context.streams(),
+                        partition,
+                        () -> query.priority() == Priority.PROTECTED,
+                        i,
+                        edge,
+                        zone,
+                        dataflow.firstFrame(query, edge.from(), zone),
+                        from,
+                        listener));
+        }
+        return inputs;
+    }
+
+    void connect(ZoneInput input) {
+        input.connect(dataflow.producers(query, input.edge.from(), input.zone, partition.stage()));
     }
 
     List<String> zonesFeeding(Stage.Edge edge) {

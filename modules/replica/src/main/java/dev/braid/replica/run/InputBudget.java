@@ -25,6 +25,11 @@ public final class InputBudget {
         if (from.wide() != to.wide()) wideRuns += to.wide() ? 1 : -1;
     }
 
+    /** One run's part of what may be under way. */
+    long flowingBytes() {
+        return FLOWING_BYTES / Math.max(2, wideRuns);
+    }
+
     /** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */
     int lookAhead(Pace pace, long bytesPerWindow, boolean pilingUp) {
         if (bytesPerWindow == 0) return LIVE_WINDOWS;

@@ -1,9 +1,7 @@
 package dev.braid.replica.run;
 
-import dev.braid.catalog.Priority;
 import dev.braid.operators.FrozenState;
 import dev.braid.operators.StageRunner;
-import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.output.Frame;
 import dev.braid.replica.resources.MemoryBudget;
@@ -61,9 +59,10 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private final long first;
     private final long rightFrom;
     private final TableSeeds seeds;
-    private final List<ZoneInput> inputs = new ArrayList<>();
+    private final List<ZoneInput> inputs;
     private final List<Freeze> freezes = new ArrayList<>();
     private Loop.@Nullable Timer timer;
+    private @Nullable Prefetch prefetch;
     private Pace pace = Pace.LIVE;
     private Set<Integer> optionalEdges = Set.of();
     private boolean needsOptionalEdges;
@@ -85,11 +84,25 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         Snapshot origin = restartPoints.originFor(target);
         boolean whole =
                 !origin.isEmpty() || origin.window() == assignment.query().inputFromWindow();
-        return new StageRun(assignment, origin, whole ? origin.window() : target, pace, listener);
+        return new StageRun(assignment, origin, whole ? origin.window() : target, pace, null, listener);
+    }
+
+    /** A run that goes on from another replica's state, with the input that has come meanwhile. */
+    public static StageRun from(Snapshot copied, Prefetch prefetch, Assignment assignment, Listener listener) {
+        boolean fits = prefetch.canFeed(copied.window());
+        if (!fits) prefetch.close();
+        return new StageRun(
+                assignment, copied, copied.window(), Pace.BACKGROUND_CATCH_UP, fits ? prefetch : null, listener);
     }
 
     /** Starts from {@code origin}. The windows before {@code rightFrom} only build history. */
-    public StageRun(Assignment assignment, Snapshot origin, long rightFrom, Pace pace, Listener listener) {
+    private StageRun(
+            Assignment assignment,
+            Snapshot origin,
+            long rightFrom,
+            Pace pace,
+            @Nullable Prefetch prefetch,
+            Listener listener) {
         this.assignment = assignment;
         id = ++assignment.runs;
         this.rightFrom = rightFrom;
@@ -101,23 +114,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         first = next = origin.window();
         memory.reached(gives());
         finishedNanos = loop.nanos();
-        List<Stage.Edge> edges = assignment.stage.inputs();
-        for (int i = 0; i < edges.size(); i++) {
-            Stage.Edge edge = edges.get(i);
-            for (String zone : assignment.zonesFeeding(edge)) {
-                long firstFrame = assignment.dataflow().firstFrame(assignment.query(), edge.from(), zone);
-                inputs.add(new ZoneInput(
-                        assignment.context.streams(),
-                        assignment.partition,
-                        () -> assignment.query().priority() == Priority.PROTECTED,
-                        i,
-                        edge,
-                        zone,
-                        firstFrame,
-                        next,
-                        this));
-            }
-        }
+        this.prefetch = prefetch;
+        inputs = prefetch == null ? assignment.openInputs(next, this) : prefetch.handOver(next, this);
         seeds = origin.isEmpty() ? new TableSeeds(assignment, first, this) : new TableSeeds(assignment);
         pace(pace);
         connect();
@@ -166,18 +164,30 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     /** Follows the catalog. */
     public void connect() {
         for (ZoneInput input : inputs) {
-            input.connect(assignment
-                    .dataflow()
-                    .producers(assignment.query(), input.edge.from(), input.zone, assignment.partition.stage()));
+            assignment.connect(input);
             allow(input, true);
         }
         seeds.connect();
         loop.defer(this::pump);
     }
 
+    /** Tells a run that began with a snapshot, and has not been on time since, how far its donors have come. */
+    public void follow(long front) {
+        if (prefetch != null) prefetch.follow(front);
+    }
+
+    /** The first window whose input it would still have to fetch. */
+    public long fetchesFrom() {
+        return prefetch == null ? next : Math.max(next, prefetch.fetchedBefore());
+    }
+
     public void pace(Pace changed) {
         assignment.context.budget().paceChanged(pace, changed);
         pace = changed;
+        if (pace == Pace.LIVE && prefetch != null) {
+            prefetch.end();
+            prefetch = null;
+        }
         seeds.urgent(!pace.background());
         for (ZoneInput input : inputs) {
             input.pace(pace);

@@ -37,11 +37,12 @@ final class ZoneInput {
     private final FrameStreams streams;
     private final Partition consumer;
     private final BooleanSupplier isProtected;
-    private final Listener listener;
     private final List<Slice> slices = new ArrayList<>();
+    private Listener listener;
     private long window;
     private long allowedBefore;
     private Pace pace = Pace.LIVE;
+    private boolean keptLive;
 
     ZoneInput(
             FrameStreams streams,
@@ -79,7 +80,19 @@ final class ZoneInput {
         return window;
     }
 
-    /** The size of that window's frames, or -1 while some have not come. */
+    /** The first window of which some frame has not come. */
+    long fetchedBefore() {
+        return window
+                + slices.stream().mapToInt(slice -> slice.frames.size()).min().orElse(0);
+    }
+
+    long heldBytes() {
+        long bytes = 0;
+        for (Slice slice : slices) for (byte[] frame : slice.frames) bytes += frame.length;
+        return bytes;
+    }
+
+    /** The size of the next window's frames, or -1 while some have not come. */
     long readyBytes() {
         long bytes = slices.isEmpty() ? -1 : 0;
         for (Slice slice : slices) {
@@ -127,6 +140,17 @@ final class ZoneInput {
         slices.forEach(Slice::tellPace);
     }
 
+    /** Has its frames travel as live traffic whatever the pace, or no longer. */
+    void keepLive(boolean live) {
+        if (live == keptLive) return;
+        keptLive = live;
+        slices.forEach(Slice::tellPace);
+    }
+
+    void listen(Listener successor) {
+        listener = successor;
+    }
+
     void addHoldUps(StatusPoller poller, Set<String> sites) {
         for (Slice slice : slices)
             if (slice.frames.isEmpty()) sites.addAll(poller.holdUps(slice.producer, window - edge.lagWindows()));
@@ -159,8 +183,7 @@ final class ZoneInput {
         }
 
         void tellPace() {
-            subscription.neededFrom(pace.urgent() ? 0 : Long.MAX_VALUE);
-
+            subscription.neededFrom(pace.urgent() || keptLive ? 0 : Long.MAX_VALUE);
             subscription.protect(isProtected.getAsBoolean());
         }
 

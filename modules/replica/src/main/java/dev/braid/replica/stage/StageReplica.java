@@ -112,7 +112,8 @@ public final class StageReplica {
 
     public void update(Dataflow dataflow) {
         assignment.update(dataflow);
-        for (StageRun run : new StageRun[] {recovery.live(), backfill.rebuild()}) if (run != null) run.connect();
+        recovery.connect();
+        if (backfill.rebuild() instanceof StageRun rebuild) rebuild.connect();
     }
 
     /** Makes it a replica that consumers have called and the catalog doesn't know of, or an ordinary one again. */

@@ -3,6 +3,7 @@ package dev.braid.replica.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.replica.output.Outlets;
 import dev.braid.replica.run.Pace;
 import dev.braid.replica.run.StageContext;
 import dev.braid.world.World;
@@ -53,6 +54,14 @@ class CatchUpPolicyTest {
         policy.woken();
         assertThat(paceAfter(2, next, true)).isEqualTo(Pace.BACKGROUND_CATCH_UP);
         assertThat(paceAfter(2, next, true)).isEqualTo(Pace.URGENT_CATCH_UP);
+    }
+
+    @Test
+    void aJoinerHurriesOnceItLeadsTheLateReplicasThatServe() {
+        policy.observe(Outlets.NONE, false);
+        var late = new TwinStatus(true, true, next - 20, next - 20, null, List.of(), true, twins.answering());
+        assertThat(policy.pace(next - 20, next - 20, late, false)).isEqualTo(Pace.BACKGROUND_CATCH_UP);
+        assertThat(policy.pace(next, next, late, false)).isEqualTo(Pace.URGENT_CATCH_UP);
     }
 
     private Pace paceAfter(int seconds, long wanted, boolean needed) {
