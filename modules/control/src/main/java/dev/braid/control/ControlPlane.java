@@ -57,7 +57,6 @@ public final class ControlPlane implements Control {
     private final Bootstrap bootstrap;
     private final Pledger pledger;
     private final Witness witness;
-    private final ReportBuilder reportBuilder;
     private final Reporter reporter;
     private final ClusterView view;
     private final Placer placer;
@@ -93,7 +92,7 @@ public final class ControlPlane implements Control {
         bootstrap = new Bootstrap(loop, channel, store, catalogAcceptor, proposer, election, file, planner);
         pledger = new Pledger(loop, channel, ceilings);
         witness = new Witness(loop, channel);
-        reportBuilder = new ReportBuilder(
+        var reportBuilder = new ReportBuilder(
                 platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
         reporter = new Reporter(loop, channel, reportBuilder);
         placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election);
@@ -177,12 +176,7 @@ public final class ControlPlane implements Control {
         pledger.pledge();
         reporter.tick();
         placer.tick();
-        long gapNanos = store.encoded() == null ? FORMING_TICK_NANOS : TICK_NANOS;
-        long dueNanos = loop.nanos() + gapNanos;
-        loop.schedule(gapNanos, () -> {
-            reportBuilder.noteLateTimer(loop.nanos() - dueNanos);
-            tick();
-        });
+        loop.schedule(store.encoded() == null ? FORMING_TICK_NANOS : TICK_NANOS, this::tick);
     }
 
     private void announce() {

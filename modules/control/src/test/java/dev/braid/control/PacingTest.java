@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The placer must not make a busy or troubled cluster worse. */
 class PacingTest {
@@ -104,6 +106,14 @@ class PacingTest {
     }
 
     @Test
+    void splitsForMemoryHoweverBusyTheNodesAre() {
+        loadAll(0.9);
+        rig.run(20);
+        rig.stateBytes = 100 << 20;
+        rig.await("a split", 60, () -> !zonesWithNewSlices(true).isEmpty());
+    }
+
+    @Test
     void movesNothingWhenNoNodeHasRoom() {
         loadAll(0.75);
         rig.run(20);
@@ -137,10 +147,12 @@ class PacingTest {
         assertThat(rig.get("status").findValuesAsText("code")).isEmpty();
     }
 
-    @Test
-    void emptiesAMachineThatStalls() {
+    @ParameterizedTest
+    @CsvSource({"600, 300, 0.05", "620, 330, 0.05", "667, 333, 0.05", "600, 300, 0.9"})
+    void emptiesAMachineThatStalls(int stoppedMillis, int runningMillis, double everyLoad) {
+        loadAll(everyLoad);
         NodeId limper = rig.serving(EUROPE).getFirst();
-        stutter(rig.machine(limper), 600, 300);
+        stutter(rig.machine(limper), stoppedMillis, runningMillis);
         rig.await("an empty machine", 60, () -> !rig.hosts(limper));
     }
 

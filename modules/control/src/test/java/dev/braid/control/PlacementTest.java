@@ -57,7 +57,8 @@ class PlacementTest {
         loads.put(new NodeId("europe1-3"), 0.3);
         loads.put(new NodeId("europe2-3"), 0.3);
         var asia = new Partition(1, 1, "asia", 0, 1);
-        var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0, asia, 0.6), loads);
+        var survey = new PlacementInput(
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 1.0, asia, 0.6), Map.of(), loads);
         Move unhindered = new MovePlanner(survey, 0).reslice(query, asia, 2, "hot", MovePlanner.Hosts.WITH_ROOM);
         var rebalancer = new MovePlanner(survey, 0);
         assertThat(rebalancer.reslice(query, europe, 2, "hot", MovePlanner.Hosts.WITH_ROOM))
@@ -76,10 +77,24 @@ class PlacementTest {
         loads.put(new NodeId("europe1-3"), 0.1);
         loads.put(new NodeId("europe2-3"), 0.1);
         var europe = new Partition(1, 1, "europe", 0, 1);
-        var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.4), loads);
+        var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.4), Map.of(), loads);
         Move split = new MovePlanner(survey, 0)
                 .reslice(state.catalog().queries().getFirst(), europe, 8, "hot", MovePlanner.Hosts.WITH_ROOM);
         assertThat(split.partition().slices()).isEqualTo(2);
+    }
+
+    @Test
+    void newSlicesKeepOffHeapsThatTheOldOneFills() {
+        ClusterState state = first(Maps.topology(10, 3, 6), "stream:pings regional:q");
+        var europe = new Partition(1, 1, "europe", 0, 1);
+        List<NodeId> old = state.replicasOf(europe).stream().map(Replica::node).toList();
+        var loads = new HashMap<NodeId, Double>();
+        state.topology().nodes().forEach(node -> loads.put(node.id(), old.contains(node.id()) ? 0.1 : 0.7));
+        var survey = new PlacementInput(
+                state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.46), Map.of(europe, 0.23), loads);
+        Move split = new MovePlanner(survey, 0)
+                .reslice(state.catalog().queries().getFirst(), europe, 2, "full", MovePlanner.Hosts.ANY);
+        assertThat(split.joiners()).hasSize(4).noneMatch(joiner -> old.contains(joiner.node()));
     }
 
     private static ClusterState first(Topology topology, String sql) {

@@ -30,9 +30,8 @@ public final class ReportBuilder {
     private static final int MOST_DETOURS = 12;
 
     /** So that one long pause is soon forgotten. */
-    private static final long LONGEST_STALL_NANOS = Seconds.nanos(2);
-
     private final Platform platform;
+
     private final NodeId self;
     private final Routes routes;
     private final Ingest ingest;
@@ -42,12 +41,12 @@ public final class ReportBuilder {
     private final Supplier<List<Warning>> ownWarnings;
     private final long heapBytes;
     private final long startNanos;
+    private final StallMeter stalls;
     private final Set<Partition> compared = new HashSet<>();
     private final Set<Long> running = new HashSet<>();
 
     private long version;
     private boolean awaited;
-    private long stallNanos;
 
     public ReportBuilder(
             Platform platform,
@@ -69,6 +68,7 @@ public final class ReportBuilder {
         this.witness = witness;
         this.ownWarnings = ownWarnings;
         startNanos = platform.loop().nanos();
+        stalls = new StallMeter(platform.loop());
     }
 
     /** Call once the components have been given this version. */
@@ -82,11 +82,6 @@ public final class ReportBuilder {
         for (Replica replica : state.replicasOn(self))
             awaited |=
                     compared.contains(replica.partition()) || !state.handovers().isEmpty();
-    }
-
-    /** Call once a second. */
-    public void noteLateTimer(long lateNanos) {
-        stallNanos += (Math.clamp(lateNanos, 0, LONGEST_STALL_NANOS) - stallNanos) / 8;
     }
 
     /** Whether the placer is waiting to hear from this node. */
@@ -127,7 +122,7 @@ public final class ReportBuilder {
                 replicas.keptCheckpoints(),
                 standings,
                 detailed ? details() : null,
-                Seconds.toMillis(stallNanos),
+                Seconds.toMillis(stalls.meanNanos()),
                 heapBytes,
                 Seconds.toMillis(platform.loop().nanos() - startNanos),
                 witness.testimonies(),

@@ -35,6 +35,12 @@ final class Loads {
     /** Replicas leave an overloaded node only for one that stays below this, so none comes back. */
     private static final double ROOMY = 0.65;
 
+    /** Queries may have half of a heap, and a window's tables and the site stages need theirs beside the states. */
+    private static final double ROOMY_SHARE_OF_HEAP = 0.3;
+
+    /** A heap with less in it is as good as any for a state that would fill it. */
+    private static final double EMPTY_SHARE_OF_HEAP = 0.05;
+
     private static final double OVERFULL_MILLIS = 2000;
 
     /** One failure only breaks ties, so that it is not followed by a round of moves. */
@@ -45,6 +51,8 @@ final class Loads {
 
     private final PlacementInput facts;
     private final Map<Partition, Double> measured;
+    private final Map<Partition, Double> heapShares;
+    private final Map<NodeId, Double> heapsUsed = new HashMap<>();
 
     /** By the weights of what is placed there. */
     private final Map<NodeId, Double> crowding = new HashMap<>();
@@ -55,6 +63,7 @@ final class Loads {
     Loads(PlacementInput facts) {
         this.facts = facts;
         measured = new HashMap<>(facts.weights());
+        heapShares = new HashMap<>(facts.heapShares());
         busy = new HashMap<>(facts.loads());
         for (Replica replica : facts.state().catalog().replicas())
             if (replica.serving()) discount(replica.node(), replica.partition());
@@ -81,20 +90,35 @@ final class Loads {
     void expect(Partition slice, Partition old) {
         Double weight = measured.get(old);
         if (weight != null) measured.put(slice, weight * old.slices() / slice.slices());
+        heapShares.put(slice, heapShareOf(old) * old.slices() / slice.slices());
     }
 
     void add(NodeId node, Query query, Partition partition) {
         crowding.merge(node, weightOf(query, partition), Double::sum);
         busy.merge(node, busyOf(partition), Double::sum);
+        heapsUsed.merge(node, heapShareOf(partition), Double::sum);
     }
 
     void remove(NodeId node, Query query, Partition partition) {
         crowding.merge(node, -weightOf(query, partition), Double::sum);
+        heapsUsed.merge(node, -heapShareOf(partition), Double::sum);
         discount(node, partition);
     }
 
     boolean hasRoom(NodeId node, Partition partition) {
-        return busy.getOrDefault(node, 0.0) + busyOf(partition) <= ROOMY;
+        return busy.getOrDefault(node, 0.0) + busyOf(partition) <= ROOMY && hasHeap(node, partition);
+    }
+
+    /** While a zone is sliced anew, its old slices still hold their state too. */
+    boolean hasHeap(NodeId node, Partition partition) {
+        double used = heapsUsed.getOrDefault(node, 0.0);
+        double share = heapShareOf(partition);
+        return share == 0 || used < EMPTY_SHARE_OF_HEAP || used + share <= ROOMY_SHARE_OF_HEAP;
+    }
+
+    boolean isNoBusier(NodeId node, NodeId than) {
+        return facts.loads().getOrDefault(node, 0.0)
+                <= facts.loads().getOrDefault(than, 0.0) + PlacementInput.LOAD_NOISE;
     }
 
     /** The {@code fellows} are replicas like this one on the node, which it is no worse for being with. */
@@ -106,7 +130,7 @@ final class Loads {
                 (busy.getOrDefault(node, 0.0) + busyOf(partition) - PlacementInput.OVERLOADED) / BUSY_PER_WEIGHT);
         double failures = Math.min(MOST_FAILURES, facts.condition(node).failures());
         return SHARING_MILLIS * load * weight
-                + OVERFULL_MILLIS * Math.clamp(excess, 0, weight)
+                + OVERFULL_MILLIS * (hasHeap(node, partition) ? Math.clamp(excess, 0, weight) : weight)
                 + FIRST_FAILURE_MILLIS * Math.min(1, failures)
                 + FAILURE_MILLIS * Math.max(0, failures - 1);
     }
@@ -119,6 +143,10 @@ final class Loads {
                 : stage.historyWindows() > 0 ? STATEFUL_STAGE : STATELESS_STAGE;
         Double weight = measured.get(partition);
         return weight == null ? guess : Math.max(guess / 2, weight);
+    }
+
+    private double heapShareOf(Partition partition) {
+        return heapShares.getOrDefault(partition, 0.0);
     }
 
     private double busyOf(Partition partition) {

@@ -71,7 +71,9 @@ public final class MovePlanner {
                 if (kept.size() >= slot.copies()) continue;
                 List<NodeId> present = layout.takeOut(slot);
                 var chooser = new NodeChooser(layout, slot, present);
-                List<NodeId> chosen = (needed ? chooser.choose(kept) : chooser.chooseWithRoom(kept)).nodes();
+                List<NodeId> leaving =
+                        present.stream().filter(node -> !kept.contains(node)).toList();
+                List<NodeId> chosen = (needed ? chooser.choose(kept) : chooser.chooseInPlaceOf(kept, leaving)).nodes();
                 settle(
                                 slot,
                                 present,

@@ -84,11 +84,25 @@ final class NodeChooser {
 
     /** The same for a move that can be done without: it never goes to a node that is busy. */
     Choice chooseWithRoom(List<NodeId> kept) {
+        return chooseAmong(kept, node -> layout.loads().hasRoom(node, slot.partition()));
+    }
+
+    /** For replicas that had better leave their nodes. A node that is no busier than those will do, if none has room. */
+    Choice chooseInPlaceOf(List<NodeId> kept, List<NodeId> leaving) {
+        Choice roomy = chooseWithRoom(kept);
+        if (roomy.nodes().size() == slot.copies()) return roomy;
+        Loads loads = layout.loads();
+        return chooseAmong(
+                kept,
+                node -> loads.hasHeap(node, slot.partition())
+                        && leaving.stream().anyMatch(left -> loads.isNoBusier(node, left)));
+    }
+
+    private Choice chooseAmong(List<NodeId> kept, Predicate<NodeId> fits) {
         return choose(
                 kept,
                 candidates(node -> present.contains(node)
-                        || (layout.loads().hasRoom(node, slot.partition())
-                                && Collections.frequency(otherSlices, node) < MOST_SLICES_ON_A_NODE)));
+                        || (fits.test(node) && Collections.frequency(otherSlices, node) < MOST_SLICES_ON_A_NODE)));
     }
 
     /** The best nodes that have no other slice of the zone, or if there are too few, the best of all. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param conditions nodes that are not listed are sound
  * @param weights the measured share of a node that each partition takes, where known
+ * @param heapShares the measured share of a heap that each partition's state takes, where known
  * @param loads how busy each node is, from 0 to 1, where known
  */
 public record PlacementInput(
@@ -18,9 +19,13 @@ public record PlacementInput(
         Delays.Measured delays,
         Map<NodeId, Condition> conditions,
         Map<Partition, Double> weights,
+        Map<Partition, Double> heapShares,
         Map<NodeId, Double> loads) {
     /** The load above which a node sheds work. */
     public static final double OVERLOADED = 0.8;
+
+    /** Loads that differ by less are alike. */
+    public static final double LOAD_NOISE = 0.1;
 
     /**
      * A node's fitness.
@@ -36,11 +41,11 @@ public record PlacementInput(
 
     /** Before anything has been measured. */
     public static PlacementInput guess(ClusterState state) {
-        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of());
+        return new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(), Map.of());
     }
 
     public PlacementInput of(ClusterState other) {
-        return new PlacementInput(other, delays, conditions, weights, loads);
+        return new PlacementInput(other, delays, conditions, weights, heapShares, loads);
     }
 
     Condition condition(NodeId node) {

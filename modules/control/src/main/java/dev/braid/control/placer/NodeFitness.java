@@ -32,8 +32,12 @@ public final class NodeFitness {
     private static final Logger LOG = LoggerFactory.getLogger(NodeFitness.class);
     private static final long STARTING_NANOS = Seconds.nanos(30);
 
-    private static final long LIMP_NANOS = Seconds.nanos(30);
+    /** Its slow seconds must outnumber its sound ones by this many. A run of them would be broken by any lucky sample. */
+    private static final int LIMP_SECONDS = 30;
+
     private static final long REST_NANOS = Seconds.nanos(600);
+
+    private static final int PEERS_PER_LIMPER = 6;
 
     private static final double FORGOTTEN_SCORE = 0.05;
     private static final int MOST_MISHAPS = 200;
@@ -48,7 +52,7 @@ public final class NodeFitness {
     private final ClusterView view;
     private final Incidents incidents;
     private final StragglerDetector stragglers;
-    private final Map<NodeId, Long> slowSince = new HashMap<>();
+    private final Map<NodeId, Integer> slowSeconds = new HashMap<>();
     private final SortedMap<NodeId, Long> limpingSince = new TreeMap<>();
     private final SortedMap<NodeId, FailureScore> failureScores = new TreeMap<>();
     private final Set<NodeId> failed = new HashSet<>();
@@ -124,18 +128,21 @@ public final class NodeFitness {
     PlacementInput facts() {
         ClusterState state = store.state();
         var weights = new HashMap<Partition, Double>();
+        var heapShares = new HashMap<Partition, Double>();
         for (Replica replica : state.catalog().replicas()) {
             NodeReport node = view.report(replica.node());
             Replicas.Report report = node == null ? null : node.replica(replica.partition());
             if (node == null || report == null || (!report.caughtUp() && report.workNanosPerWindow() == 0)) continue;
-            double weight = Math.max(
-                    (double) report.workNanosPerWindow() / CAPACITY_NANOS,
-                    (double) report.stateBytes() / (double) node.heapBytes() / CAPACITY_SHARE_OF_HEAP);
+            double heapShare = (double) report.stateBytes() / (double) node.heapBytes();
+            double weight =
+                    Math.max((double) report.workNanosPerWindow() / CAPACITY_NANOS, heapShare / CAPACITY_SHARE_OF_HEAP);
+            heapShares.merge(replica.partition(), heapShare, Math::max);
             weights.merge(replica.partition(), Math.min(1, weight), Math::min);
         }
         var loads = new HashMap<NodeId, Double>();
         for (Node node : state.topology().nodes()) loads.put(node.id(), view.load(node.id()));
-        return new PlacementInput(state, view.links().snapshot(state.topology()), conditions(), weights, loads);
+        return new PlacementInput(
+                state, view.links().snapshot(state.topology()), conditions(), weights, heapShares, loads);
     }
 
     /** The failures worth remembering, worst first. */
@@ -164,9 +171,11 @@ public final class NodeFitness {
     private void findLimpers(ClusterState state) {
         Set<NodeId> slow = stragglers.nodes(state);
         slow.addAll(incidents.stallingNodes());
-        // A node that is slow because it is full has nothing wrong with it, and the rebalancer takes work off it.
-        slow.removeIf(node -> view.load(node) >= PlacementInput.OVERLOADED);
-        slowSince.keySet().retainAll(slow);
+        slow.removeAll(slow.stream()
+                .filter(node -> isSlowForItsLoad(state, node, slow))
+                .toList());
+        slowSeconds.replaceAll((node, seconds) -> slow.contains(node) ? seconds : seconds - 1);
+        slowSeconds.values().removeIf(seconds -> seconds <= 0);
         limpingSince
                 .entrySet()
                 .removeIf(limper -> loop.nanos() - limper.getValue() > REST_NANOS
@@ -174,8 +183,8 @@ public final class NodeFitness {
         // If many nodes look slow, the fault is not theirs, and emptying them would slow the rest.
         int most = Math.max(1, state.topology().nodes().size() / 10);
         for (NodeId node : slow) {
-            long since = slowSince.computeIfAbsent(node, _ -> loop.nanos());
-            if (loop.nanos() - since < LIMP_NANOS
+            int seconds = slowSeconds.merge(node, 1, (before, _) -> Math.min(LIMP_SECONDS, before + 1));
+            if (seconds < LIMP_SECONDS
                     || incidents.isStorm()
                     || incidents.isStrained()
                     || slow.size() > most
@@ -184,9 +193,23 @@ public final class NodeFitness {
             LOG.warn(
                     "{} has been slower than its peers for {} s, so its replicas will move to nodes that have room",
                     node,
-                    Seconds.toMillis(LIMP_NANOS) / 1000);
+                    LIMP_SECONDS);
             limpingSince.put(node, loop.nanos());
             noteFailure(node);
         }
+    }
+
+    /**
+     * A node that is slow because it is full has nothing wrong with it, and the rebalancer takes work off it. That is no
+     * excuse if nearly all the nodes that are as busy keep up.
+     */
+    private boolean isSlowForItsLoad(ClusterState state, NodeId node, Set<NodeId> slow) {
+        double load = view.load(node);
+        if (load < PlacementInput.OVERLOADED) return false;
+        List<NodeId> asBusy = state.topology().nodes().stream()
+                .map(Node::id)
+                .filter(other -> view.isUp(other) && view.load(other) >= load - PlacementInput.LOAD_NOISE)
+                .toList();
+        return PEERS_PER_LIMPER * asBusy.stream().filter(slow::contains).count() > asBusy.size();
     }
 }

@@ -139,7 +139,7 @@ final class Reconciler {
         if (backoffs.get(StageZone.of(zone)) instanceof Backoff backoff && loop.nanos() - backoff.untilNanos() < 0)
             return false;
         return switch (resize.motive()) {
-            case OUTGROWN, OVERLOADED, ORDERED -> true;
+            case OUTGROWN, OVERLOADED, ORDERED, FULL -> true;
             case HOT -> !incidents.wasStrained();
             case COOL -> incidents.isCalm();
         };
@@ -148,7 +148,7 @@ final class Reconciler {
     private static Need needOf(Sizing.Resize resize) {
         return switch (resize.motive()) {
             case OUTGROWN, OVERLOADED -> Need.OUTAGE;
-            case ORDERED, HOT -> Need.CAPACITY;
+            case ORDERED, FULL, HOT -> Need.CAPACITY;
             case COOL -> Need.OPTIONAL;
         };
     }
@@ -161,7 +161,7 @@ final class Reconciler {
         for (Sizing.Resize resize : wanted) {
             MovePlanner.Hosts hosts = switch (resize.motive()) {
                 case OUTGROWN -> MovePlanner.Hosts.DISTINCT;
-                case OVERLOADED, ORDERED -> MovePlanner.Hosts.ANY;
+                case OVERLOADED, ORDERED, FULL -> MovePlanner.Hosts.ANY;
                 case HOT, COOL -> MovePlanner.Hosts.WITH_ROOM;
             };
             if (planner.reslice(resize.query(), resize.zone(), resize.slices(), resize.reason(), hosts)

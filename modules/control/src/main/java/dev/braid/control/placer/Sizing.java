@@ -59,6 +59,8 @@ public final class Sizing {
         OUTGROWN,
         OVERLOADED,
         ORDERED,
+        /** Hot for its state. Waiting for calm or for idle nodes would only let it outgrow its heap. */
+        FULL,
         HOT,
         COOL
     }
@@ -68,8 +70,15 @@ public final class Sizing {
 
     private record Effort(long workNanos, long stateBytes, long heapBytes, boolean awaitsLateInput) {
         double heat() {
-            return Math.max(
-                    (double) workNanos / HOT_NANOS, (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP);
+            return Math.max(workHeat(), stateHeat());
+        }
+
+        double workHeat() {
+            return (double) workNanos / HOT_NANOS;
+        }
+
+        double stateHeat() {
+            return (double) stateBytes / (double) heapBytes / HOT_SHARE_OF_HEAP;
         }
 
         String describe() {
@@ -152,8 +161,11 @@ public final class Sizing {
                 && !isOnProbation(query);
         double heat = Math.max(trend.expected(), overloaded ? trend.least(OVERLOADED_FOR_SECONDS) : 0);
         int slices = zone.slices();
+        Motive motive = overloaded
+                ? Motive.OVERLOADED
+                : heat <= 1 ? Motive.COOL : effort.stateHeat() > effort.workHeat() ? Motive.FULL : Motive.HOT;
         // Its producers are then the bottleneck, and more slices would only give them more to do.
-        if (heat > 1 && !overloaded && effort.awaitsLateInput()) return null;
+        if (motive == Motive.HOT && effort.awaitsLateInput()) return null;
         if (heat > 1) {
             int factor = 2;
             while (factor < heat && factor < LARGEST_SPLIT_FACTOR) factor *= 2;
@@ -167,7 +179,7 @@ public final class Sizing {
                     query,
                     zone,
                     slices,
-                    overloaded ? Motive.OVERLOADED : heat > 1 ? Motive.HOT : Motive.COOL,
+                    motive,
                     heat,
                     effort.describe() + (heat > 1 && effort.heat() <= 1 ? ", and is growing" : ""));
         if (heat > 1 && effort.workNanos() > HOPELESS_WORK_NANOS && isOnProbation(query))
