@@ -16,6 +16,8 @@ public interface Loop {
         INGEST,
         PROTECTED_QUERY,
         QUERY,
+        /** Live windows that take long. They let the cheap ones go first, but are not held to a share of the machine. */
+        COSTLY_QUERY,
         /** Replay, history and exports. They get the share of the machine that nothing else uses. */
         BACKGROUND
     }

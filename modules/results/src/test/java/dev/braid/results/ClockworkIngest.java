@@ -42,7 +42,7 @@ final class ClockworkIngest implements Ingest, SealedLog {
 
     private void seal() {
         long open = Windows.of(world.millis() - SEAL_MILLIS);
-        sealedBefore = Math.min(open, heldAt.getAsLong());
+        sealedBefore = Math.max(sealedBefore, Math.min(open, heldAt.getAsLong()));
         listeners.forEach(Runnable::run);
         loop.schedule((Windows.endMillis(open) + SEAL_MILLIS - world.millis()) * 1_000_000, this::seal);
     }

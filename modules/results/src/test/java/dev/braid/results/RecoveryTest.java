@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Partition;
 import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Warning;
+import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -113,6 +114,35 @@ class RecoveryTest {
         rig.run(15);
         assertThat(rig.knobs.get("b1-1").restores).isEqualTo(1);
         assertThat(rig.knobs.get("b1-1").freshStarts).isEqualTo(startsBefore);
+    }
+
+    @Test
+    void aReplacementHasADigestToCompareWhileItsTwinLacksInput() {
+        rig.start(HISTORY).run(70);
+        rig.sealsHeldAt = rig.now();
+        rig.run(5);
+        rig.place(REGION_A, "a2-3", false);
+        rig.publish();
+        rig.run(6);
+        Replicas.Report joiner = rig.report("a2-3", REGION_A);
+        assertThat(joiner.caughtUp()).isTrue();
+        assertThat(joiner.digests()).isNotEmpty();
+        assertThat(rig.report("a1-1", REGION_A).digests()).containsAllEntriesOf(joiner.digests());
+    }
+
+    @Test
+    void newSlicesThatAreLevelWithTheOldOneHaveCaughtUpHoweverLateTheirInputIs() {
+        rig.start(HISTORY).run(70);
+        rig.sealsLateByWindows = 2;
+        rig.run(5);
+        var slice = new Partition(1, ToyQuery.REGION_STAGE, "a", 0, 2);
+        rig.place(slice, "a2-3", false);
+        rig.publish();
+        rig.run(6);
+        for (int report = 0; report < 10; report++) {
+            rig.run(0.33);
+            assertThat(rig.report("a2-3", slice).caughtUp()).isTrue();
+        }
     }
 
     @Test

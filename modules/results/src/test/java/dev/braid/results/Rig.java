@@ -67,6 +67,7 @@ final class Rig {
     long heapBytes = 384L << 20;
     long sealsHeldAt = Long.MAX_VALUE;
     long oldestInput;
+    long sealsLateByWindows;
 
     private final SplittableRandom random;
     private final Map<String, Program> programs = new TreeMap<>();
@@ -318,7 +319,7 @@ final class Rig {
 
     private void boot(Platform platform, NodeId self) {
         var overlay = new Overlay(platform, self, topology, List.of(new byte[32]), relayBytesPerSecond);
-        var ingest = new ClockworkIngest(world, platform.loop(), () -> oldestInput, () -> sealsHeldAt);
+        var ingest = new ClockworkIngest(world, platform.loop(), () -> oldestInput, () -> Math.min(sealsHeldAt, now() - sealsLateByWindows));
         Function<QueryPlan, CompiledQuery> compiler = plan -> new ToyQuery(plan, knobs.get(self.name()));
         programs.put(
                 self.name(),

@@ -80,14 +80,18 @@ final class CatchUpPolicy {
         }
         if (!decided(twins) && !holdsUp && next == gives) return Pace.PROBING;
         boolean alone = wanted != Outlets.NONE && twins.allAnswered() && twins.servingNext() == 0;
-        // Nobody reads a joiner yet, but once it leads replicas that are late it is the consoles' quickest way to the
-        // front.
-        boolean leads =
-                wanted == Outlets.NONE && twins.servingNext() > 0 && next >= twins.servingNext() + SLACK_WINDOWS;
         boolean recent = gives > context.liveEdge() - NEEDED_WINDOWS;
-        return recent && !passed && (holdsUp || alone || leads || stuck())
-                ? Pace.URGENT_CATCH_UP
-                : Pace.BACKGROUND_CATCH_UP;
+        return recent && !passed && (holdsUp || alone || stuck()) ? Pace.URGENT_CATCH_UP : Pace.BACKGROUND_CATCH_UP;
+    }
+
+    /**
+     * The same for a joiner, which nobody reads yet. Once it is level with the replicas that serve, it is late only if they are, and
+     * once it leads them, it is the consoles' quickest way to the front.
+     */
+    Pace joinersPace(long next, long gives, TwinStatus twins, boolean easing) {
+        Pace usual = pace(next, gives, twins, easing);
+        if (!usual.background() || twins.servingNext() == 0 || next < twins.servingNext()) return usual;
+        return next < twins.servingNext() + SLACK_WINDOWS ? Pace.LIVE : Pace.URGENT_CATCH_UP;
     }
 
     private boolean stuck() {

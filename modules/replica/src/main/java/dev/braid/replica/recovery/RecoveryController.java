@@ -121,6 +121,8 @@ public final class RecoveryController {
         if (before == null) {
             if (leavesToTwin(twins)) return;
             long target = twins.next() > 0 ? twins.next() : wanted;
+            // A twin that lacks input gives no more windows for now, and the placer wants one to compare.
+            if (twins.next() > 0 && target < assignment.context.liveEdge() - SLACK_WINDOWS) target--;
             if (target == Outlets.NONE) target = Math.max(reached, spool.end());
             if (target == 0 && isUnreadJob()) target = assignment.context.liveEdge();
             // Nobody reads a joiner yet, so it can wait until every donor has answered, and for slices that lack their
@@ -138,7 +140,9 @@ public final class RecoveryController {
         long replayHandicap = before.right() ? 0 : before.gives() - restartPoints.startFor(before.gives());
         if (policy.decided(twins)) moveTo(target, target - before.fetchesFrom() - SLACK_WINDOWS, replayHandicap, twins);
         if (!before.equals(live)) return;
-        Pace pace = policy.pace(before.next(), before.gives(), twins, progress.eases());
+        Pace pace = assignment.joins()
+                ? policy.joinersPace(before.next(), before.gives(), twins, progress.eases())
+                : policy.pace(before.next(), before.gives(), twins, progress.eases());
         boolean tooSlow = pace.background() && progress.isSlowerThanStartingOver();
         if ((tooSlow || isFillingHistory()) && lag(twins) <= LIVE_LAG_WINDOWS) before.pace(Pace.LIVE);
         else if (tooSlow && mayStartOver(before)) startOver(twins);

@@ -35,17 +35,22 @@ public final class SnapshotDonor {
                 .serve(
                         to,
                         ask,
-                        entry -> live.freeze(name.window(), StageRunner::freeze, (window, state) -> {
-                            entry.encoding();
-                            assignment.encode(
-                                    state,
-                                    whole ? 0 : name.slice(),
-                                    whole ? 1 : name.slices(),
-                                    entry::refuse,
-                                    bytes -> {
-                                        if (whole) packing = bytes.length / (double) (1 + assignment.stateBytes());
-                                        entry.fill(window, bytes);
-                                    });
-                        }));
+                        entry -> live.freeze(
+                                name.window(),
+                                StageRunner::freeze,
+                                (window, state) -> {
+                                    entry.encoding();
+                                    assignment.encode(
+                                            state,
+                                            whole ? 0 : name.slice(),
+                                            whole ? 1 : name.slices(),
+                                            entry::refuse,
+                                            bytes -> {
+                                                if (whole)
+                                                    packing = bytes.length / (double) (1 + assignment.stateBytes());
+                                                entry.fill(window, bytes);
+                                            });
+                                },
+                                entry::refuse));
     }
 }

@@ -22,6 +22,9 @@ public final class Worker {
     private static final int LIVE_WINDOWS = 10;
 
     /** The same goes for a stage that takes this long for a window, or has yet to show that it doesn't. */
+    private static final long AFFORDABLE_NANOS = 500_000_000;
+
+    /** A stage that takes longer gives way to the cheap ones. */
     private static final long CHEAP_NANOS = 50_000_000;
 
     private record Outcome<T>(@Nullable T value, @Nullable Throwable error, long nanos) {}
@@ -51,12 +54,8 @@ public final class Worker {
     /** Work that isn't {@code awaited} runs one priority lower. */
     public <T> void run(boolean awaited, Supplier<T> work, Consumer<T> done) {
         boolean live = awaited && (code.isProtected() || (measured && meanNanos < CHEAP_NANOS));
-        // A protected stage may come to wait for its own catch-up, which must therefore not be starved.
-        Loop.Priority priority = code.isProtected()
-                ? (live ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY)
-                : (live ? Loop.Priority.QUERY : Loop.Priority.BACKGROUND);
         long askedNanos = loop.nanos();
-        loop.offload(priority, () -> attempt(work), outcome -> {
+        loop.offload(priority(awaited), () -> attempt(work), outcome -> {
             if (awaited && !stopped)
                 meter.noteAwaited(code.query().id(), outcome.nanos(), live ? loop.nanos() - askedNanos : 0);
             meter.afterWork.run();
@@ -94,6 +93,13 @@ public final class Worker {
     /** Skips the work that is still waiting, and drops the outcome of whatever is under way. */
     public void stop() {
         stopped = true;
+    }
+
+    private Loop.Priority priority(boolean awaited) {
+        // A protected stage may come to wait for its own catch-up, which must therefore not be starved.
+        if (code.isProtected()) return awaited ? Loop.Priority.PROTECTED_QUERY : Loop.Priority.QUERY;
+        if (!awaited || !measured || meanNanos >= AFFORDABLE_NANOS) return Loop.Priority.BACKGROUND;
+        return meanNanos < CHEAP_NANOS ? Loop.Priority.QUERY : Loop.Priority.COSTLY_QUERY;
     }
 
     private <T> void conclude(Outcome<T> outcome, Consumer<T> done) {

@@ -3,6 +3,7 @@ package dev.braid.replica.run;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
 import dev.braid.operators.FrozenState;
@@ -107,6 +108,14 @@ public final class Assignment {
     /** The first window that it may not compute. */
     public long limit() {
         return Horizons.limit(query, partition.stage());
+    }
+
+    /** Whether the catalog has it here, and consumers don't read it yet. A stand-in is not in the catalog. */
+    public boolean joins() {
+        for (Replica replica : dataflow.replicas(partition.query(), partition.stage(), partition.zone()))
+            if (replica.partition().equals(partition) && replica.node().equals(context.self()))
+                return !replica.serving();
+        return false;
     }
 
     public boolean unbounded() {

@@ -83,11 +83,15 @@ public final class RestartPoints {
         long previous =
                 live.id == frozenRun && checkpoints.isWorthExtending(frozenWindow) ? frozenWindow : Checkpoints.NONE;
         frozenRun = 0;
-        live.freeze(next, runner -> runner.checkpoint(previous != Checkpoints.NONE), (window, state) -> {
-            frozenRun = live.id;
-            frozenWindow = window;
-            write(window, state.isIncrement() ? previous : Checkpoints.NONE, state);
-        });
+        live.freeze(
+                next,
+                runner -> runner.checkpoint(previous != Checkpoints.NONE),
+                (window, state) -> {
+                    frozenRun = live.id;
+                    frozenWindow = window;
+                    write(window, state.isIncrement() ? previous : Checkpoints.NONE, state);
+                },
+                () -> {});
     }
 
     public void close() {

@@ -39,7 +39,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         void take(long window, FrozenState state);
     }
 
-    private record Freeze(long fromWindow, Function<StageRunner, FrozenState> freezer, StateTaker taker) {}
+    private record Freeze(
+            long fromWindow, Function<StageRunner, FrozenState> freezer, StateTaker taker, Runnable missed) {}
 
     /** How far a hand-off takes the window, after any upkeep that is owed. */
     private enum Goal {
@@ -222,9 +223,9 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         if (window != end) stopBefore(window);
     }
 
-    /** Calls back at the next boundary between windows, though not before {@code fromWindow}, if the run gets there. */
-    public void freeze(long fromWindow, Function<StageRunner, FrozenState> freezer, StateTaker taker) {
-        freezes.add(new Freeze(fromWindow, freezer, taker));
+    /** Calls back at the next boundary between windows, though not before {@code fromWindow}, or {@code missed} if the run ends first. */
+    public void freeze(long fromWindow, Function<StageRunner, FrozenState> freezer, StateTaker taker, Runnable missed) {
+        freezes.add(new Freeze(fromWindow, freezer, taker, missed));
     }
 
     public List<String> holdUps() {
@@ -241,6 +242,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         cancelTimer();
         seeds.close();
         inputs.forEach(ZoneInput::close);
+        for (Freeze freeze : freezes) freeze.missed().run();
     }
 
     @Override
@@ -346,7 +348,6 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         List<Freeze> due = freezes.stream()
                 .filter(asked -> advanceOwed && right() && asked.fromWindow() <= next)
                 .toList();
-        freezes.removeAll(due);
         Computation.Ending ending =
                 !finish ? Computation.Ending.STAY_OPEN : right() ? Computation.Ending.FINISH : Computation.Ending.PASS;
         var step = new Computation.Step(
@@ -391,6 +392,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         assignment.dividesState = result.dividesState();
         optionalEdges = result.optionalEdges();
         needsOptionalEdges = !finished && result.needsOptionalEdges();
+        freezes.removeAll(due);
         for (int i = 0; i < due.size(); i++)
             due.get(i).taker().take(next, result.frozen().get(i));
         if (finished) finished(result);

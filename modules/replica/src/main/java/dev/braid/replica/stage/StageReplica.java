@@ -212,6 +212,11 @@ public final class StageReplica {
                 || (live.settled() && digests.size() >= PROVING_WINDOWS && loop.nanos() - startNanos >= PROVING_NANOS);
     }
 
+    /** For a joiner it is enough to be level. Late input would keep it from being on time, while its move loads the producers. */
+    private boolean isProvenJoiner() {
+        return assignment.joins() && digests.size() >= PROVING_WINDOWS;
+    }
+
     private void wanted(long window) {
         StageRun live = recovery.live();
         if (live != null && live.right() && window >= Math.max(live.next(), producedBefore)) return;
@@ -230,7 +235,7 @@ public final class StageReplica {
         if (woken) recovery.woken();
         boolean onTime = recovery.onTime();
         boolean calm = onTime && backfill.idle() && !isOnCall();
-        if (calm) level = false;
+        if (calm) level = isProvenJoiner();
         else recover(onTime);
         if (closed) return;
         StageRun live = recovery.live();
@@ -271,7 +276,8 @@ public final class StageReplica {
         backfill.review(twins);
         backfill.serveSpooled();
         live = recovery.live();
-        level = live != null && live.stalled() && twins.settled() && twins.servingNext() <= live.next();
+        boolean proven = isProvenJoiner() && twins.servingNext() > 0;
+        level = live != null && (proven || live.stalled()) && twins.settled() && twins.servingNext() <= live.next();
     }
 
     /** Whether it has been called to stand in, and is still giving its twins the time to answer. */

@@ -59,9 +59,10 @@ class CatchUpPolicyTest {
     @Test
     void aJoinerHurriesOnceItLeadsTheLateReplicasThatServe() {
         policy.observe(Outlets.NONE, false);
-        var late = new TwinStatus(true, true, next - 20, next - 20, null, List.of(), true, twins.answering());
-        assertThat(policy.pace(next - 20, next - 20, late, false)).isEqualTo(Pace.BACKGROUND_CATCH_UP);
-        assertThat(policy.pace(next, next, late, false)).isEqualTo(Pace.URGENT_CATCH_UP);
+        var late = new TwinStatus(true, true, next - 20, next - 20, null, List.of(), true, false, twins.answering());
+        assertThat(policy.joinersPace(next - 25, next - 25, late, false)).isEqualTo(Pace.BACKGROUND_CATCH_UP);
+        assertThat(policy.joinersPace(next - 20, next - 20, late, false)).isEqualTo(Pace.LIVE);
+        assertThat(policy.joinersPace(next, next, late, false)).isEqualTo(Pace.URGENT_CATCH_UP);
     }
 
     private Pace paceAfter(int seconds, long wanted, boolean needed) {

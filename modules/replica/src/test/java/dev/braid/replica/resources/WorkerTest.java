@@ -32,12 +32,16 @@ class WorkerTest {
     }
 
     @Test
-    void anUnprotectedStageIsLiveOnlyWhileItIsKnownToBeCheap() {
-        for (int millis : new int[] {5, 5, 900, 5})
+    void anUnprotectedStageSinksAsItsWindowsGrowCostly() {
+        for (int millis : new int[] {5, 5, 900, 2000, 5})
             normal.run(true, () -> loop.nanos += millis * 1_000_000L, _ -> normal.endWindow());
         assertThat(loop.priorities)
                 .containsExactly(
-                        Loop.Priority.BACKGROUND, Loop.Priority.QUERY, Loop.Priority.QUERY, Loop.Priority.BACKGROUND);
+                        Loop.Priority.BACKGROUND,
+                        Loop.Priority.QUERY,
+                        Loop.Priority.QUERY,
+                        Loop.Priority.COSTLY_QUERY,
+                        Loop.Priority.BACKGROUND);
     }
 
     @Test
