@@ -93,8 +93,9 @@ class PlacementTest {
         var survey = new PlacementInput(
                 state, (_, _) -> Double.NaN, Map.of(), Map.of(europe, 0.46), Map.of(europe, 0.23), loads);
         Move split = new MovePlanner(survey, 0)
-                .reslice(state.catalog().queries().getFirst(), europe, 2, "full", MovePlanner.Hosts.ANY);
+                .reslice(state.catalog().queries().getFirst(), europe, 2, "full", MovePlanner.Hosts.WITH_HEAP);
         assertThat(split.joiners()).hasSize(4).noneMatch(joiner -> old.contains(joiner.node()));
+        assertThat(split.joiners().stream().map(joiner -> joiner.node())).doesNotHaveDuplicates();
     }
 
     private static ClusterState first(Topology topology, String sql) {

@@ -27,6 +27,8 @@ public final class MovePlanner {
     /** Which nodes new slices may go to. */
     public enum Hosts {
         WITH_ROOM,
+        /** However busy, and if possible with heap to spare and one slice each. */
+        WITH_HEAP,
         ANY,
         /** Any, but one slice each if there are enough, since sharing a heap would gain nothing. */
         DISTINCT
@@ -142,6 +144,7 @@ public final class MovePlanner {
             var chooser = new NodeChooser(layout, slot, List.of());
             List<NodeId> chosen = (switch (hosts) {
                         case WITH_ROOM -> chooser.chooseWithRoom(List.of());
+                        case WITH_HEAP -> chooser.chooseWithHeap();
                         case ANY -> chooser.choose(List.of());
                         case DISTINCT -> chooser.chooseApartFromOtherSlices();
                     })

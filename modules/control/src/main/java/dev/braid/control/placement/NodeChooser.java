@@ -98,6 +98,14 @@ final class NodeChooser {
                         && leaving.stream().anyMatch(left -> loads.isNoBusier(node, left)));
     }
 
+    /** For a slice of a state that has grown too large. Two on one node would leave that as full as the old one. */
+    Choice chooseWithHeap() {
+        Predicate<NodeId> fits = node -> layout.loads().hasHeap(node, slot.partition());
+        Choice choice = chooseAmong(List.of(), fits.and(node -> !otherSlices.contains(node)));
+        if (choice.nodes().size() < slot.copies()) choice = chooseAmong(List.of(), fits);
+        return choice.nodes().size() < slot.copies() ? choose(List.of()) : choice;
+    }
+
     private Choice chooseAmong(List<NodeId> kept, Predicate<NodeId> fits) {
         return choose(
                 kept,

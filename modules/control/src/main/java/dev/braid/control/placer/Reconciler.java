@@ -161,7 +161,8 @@ final class Reconciler {
         for (Sizing.Resize resize : wanted) {
             MovePlanner.Hosts hosts = switch (resize.motive()) {
                 case OUTGROWN -> MovePlanner.Hosts.DISTINCT;
-                case OVERLOADED, ORDERED, FULL -> MovePlanner.Hosts.ANY;
+                case FULL -> MovePlanner.Hosts.WITH_HEAP;
+                case OVERLOADED, ORDERED -> MovePlanner.Hosts.ANY;
                 case HOT, COOL -> MovePlanner.Hosts.WITH_ROOM;
             };
             if (planner.reslice(resize.query(), resize.zone(), resize.slices(), resize.reason(), hosts)
