@@ -169,7 +169,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                         true,
                         List.of(),
                         trio.members().stream().filter(rig.fenced::contains).toList(),
-                        present(),
+                        present() - rig.sealLagWindows.applyAsLong(trio.name()),
                         rig.logsFitFromWindow))
                 .toList();
     }

@@ -121,6 +121,16 @@ class LivenessTest {
     }
 
     @Test
+    void norWhileOneOfItsTriosWorksThroughABacklog() {
+        rig.sealLagWindows = trio -> trio.startsWith("europe1") ? 20 : 0;
+        cost(zone -> zone.equals("europe") ? 250_000_000 : LIGHT_NANOS);
+        rig.run(60);
+        assertThat(slices("europe")).isOne();
+        rig.sealLagWindows = _ -> 0;
+        rig.await("a split once it is on time", 30, () -> slices("europe") == 2);
+    }
+
+    @Test
     void aSplitTakesThePlaceOfAMoveForAGainInItsZone() {
         rig.catchUpMillis = _ -> 200_000;
         rig.machine(rig.serving(EUROPE).getFirst()).load = 0.97;

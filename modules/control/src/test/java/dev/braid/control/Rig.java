@@ -65,6 +65,8 @@ final class Rig {
     ToLongBiFunction<Partition, NodeId> workNanos = (_, _) -> 5_000_000;
 
     /** How many windows a replica is behind its input. */
+    ToLongFunction<String> sealLagWindows = _ -> 0;
+
     ToLongBiFunction<Partition, NodeId> lagWindows = (_, _) -> 0;
 
     /** What every node has to complain of. */

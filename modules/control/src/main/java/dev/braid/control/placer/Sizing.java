@@ -5,6 +5,7 @@ import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
+import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
@@ -165,7 +166,7 @@ public final class Sizing {
                 ? Motive.OVERLOADED
                 : heat <= 1 ? Motive.COOL : effort.stateHeat() > effort.workHeat() ? Motive.FULL : Motive.HOT;
         // Its producers are then the bottleneck, and more slices would only give them more to do.
-        if (motive == Motive.HOT && effort.awaitsLateInput()) return null;
+        if (motive == Motive.HOT && (effort.awaitsLateInput() || readsLateTrio(state, query, zone))) return null;
         if (heat > 1) {
             int factor = 2;
             while (factor < heat && factor < LARGEST_SPLIT_FACTOR) factor *= 2;
@@ -189,6 +190,16 @@ public final class Sizing {
                     query.id(),
                     state.describe(zone) + " can't keep up or be split further: " + effort.describe());
         return null;
+    }
+
+    /** While such a trio works through its backlog, its consumers are busy too, and so don't say that they wait. */
+    private boolean readsLateTrio(ClusterState state, Query query, Partition zone) {
+        Topology topology = state.topology();
+        return topology.trios().stream()
+                .filter(trio -> query.trios().contains(trio.name()))
+                .filter(trio -> zone.zone().isEmpty()
+                        || topology.site(trio.site()).region().equals(zone.zone()))
+                .anyMatch(trio -> !Lag.sealsOnTime(view, trio));
     }
 
     private static @Nullable Resize forOrder(ClusterState state, Partition zone) {
