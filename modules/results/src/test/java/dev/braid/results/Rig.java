@@ -319,7 +319,8 @@ final class Rig {
 
     private void boot(Platform platform, NodeId self) {
         var overlay = new Overlay(platform, self, topology, List.of(new byte[32]), relayBytesPerSecond);
-        var ingest = new ClockworkIngest(world, platform.loop(), () -> oldestInput, () -> Math.min(sealsHeldAt, now() - sealsLateByWindows));
+        var ingest = new ClockworkIngest(
+                world, platform.loop(), () -> oldestInput, () -> Math.min(sealsHeldAt, now() - sealsLateByWindows));
         Function<QueryPlan, CompiledQuery> compiler = plan -> new ToyQuery(plan, knobs.get(self.name()));
         programs.put(
                 self.name(),
