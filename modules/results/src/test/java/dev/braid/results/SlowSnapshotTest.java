@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A joiner's snapshot is long in coming, and some of its input crosses oceans that have queued once, a while ago. */
-class LargeStateTest {
+class SlowSnapshotTest {
     private static final List<String> DONORS = List.of("a1-1", "a2-1");
 
     @ParameterizedTest
