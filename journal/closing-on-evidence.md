@@ -73,6 +73,7 @@ and with batches of up to 1 s.
 | 1003173, 1018881, 5000899 | A member that had been cut off answered a request which the source had long since got saved elsewhere. Its report of the time held wiped out the dead source's silence. | The report says until when. It ends at the next batch that another member took, and isn't sent if the holder was alone and the source could fail over. |
 | 1016787 | A whole site was cut off for 6 s while an old window waited. The sources were eight windows ahead, so their silence was ignored, and then all four were given up on. | It is ignored only while the index is nearly full. The test for that used to mimic a full index, and now fills it. |
 | 1015208 | A cut of 384 ms showed only when the others' next batches were overdue, so 100 ms of it didn't count. TCP's retry came 3 ms too late. | The doubt reaches back to the last batch heard. |
+| 4203496 | A site was cut off for 831 ms, and a source's own member was paused for most of that and noticed nothing. The other two had, but the source didn't use them. | `grace` needs two members that weren't shut out. A cut that two members sleep through can still pass unnoticed. |
 | 2003070 | A forwarder's way to the trio took a detour of 245 ms, which counted against a source that sends one batch at a time. | The forwarder measures the trip and passes it on. |
 | 4001216 | Two of a trio's three sources had just left, so the third one's silence was less than half. | Sources that left before all the others fell silent aren't counted. Leaving out every source that has left would hold the last window of a run for 5 minutes if one probe had just died. |
 | 2003564 | A restarted trio had forgotten a source that it had given up on, and took its backlog for an announcement. | It looks at the 16 seals before such a batch. |

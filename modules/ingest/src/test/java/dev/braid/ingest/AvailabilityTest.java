@@ -243,6 +243,18 @@ class AvailabilityTest {
     }
 
     @Test
+    void anOutageThatASourcesOwnMemberSleptThroughIsStillOne() {
+        site.addProbes(6, false);
+        site.addProbe(1, true).queueMillis = 5;
+        site.run(15_000).runToPhase(0).machine(1).pause();
+        site.run(3);
+        for (int node = 0; node < 3; node++) site.cutFromClients(node);
+        site.run(630).machine(1).resume();
+        site.run(200).heal();
+        Promises.check(site.run(5000));
+    }
+
+    @Test
     void anOutageIsNoticedWhileAnOldWindowWaitsForADeadSource() {
         site.addProbes(6, false);
         site.run(15_000).runToPhase(300).machine(0).kill();

@@ -20,7 +20,8 @@ record GraceVerdict(Rule rule, long remainingMillis) {
         long failover = grace + source.bindingFailoverMillis();
         boolean declared = source.failoverMillis > 0;
 
-        long byGrace = anyTwo(evidence, each -> grace - each.silentMillis());
+        // What two members were shut out by has most likely struck the third too, even if it was too slow to notice.
+        long byGrace = anyTwo(evidence, each -> each.fault() == Fault.SHUT_OUT ? UNMET : grace - each.silentMillis());
         for (int member = 0; member < evidence.length; member++) {
             Evidence each = evidence[member];
             if (declared || (usedMembers & 1 << member) != 0 || (each != null && each.used()))
