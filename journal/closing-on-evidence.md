@@ -75,6 +75,7 @@ and with batches of up to 1 s.
 | 1015208 | A cut of 384 ms showed only when the others' next batches were overdue, so 100 ms of it didn't count. TCP's retry came 3 ms too late. | The doubt reaches back to the last batch heard. |
 | 4203496 | A site was cut off for 831 ms, and a source's own member was paused for most of that and noticed nothing. The other two had, but the source didn't use them. | `grace` needs two members that weren't shut out. A cut that two members sleep through can still pass unnoticed. |
 | 2003070 | A forwarder's way to the trio took a detour of 245 ms, which counted against a source that sends one batch at a time. | The forwarder measures the trip and passes it on. |
+| 4203848 | A forwarder's large packets were dropped. It held a batch for 3 s, and meanwhile told the trio in small ones that it had read everything. | It has read only up to its oldest batch that the trio hasn't answered. |
 | 4001216 | Two of a trio's three sources had just left, so the third one's silence was less than half. | Sources that left before all the others fell silent aren't counted. Leaving out every source that has left would hold the last window of a run for 5 minutes if one probe had just died. |
 | 2003564 | A restarted trio had forgotten a source that it had given up on, and took its backlog for an announcement. | It looks at the 16 seals before such a batch. |
 | 2003646 | A resend carried the old mark of a source that had left to a member with an old disk. | The mark is cleared for those too. |

@@ -4,6 +4,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.closing.Forwarded;
+import dev.braid.ingest.closing.Forwarders;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
@@ -14,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +44,12 @@ final class Forwarding {
     private final ReadThrough readThrough;
     private final Map<NodeId, Contact> contacts = new HashMap<>();
     private final LinkedHashMap<Long, ExportOutcome.Pages> exports = new LinkedHashMap<>(16, 0.75f, true);
+
+    /** By trio, oldest first. A batch that the trio stamps is left out, since it may be waiting for a seal. */
+    private final Map<String, SequencedSet<Save>> unanswered = new HashMap<>();
+
     private long forwardedBytes;
+    private long failedAt = ReadThrough.NEVER;
 
     Forwarding(Loop loop, Calls calls, ReadThrough readThrough) {
         this.loop = loop;
@@ -50,9 +58,19 @@ final class Forwarding {
     }
 
     void save(Trio trio, String stream, Batch batch, Consumer<SaveOutcome> reply) {
-        if (forwardedBytes > MAX_FORWARDED_BYTES)
+        if (forwardedBytes > MAX_FORWARDED_BYTES) {
+            failedAt = readThrough.nowAt();
             reply.accept(new SaveOutcome.Overloaded("too many batches are being forwarded"));
-        else new Save(trio, stream, batch, reply).askNext();
+        } else new Save(trio, stream, batch, reply).askNext();
+    }
+
+    /** Tells a trio how far this node has read. A batch counts as read only once the trio has answered for it. */
+    WireWriter testify(String trio, long readingFailedAt) {
+        SequencedSet<Save> saves = unanswered.get(trio);
+        long heldMillis =
+                saves == null || saves.isEmpty() ? 0 : (loop.nanos() - saves.getFirst().arrivedNanos) / 1_000_000;
+        long throughAt = Math.min(readThrough.at(), readThrough.nowAt() - heldMillis);
+        return Forwarders.answer(readThrough.nowAt(), throughAt, Math.max(failedAt, readingFailedAt));
     }
 
     void serveSave(TrioMember member, NodeId from, WireReader in, Consumer<WireWriter> reply) {
@@ -164,6 +182,10 @@ final class Forwarding {
             repeatable = !batch.isStamped() || batch.isStampedOnce();
             untried.addAll(trio.members());
             Collections.rotate(untried, batch.source().hashCode());
+            if (!batch.isStamped())
+                unanswered
+                        .computeIfAbsent(trio.name(), _ -> new LinkedHashSet<>())
+                        .add(this);
             forwardedBytes += batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
         }
 
@@ -222,6 +244,8 @@ final class Forwarding {
                 return;
             }
             ended = true;
+            if (!batch.isStamped() && unable) failedAt = readThrough.nowAt();
+            if (unanswered.get(trio.name()) instanceof SequencedSet<Save> saves) saves.remove(this);
             forwardedBytes -= batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
             reply.accept(outcome);
         }

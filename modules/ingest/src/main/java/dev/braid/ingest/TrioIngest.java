@@ -7,7 +7,6 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;
-import dev.braid.ingest.closing.Forwarders;
 import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
@@ -254,8 +253,7 @@ public final class TrioIngest implements Ingest {
             case LIST -> reply.accept(member.pages.list(in));
             case PULL -> member.pages.pull(in, reply);
             case SAVE -> forwarding.serveSave(member, from, in, reply);
-            case READ_THROUGH ->
-                readThrough.refresh(() -> reply.accept(Forwarders.answer(readThrough, member.failedAt())));
+            case READ_THROUGH -> readThrough.refresh(() -> reply.accept(forwarding.testify(trio, member.failedAt())));
             case EXPORT -> forwarding.serveExport(member, in, reply);
             case EXPORT_PAGE -> forwarding.servePage(in, reply);
         }

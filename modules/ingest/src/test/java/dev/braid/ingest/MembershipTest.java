@@ -103,6 +103,18 @@ class MembershipTest {
     }
 
     @Test
+    void aSourceWhoseBatchIsStuckAtAForwarderThatStillAnswersIsWaitedFor() {
+        var site = new TestSite(1, 6);
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        int home = Ingest.trioOf(site.trios, "probe-0").name().equals("ams") ? 3 : 0;
+        site.start().addProbe(home, true).rows = 1000;
+        site.addProbes(18, false);
+        site.run(15_000).runToPhase(100).wires.largestBytes.put(site.ids.get(home), 600);
+        site.run(8000).wires.largestBytes.clear();
+        assertThat(site.run(3000).probes.getFirst().lateWindows()).isEmpty();
+    }
+
+    @Test
     void aForwardedBatchThatReachesACutOffMemberLateDoesNotProlongTheWaitForADeadSource() {
         for (int node = 0; node < 6; node++) {
             var site = new TestSite(node, 6);

@@ -26,6 +26,9 @@ final class Wires {
     /** What some nodes' messages take more. */
     final Map<NodeId, Long> extraNanos = new HashMap<>();
 
+    /** Which nodes' batches never arrive, although their smaller messages do. */
+    final Map<NodeId, Integer> largestBytes = new HashMap<>();
+
     private final World world;
     private final SplittableRandom random;
     private final Map<NodeId, Messenger.Handler> handlers = new HashMap<>();
@@ -55,6 +58,7 @@ final class Wires {
             public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
                 messages++;
                 bytes += message.length;
+                if (message.length > largestBytes.getOrDefault(self, Integer.MAX_VALUE)) return true;
                 if (random.nextDouble() >= lossShare) carry(self, to, garbled(message), world.nanos());
                 return true;
             }

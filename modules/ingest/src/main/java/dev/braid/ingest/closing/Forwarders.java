@@ -30,9 +30,8 @@ public final class Forwarders {
     }
 
     /** A forwarder's answer. It gives ages, since the two nodes' clocks have nothing in common. */
-    public static WireWriter answer(ReadThrough readThrough, long failedAt) {
-        long now = readThrough.nowAt();
-        return new WireWriter().varint(now - readThrough.at()).varint(now - failedAt);
+    public static WireWriter answer(long nowAt, long throughAt, long failedAt) {
+        return new WireWriter().varint(nowAt - throughAt).varint(nowAt - failedAt);
     }
 
     /** Returns what a node last said, and asks it again. */

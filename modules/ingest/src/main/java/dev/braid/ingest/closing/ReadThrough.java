@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * paused. Throughout this package, a time named {@code At} is in milliseconds on the clock of {@link #nowAt}.
  */
 public final class ReadThrough {
-    static final long NEVER = Long.MIN_VALUE / 2;
+    public static final long NEVER = Long.MIN_VALUE / 2;
 
     private static final int MOST_MARKERS = 256;
 
