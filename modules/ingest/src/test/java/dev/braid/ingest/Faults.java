@@ -219,8 +219,10 @@ final class Faults {
         doubtedDisk = node;
 
         int kind = random.nextInt(3);
-        if (kind == 0) for (int i = 0; i < 200; i++) machine.disk().flipBit("ingest/");
-        else machine.disk().restore(kind == 1 ? Map.of() : backups.getOrDefault(node, Map.of()));
+        if (kind == 0) {
+            site.damaged.add(machine);
+            for (int i = 0; i < 200; i++) machine.disk().flipBit("ingest/");
+        } else machine.disk().restore(kind == 1 ? Map.of() : backups.getOrDefault(node, Map.of()));
     }
 
     /** A whole member has fetched its history, though only a moment later is that on its disk. */

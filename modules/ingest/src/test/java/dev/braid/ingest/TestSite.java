@@ -62,6 +62,8 @@ final class TestSite {
     long version = 1;
     /** Which node has been sent which batch. */
     final Set<Map.Entry<Integer, Digest>> handovers = new HashSet<>();
+    /** The machines on whose disks {@link Faults} has flipped bits. */
+    final Set<Machine> damaged = new HashSet<>();
     /** Whether a request that meets a cut is lost for good, as when a firewall has forgotten its connection. */
     boolean requestsVanish;
 
@@ -235,9 +237,9 @@ final class TestSite {
         return await(reply -> machine(node).run(() -> ingest(node).export(SITE, STREAM, first, last, reply)));
     }
 
-    /** Asks until the node vouches for the range, and reads it all. An export that meets damage fails, and mends it. */
+    /** Asks until the node vouches for the range, and reads it all. One that meets a random fault's damage fails, and mends it. */
     List<ExportOutcome.SavedBatch> export(int node, long first, long last) {
-        return export(node, first, last, 3);
+        return export(node, first, last, damaged.contains(machine(node)) ? 3 : 0);
     }
 
     private List<ExportOutcome.SavedBatch> export(int node, long first, long last, int retries) {

@@ -118,10 +118,12 @@ public final class ResultCheck {
                 throw new Violation(
                         "wrong-sites",
                         what + " leaves out " + query.leftOutSites() + " but named " + got.leftOutSites());
-            long late = lateSources.getOrDefault(got.window(), Set.of()).size()
-                    + sources.stream()
-                            .filter(source -> source.diedBefore(got.window()) || source.leftUnheardBefore(got.window()))
-                            .count();
+            Set<String> lateOnes = lateSources.getOrDefault(got.window(), Set.of());
+            long late = sources.stream()
+                    .filter(source -> lateOnes.contains(source.name)
+                            || source.diedBefore(got.window())
+                            || source.leftUnheardBefore(got.window()))
+                    .count();
             if (got.missingSources() > late)
                 throw new Violation(
                         "gave-up-wrongly",
