@@ -106,7 +106,7 @@ class RecoveryTest {
         rig.sealsHeldAt = Rig.FIRST + 71;
         rig.consoles.removeIf(console -> console.node.equals("b1-1"));
         rig.wipe("b1-1");
-        rig.run(5);
+        rig.run(8);
         long startsBefore = rig.knobs.get("b1-1").freshStarts;
         rig.world.machine("b1-1").start();
         rig.run(8);
