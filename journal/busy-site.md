@@ -89,4 +89,32 @@ The memory for bodies was full, each further body got 429 at once, and the probe
 | **Keep bodies in blocks that are used again** | The collector had 10 to 12% of a profile before, and 5 to 11% after. What is left is mostly first touches as the surge begins. |
 | **Keep the log's buffers while commits are large** | Growing them afresh had 4 to 7% of a profile. The gain was not measured by itself. |
 
-RESULTS
+### What it gave
+
+A surge of 20 s from 400,000 rows a second, on four machines. The runs of one machine are in their order, and rates are millions of rows a second. The allowance is
+1.25 × backlog ÷ spare + 5 s, where the capacity is what our own probes got saved on that machine while they drained their backlog. One window of each run equalled DuckDB's, and no batch was lost or wrongly late.
+
+| Machine | Offered | Probes | Saved in the surge | And while draining | On time again after, s | Allowed, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| A | 4.8 | Ours | 2.14 | 2.40 | 31 | 39 |
+| | | Blind | 2.87 | 2.66 | **39** | 31 |
+| | | Blind, before these changes | 1.46 | 1.47 | **Over 60** | 47 |
+| B | 4.8 | Blind | 2.24 | 2.39 | **47** | 38 |
+| | | Ours | 2.25 | 2.42 | 31 | 37 |
+| | | Blind, before these changes | 1.70 | 1.94 | **50** | 45 |
+| C | 9.5 | Ours | 2.40 | 2.52 | **Over 120** | 91 |
+| | | Blind | 3.04 | 3.30 | **100** | 84 |
+| D | 9.5 | Blind | 2.95 | 1.73 | **109** | 62 |
+| | | Ours | 3.80 | 3.41 | 50 | 55 |
+
+At twice the capacity, blind probes now got 99% and 134% of what ours did, and before 75% and 68%. At 2.8 and 3.8 times they got 77% and 127%. A machine's speed changes by a third between runs, so these say only that the two are now near each other.
+Two pairs at 8 million, before the last change, gave 61% and 97%, and blind probes drained a quarter to a half more slowly. Their uploads have a floor, since each batch in flight goes to three nodes every 2 s.
+The first 4 s of a surge are left out, and save a third to two thirds as much. The collector then touches the heap for the first time, inside its pauses, which is the slow start that [we had put down to cold code](overload.md#one-trio-under-overload).
+
+### A probe that dies in the overload
+
+This is why most of those runs took longer than allowed, and **it is not mended**. The gateway refuses a body without learning its source, so that member's time counts against no source. A probe that dies meanwhile then holds its window
+until the refusals end, and `failover_grace` more. On machine B, window 14 came at 65 s, and the nodes were 40% busy for the last seconds of that wait. The engine's share of the backlog is done only afterwards, which also flatters the rates above.
+
+The body's head names its source, so a refusal could count for that source alone. But the unnamed refusals also shield live probes whose idle time adds up while they fall behind, and the simulator has no gateway to test that with.
+The safe rule would give up only on a source that no member has heard from at all, saved or refused.
