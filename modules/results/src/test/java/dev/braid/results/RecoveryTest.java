@@ -146,6 +146,22 @@ class RecoveryTest {
     }
 
     @Test
+    void aNewReplicaOnAFullNodeReplaysNothingWhileItsTwinsAreLate() {
+        rig.knobs.values().forEach(knobs -> knobs.frameBytes = 20_000);
+        rig.start(HISTORY).run(70);
+        rig.sealsHeldAt = Rig.FIRST + 71;
+        rig.run(8);
+        rig.world.machine("a2-3").load = 1;
+        rig.place(REGION_A, "a2-3", false);
+        rig.publish();
+        rig.run(8);
+        rig.sealsHeldAt = Long.MAX_VALUE;
+        rig.run(15);
+        assertThat(rig.knobs.get("a2-3").restores).isEqualTo(1);
+        assertThat(rig.knobs.get("a2-3").freshStarts).isZero();
+    }
+
+    @Test
     void aSnapshotOfManyPiecesArrivesWhole() {
         rig.knobs.values().forEach(knobs -> {
             knobs.stateBytes = 700_000;

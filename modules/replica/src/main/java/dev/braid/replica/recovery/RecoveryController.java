@@ -215,16 +215,17 @@ public final class RecoveryController {
 
     /**
      * Whether a restarted replica had better wait for its twin's snapshot. A twin gives none while it lacks input, but a replay
-     * would end at the same gap, and would meanwhile slow the trios that are trying to close it. Nor can a full node help a
-     * twin that is late.
+     * would end at the same gap, and would meanwhile slow the trios that are trying to close it. Nor can a full node, with a
+     * restarted replica or a new one, help a twin that is late.
      */
     private boolean leavesToTwin(TwinStatus twins) {
-        if (!twins.twinWillGive() || loop.nanos() - startedNanos > PATIENCE_NANOS) return false;
-        if (assignment.unbounded()
-                || assignment.stage.historyWindows() <= 2 * SLACK_WINDOWS
-                || !assignment.dataflow().servesHere(assignment.partition)) return false;
+        if (twins.servingNext() == 0 || loop.nanos() - startedNanos > PATIENCE_NANOS) return false;
+        if (assignment.unbounded() || assignment.stage.historyWindows() <= 2 * SLACK_WINDOWS) return false;
         boolean late = twins.servingNext() < assignment.context.liveEdge() - SLACK_WINDOWS;
-        return twins.donors().isEmpty() || (late && loop.load() > FULL_LOAD);
+        if (late && loop.load() > FULL_LOAD && assignment.dataflow().isServed(assignment.partition)) return true;
+        return twins.twinWillGive()
+                && twins.donors().isEmpty()
+                && assignment.dataflow().servesHere(assignment.partition);
     }
 
     /** Nobody reads a new shared job until it is on time, so no consumer will say where it should start. */
