@@ -74,6 +74,27 @@ A replay can't get past a gap in the input any sooner than the twin. So a restar
 
 In the next run, on slower machines, three power losses cost 43, 35 and 40 s. The restarted slices waited, though one lost its snapshot and began a replay when the 30 s were up. And the placer began to split that stage 10 s into the first, which cost about 10 s and ran on through the second.
 
+## The whole scenario
+
+`slice-faults.yaml` twice on the same 51 machines, with real power losses, after the placer had learnt to hold a split back while a trio is behind. In the first run two replicas on hot nodes still replayed. One was a replacement, and the other's twin offered no
+snapshot at all, probably because it took its link for narrow. So for the second run, any replica on a full node waits while its twin is late.
+
+| | First run | Second | Target |
+| --- | --- | --- | --- |
+| One hot node loses power: worst window of the next 12 s, of any query | 0.86 s | 0.85 s | 1 s |
+| The same in the 25 s after those | 0.98 s | 1.09 s | |
+| The hot site is off for 2 s: all its trios are current after | About 29 s | About 34 s | |
+| `anomalies`: its worst window | 26 s | 20 s | |
+| All queries are on time again after | **32 s** | **35 s** | 20 s |
+| 9.8 million rows/s for 15 s: worst window, and on time again after | 5.9 s; 2 s | 7.5 s; 4 s | |
+
+The last rule ended the early replays, and did not shorten the recovery. The slowest trio sets that, as the arithmetic says. The surge was saved at its full rate, so the scenario no longer overloads ingest.
+
+All 45,648 exported batches of each run were right, and so were the six answers of the second that went to DuckDB, from the windows of the site's power loss. **`lab check` fails both runs,** for the late windows and for two more things in the surge:
+
+- `stale` came 0.45 to 0.64 s late at a console node, where 0.4 is allowed.
+- In the second run, a probe that had been silent for about 11 s came back during the surge, and was late in one window past the 3 s that the lab allows for its return. It had yet to catch up, so it was not awaited, and its receipt said so.
+
 ## Blind probes
 
 `scenarios/overload.yaml` with a larger surge: three nodes on two cores, and the lab on six others.

@@ -18,7 +18,7 @@ Considered on paper, and not built:
 
 - Fewer batches in flight whenever receipts are slow, as in delay-based congestion control. A source on a long path, or a site
   with a slow disk, would fall behind for good. Only a 429 narrows it.
-- A longer declared time under load. The source can't know when all three members have heard of it.
+- A longer declared time under load. The source can't know when all three members have heard of it. Two turned out to be enough, and [it is now built](busy-site.md#a-longer-failover-time).
 - Going back to the first node after a pause. With a thousand sources and one frozen node, some source would always be waiting
   out a hedge. A spare copy finds the same out at no cost in time.
 
