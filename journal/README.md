@@ -66,6 +66,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [catalog](catalog.md) | Agreeing on the catalog |
 | [placement](placement.md) | Where replicas run, and how they move |
 | [placer-liveness](placer-liveness.md) | Why a large cluster never finished its splits |
+| [joiners](joiners.md) | Why new slices never caught up, what a split costs, and two scenarios that failed |
 | [reconciler](reconciler.md), [pacing](pacing.md) | How many moves may run at once, and when |
 | [operations](operations.md) | Changing a running cluster |
 

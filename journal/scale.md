@@ -69,7 +69,7 @@ No split was called off and no node was called limping. 100 answers from the sec
 were due had not come when we stopped, and probes were given up on 29 times while they were still sending. The faults came to a cluster that was already behind.
 
 - **New replicas of `anomalies` didn't catch up.** In North America a snapshot of about 165 MiB took 11 to 16 s. The new slices had still not caught up 55 s later, and fetched another. Five of that query's six splits
-  never finished. One old replica's node was then saturated, and windows were late while the median machine was a third busy. We didn't find why the catch-up was so slow. **This is still open.**
+  never finished. One old replica's node was then saturated, and windows were late while the median machine was a third busy. [The likely cause](joiners.md) was found later, on nine nodes. The run has not been repeated.
 - **Once the hot trios were behind, the placer made it worse.** The by-prefix job's slices reported as much work after each split as before, and it went on to 16 and 32 slices, which the trios had to divide and send.
   [Three rules](placer-liveness.md#what-the-real-runs-then-showed) came from that, and have not been run on real machines.
 - **The cluster's size costs nothing by itself.** Early in the warm-up, before any split, the median console node was 35% busy and other nodes 22%, against 36% and 24% among 159 nodes. At the same share of the full load they were at 74% and 52%, against 47% and 38%.

@@ -98,6 +98,18 @@ class PlacementTest {
         assertThat(split.joiners().stream().map(joiner -> joiner.node())).doesNotHaveDuplicates();
     }
 
+    @Test
+    void andShareAHeapThatHasRoomRatherThanLeaveTheirRegion() {
+        ClusterState state = first(Maps.topology(10, 3, 6), "stream:pings regional:q");
+        var europe = new Partition(1, 1, "europe", 0, 1);
+        var survey = new PlacementInput(state, (_, _) -> Double.NaN, Map.of(), Map.of(), Map.of(europe, 0.2), Map.of());
+        Move split = new MovePlanner(survey, 0)
+                .reslice(state.catalog().queries().getFirst(), europe, 4, "full", MovePlanner.Hosts.WITH_HEAP);
+        assertThat(split.joiners())
+                .hasSize(8)
+                .allMatch(joiner -> joiner.node().name().startsWith("europe"));
+    }
+
     private static ClusterState first(Topology topology, String sql) {
         List<NodeId> members = Members.founding(topology);
         return InitialCatalog.plan(ClusterFile.of(topology, new byte[32], sql), new Plans(), members.getFirst())

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Finds the best nodes for one slot, with all else as it stands. Costs are in milliseconds: the delay at the worst
@@ -101,9 +102,13 @@ final class NodeChooser {
     /** For a slice of a state that has grown too large. Two on one node would leave that as full as the old one. */
     Choice chooseWithHeap() {
         Predicate<NodeId> fits = node -> layout.loads().hasHeap(node, slot.partition());
-        Choice choice = chooseAmong(List.of(), fits.and(node -> !otherSlices.contains(node)));
-        if (choice.nodes().size() < slot.copies()) choice = chooseAmong(List.of(), fits);
-        return choice.nodes().size() < slot.copies() ? choose(List.of()) : choice;
+        // The first may have to share a node with a final replica, which is cheap, or leave the region, which is not.
+        return Stream.of(
+                        chooseAmong(List.of(), fits.and(node -> !otherSlices.contains(node))),
+                        chooseAmong(List.of(), fits))
+                .filter(choice -> choice.nodes().size() == slot.copies())
+                .min(Comparator.comparingDouble(Choice::costMillis))
+                .orElseGet(() -> choose(List.of()));
     }
 
     private Choice chooseAmong(List<NodeId> kept, Predicate<NodeId> fits) {
