@@ -57,4 +57,5 @@ index rebuilt from the records, and the damaged record dropped without a trace. 
 Reading every page's index before the comparison would have made each long export read its indexes twice. So the store counts the pages that turn out smaller than their sum, and an export fails if that
 count has changed since it began. The next try sees the lower sum and fetches the batches. With 600 flipped bits, the test got 11,571 of 11,640 batches and no error before the change.
 
-The tests' own exports didn't expect that failure, and met it in seeds 10527 and 10573 of `RandomFaultsTest`'s fencing and racing sets. They now try again, but only at a member whose bits a fault has flipped.
+Racing seeds 10527 and 10573 of `RandomFaultsTest` then failed on that very message, and we first made the tests' exports try again. But those members had no flipped bits. A start counts a record that
+replaced another twice, so the sum was off with nothing lost. Now only a page whose index had to be rebuilt counts, and the tests try again only where a fault has flipped bits.

@@ -310,6 +310,11 @@ class FoundBugsTest {
     }
 
     @Test
+    void aRecordThatReplacedAnotherBeforeARestartIsNotDamage() {
+        RandomFaultsTest.race(10_527);
+    }
+
+    @Test
     void aMemberThatIsBehindRemembersWhichWindowANewSourceWasPromised() {
         RandomFaultsTest.run(204_449);
     }

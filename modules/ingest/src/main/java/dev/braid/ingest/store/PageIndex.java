@@ -115,7 +115,8 @@ final class PageIndex {
             if (!openSegments.use(part.segment).readPart(part, page::put)) onDamage.run();
         long keySum = 0;
         for (Entry entry : page.entries.values()) keySum += Page.weight(entry.label());
-        if (keySum != location.keySum) shrunkPages++;
+        // A start counts a record that replaced another twice, which puts the sum off with nothing lost.
+        if (keySum != location.keySum && location.parts.stream().anyMatch(part -> part.wasRebuilt)) shrunkPages++;
         location.keySum = keySum;
         return page;
     }

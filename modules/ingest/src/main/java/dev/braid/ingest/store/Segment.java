@@ -34,6 +34,7 @@ final class Segment {
         final Segment segment;
         final long page;
         long keySum;
+        boolean wasRebuilt;
         private int position;
         private @Nullable WireWriter lines;
 
@@ -143,6 +144,7 @@ final class Segment {
                     label.write(lines.varint(position));
             });
             part.lines = lines;
+            part.wasRebuilt = true;
             readPart(part, sink);
             return false;
         }
