@@ -121,13 +121,15 @@ public final class PathSelector {
 
     /** The paths for catch-up. Nobody waits for it, so it leaves a narrow direct link to live traffic if some detour has room. */
     public List<Path> catchUpStripes(long now) {
+        if (!direct.bottleneck.narrow(now)) return carriers(now);
         List<Path> roomy = all.stream()
                 .filter(path -> path.avoidsDirectLink
                         && path.sound()
                         && !path.bottleneck.narrow(now)
                         && !path.bottleneck.rationed(now))
                 .toList();
-        return direct.bottleneck.narrow(now) && !roomy.isEmpty() ? roomy : carriers(now);
+        // Any other detour may cross the same link, and would have to find its limit all over again.
+        return !roomy.isEmpty() ? roomy : direct.sound() ? justDirect : carriers(now);
     }
 
     /** A standby has had too few packets to tell, so each of its hops is taken to lose what the direct path does. */
