@@ -1,5 +1,7 @@
 # Catch-up in trains, and the scenarios on real processes
 
+`flood` has since been mended, and not by a better rate: see [starting over](starting-over.md).
+
 ## The problem
 
 [One controller](one-controller.md) had been judged almost only in the virtual world. Its first valid runs on real processes failed three ways.

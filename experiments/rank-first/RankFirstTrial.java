@@ -18,7 +18,7 @@ public class RankFirstTrial {
         double loss = Double.parseDouble(arguments[1]) / 100, megabits = Double.parseDouble(arguments[2]);
         var world = new World(seed);
         var random = new SplittableRandom(seed);
-        Topology drawn = Geography.draw(SITES, random);
+        Topology drawn = DrawnGeography.draw(SITES, random);
         var topology = new Topology(drawn.sites().stream()
                 .map(s -> new Site(s.name(), s.region(), s.location(), s.streams(), drawn.sites().indexOf(s) < 5, s.nodes(), s.trios()))
                 .toList());
@@ -29,7 +29,7 @@ public class RankFirstTrial {
         world.machines().forEach(Machine::start);
         world.runUntil(() -> topology.nodes().stream().allMatch(node -> cluster.ready(node.id())), Duration.ofMinutes(1));
         world.runFor(Duration.ofMillis(1000 - world.millis() % 1000));
-        var cables = new HashMap<String, Bottleneck>();
+        var cables = new HashMap<String, CappedLink>();
         java.util.function.Predicate<VirtualPath> overseas =
                 path -> !cluster.siteOf(path.from).region().equals(cluster.siteOf(path.to).region());
         if (megabits > 0)
@@ -37,7 +37,7 @@ public class RankFirstTrial {
                 if (overseas.test(path))
                     path.bottleneck = cables.computeIfAbsent(
                             cluster.siteOf(path.from).region() + cluster.siteOf(path.to).region(),
-                            _ -> new Bottleneck(megabits, Duration.ofMillis(250)));
+                            _ -> new CappedLink(megabits, Duration.ofMillis(250)));
             });
 
         long first = Windows.of(world.millis()), measured = first + WARM_UP, bytes = 0;
