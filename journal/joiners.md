@@ -66,6 +66,7 @@ Two things are left. Dividing a placed stage's frame decodes it and encodes it a
 ## Repairs that took over 15 s
 
 [The audit](machines-audit.md) saw 15.5 to 19.7 s while a site was stalled. A replacement replayed up to its twin's next window, which neither could compute, so it had no digest to compare, and the placer waited 10 s for one. It now starts one window earlier.
+That is our reading of the code, tested only in the virtual world, and it helps only if the stalled site still gives its old windows.
 The audit's other two cases remain: the placer's own death adds an election, and a slice whose node dies during a split is repaired only when the split has ended.
 
 ## `split.yaml`
@@ -74,13 +75,36 @@ It had failed with a window of 6.2 s. Here it failed with a node that sent no st
 the split was given up twice, and the stage outgrew its nodes. A split for memory also waited for idle nodes and for calm, which only lets the state grow.
 
 Now states count against a heap, and a split for memory goes to nodes with heap however busy they are. The first version required that heap, and two tests then got no split at all, so it is a preference. It also put both slices on the one free node, which left that as full as before: in `merge.yaml` it
-stood still for 2 s as the next split's donor. Slices now go apart first.
+stood still for 2 s as the next split's donor. Slices now go apart, unless that costs more: without the exception, a quarter of the new replicas went across an ocean, and that split took 20 s.
 
 The scenario had expected the regions to be split in turn, which the [reconciler gave up](placer-liveness.md). It now wants both split 20 s sooner than before, no query paused, and no window over 1.5 s where it allowed 2.
+It held in all three runs since, whose worst windows took 599, 1,405 and 625 ms. The second is the one that crossed the ocean.
+Each also split a second time, needlessly: a state whose history is still filling passes for one that grows.
 
 ## `limping.yaml`
 
 We expected the rule that a busy node is not limping. But it failed with the node 28% busy. Stalls were sampled by a timer that fires a second after it last ran, and a machine that runs for 300 ms in every 930 or so is awake for most such samples.
-The mean dipped under the threshold, and any one dip began the 30 s again. That is our reading of the code, as the reports weren't logged. The gaps between samples now vary, and sound seconds are subtracted from slow ones.
+The mean dipped under the threshold, and any one dip began the 30 s again. The reports weren't logged, but in the virtual world the old code catches a period of 900 ms, and misses those of 950 and 1,000. The gaps between samples now vary, and sound seconds are subtracted from slow ones.
 
 The rule about busy nodes was wrong too, on a host where all are busy. Load is now an excuse only if at least one in six of the nodes that are as busy is slow.
+The scenario has held in both runs since, one of them with every core kept at 100% by other programs. The node was empty after about 40 s.
+
+## Merging on real processes
+
+`scenarios/merge.yaml` has a surge, a split for memory, and then five cool minutes. Its heaps are 160 MB.
+
+| Run | Result |
+| --- | --- |
+| 1 | No merge. A simulation had filled the nodes' cores just when it was due, and a merge needs nodes with room. The donor of the second split stood still for 2 s. |
+| 2 | **The split took 45 s, and a window 4.3 s.** Nine more nodes were starting on the same two cores, and both donors stood still for over a second. One had two full collections. The failed step ended the later ones. |
+| 3 | Three slices became two in 4.2 s, and the run's worst window took 906 ms. The scenario failed, since it wanted one slice. |
+| 4 | Held, on two cores of its own. Three slices became two in 4.3 s, and the worst window took 349 ms. |
+
+That expectation was our mistake. The number of slices goes by the hottest second of the five minutes, and the merge begins as soon as that is cool enough, so a state that drains slowly is merged by half at a time. The scenario now wants fewer slices than at the peak.
+
+**A donor's snapshots are not counted in its memory budget, and that is still so.** In run 3, encoding two halves of a 34 MB state took the heap in use after a collection from about 65 MB to 130. We take that for the cause of the stalls in runs 1 and 2. Encoding in pieces, as they are asked for, would bound it.
+
+## The other scenarios
+
+Each of these held in one run, on three cores: `repair` (about 7 s for each replica), `adapt`, `bad-placement`, `flaky`, `new-site`, `queries`, `shared-queries` and `neighbours/distinct`, whose worst window took 885 ms.
+`split-at-peak` had worst windows of 658 ms in the split and 1,189 in the repair. `noisy` held too, and changed no catalog in half an hour.

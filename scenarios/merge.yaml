@@ -1,6 +1,6 @@
 about: >
-  A surge fills the heaps, so the placer splits Europe's stage of anomalies. Five cool minutes after its state has drained, the slices are
-  merged again. No window may take over 1.5 s.
+  A surge fills the heaps, so the placer splits Europe's stage of anomalies. Five cool minutes after the slices' state has drained, they are
+  merged into fewer. No window may take over 1.5 s.
 duration: 480
 cluster: {cities: [ams, lon], java_options: -Xmx160m -XX:ActiveProcessorCount=2}
 probes:
@@ -16,7 +16,8 @@ consoles: {count: 4, sites: 2, queries_each: 1}
 queries: {lanternet: [anomalies]}
 steps:
   - {at: 40, do: braid, run: query explain anomalies, never: 'europe +1/1|catching up', within: 20}
-  - {at: 440, do: braid, run: query explain anomalies, never: 'europe +\d+/([2-9]|\d\d)|catching up', within: 30}
+  - {at: 100, do: braid, run: query explain anomalies, prints: 'europe +1/(?<most>[23])', never: catching up, within: 10}
+  - {at: 440, do: braid, run: query explain anomalies, never: 'europe +\d/[${most}3]|catching up', within: 30}
 phases:
   all: {from: 0, until: 480, at_most: {max_ms: 1500}}
 expect: {on_time_pct: 100}
