@@ -12,6 +12,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.Stage;
 import dev.braid.replica.CrashNote;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.simulator.check.ResultCheck;
@@ -141,6 +142,35 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         assertThat(keysAfter(40)).isEqualTo(keys);
         assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())
                 .containsExactly("s2");
+    }
+
+    @Test
+    void aReplacementWaitsUntilTwoDisksHoldItsCheckpoint() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        world.runFor(Duration.ofSeconds(62 - Windows.of(world.millis()) % 60));
+        Query old = cluster.catalog().queries().getLast();
+        List<Stage> stages = old.plan().stages();
+        Machine twin = cluster.machine(cluster.catalog().replicas().stream()
+                .filter(replica -> stages.get(replica.partition().stage()).historyWindows() == Stage.UNBOUNDED)
+                .findFirst()
+                .orElseThrow()
+                .node());
+        // It has no room for the next two checkpoints.
+        for (int minute = 0; minute < 2; minute++) {
+            world.runFor(Duration.ofSeconds(57));
+            long capacityBytes = twin.disk().capacityBytes;
+            twin.disk().capacityBytes = twin.disk().usedBytes();
+            world.runFor(Duration.ofSeconds(3));
+            twin.disk().capacityBytes = capacityBytes;
+        }
+        world.runFor(Duration.ofSeconds(10));
+        for (int tries = 0; tries < 60 && send("POST queries", query("m", DERIVED_TABLE)) != 200; tries++)
+            world.runFor(Duration.ofSeconds(1));
+        assertThat(cluster.catalog().queries().getLast().tableOrigin().checkpoints())
+                .isNotEmpty()
+                .allMatch(checkpoint -> checkpoint.holders().size() > 1);
+        assertThat(keysAfter(10)).isEqualTo(keys);
     }
 
     @Test

@@ -80,8 +80,8 @@ public final class Handovers {
         long from = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow());
         Query successor =
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
-        if (tables(state, draft, successor, from) instanceof TableSuccession.Obstacle(String reason))
-            throw new Refusal(409, reason);
+        if (tables(state, draft, successor, from, old.pausedBecause() != null)
+                instanceof TableSuccession.Obstacle(String reason)) throw new Refusal(409, reason);
         // A paused version may never reach an end that lies ahead.
         var atOnce = Handover.urgent(state.chain(old.name()).getFirst(), successor, null, draft.version);
         if (old.pausedBecause() != null && obstacle(state, old.name(), atOnce.silentSites(), false) == null)
@@ -111,10 +111,13 @@ public final class Handovers {
             hold(state, draft, handover);
     }
 
-    /** False while consoles might miss a planned change of this query, and for a while after one was given up. */
+    /** False while consoles might miss a planned change of this query or its tables can't go on, and for a while after one was given up. */
     boolean mayPlan(ClusterState state, Query query) {
         return loop.nanos() - retryAtNanos >= 0
-                && silentConsoleSites(state, query.name(), List.of()).isEmpty();
+                && silentConsoleSites(state, query.name(), List.of()).isEmpty()
+                && (!query.hasUnboundedHistory()
+                        || tables(state, new Draft(state), query, Windows.of(view.millis()) + LEAD_WINDOWS, false)
+                                instanceof TableSuccession.Start);
     }
 
     long nanosSinceLastEnd() {
@@ -155,7 +158,7 @@ public final class Handovers {
                             || (handover.successor() instanceof Query successor
                                     && (obstacle(state, handover.name(), handover.silentSites(), isForced(handover))
                                                     != null
-                                            || tables(state, draft, successor, cut(state, handover.name()))
+                                            || tables(state, draft, successor, cut(state, handover.name()), true)
                                                     instanceof TableSuccession.Obstacle)))
                         abandon(state, draft, handover);
             }
@@ -188,7 +191,7 @@ public final class Handovers {
             return "the consoles at " + String.join(", ", silent) + " can't be reached either, and may have windows of "
                     + name + " that the others lack; wait, or suspend them too";
         Query going = state.chain(name).getLast();
-        if (tables(state, new Draft(state), going, leaving, cut(state, name))
+        if (tables(state, new Draft(state), going, leaving, cut(state, name), true)
                 instanceof TableSuccession.Obstacle(String reason)) return reason;
         String doubt = forced ? null : doubt(state, name, true);
         return doubt == null
@@ -271,18 +274,21 @@ public final class Handovers {
 
     private boolean keepsTables(ClusterState state, Draft draft, Handover handover, long end) {
         return !(handover.successor() instanceof Query successor)
-                || tables(state, draft, successor, end) instanceof TableSuccession.Start;
+                || tables(state, draft, successor, end, handover.urgent()) instanceof TableSuccession.Start;
     }
 
-    private TableSuccession.Outcome tables(ClusterState state, Draft draft, Query successor, long end) {
+    private TableSuccession.Outcome tables(ClusterState state, Draft draft, Query successor, long end, boolean urgent) {
         List<String> silent = successor.plan().options().leavesSitesOut() ? successor.leftOutSites() : List.of();
-        return tables(state, draft, successor, silent, end);
+        return tables(state, draft, successor, silent, end, urgent);
     }
 
     private TableSuccession.Outcome tables(
-            ClusterState state, Draft draft, Query successor, List<String> leaving, long end) {
-        return new TableSuccession(view, state, lastBefore(state.chain(successor.name()), end))
-                .to(successor.plan(), draft.triosFor(successor.plan(), leaving), end);
+            ClusterState state, Draft draft, Query successor, List<String> leaving, long end, boolean urgent) {
+        var succession = new TableSuccession(view, state, lastBefore(state.chain(successor.name()), end));
+        List<String> trios = draft.triosFor(successor.plan(), leaving);
+        return urgent
+                ? succession.to(successor.plan(), trios, end)
+                : succession.toUnhurried(successor.plan(), trios, end);
     }
 
     /** The version that stays the last if the chain ends at a window. */
@@ -317,7 +323,7 @@ public final class Handovers {
     }
 
     private void begin(ClusterState state, Draft draft, Handover handover, Query successor, long end) {
-        var start = (TableSuccession.Start) tables(state, draft, successor, end);
+        var start = (TableSuccession.Start) tables(state, draft, successor, end, handover.urgent());
         QueryPlan plan = start.plan();
         long inputFrom = Math.min(
                 end, start.inputFromWindow() != Query.OPEN ? start.inputFromWindow() : successor.inputFromWindow());

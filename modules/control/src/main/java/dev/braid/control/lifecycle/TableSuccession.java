@@ -62,6 +62,18 @@ public final class TableSuccession {
 
     /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. */
     public Outcome to(QueryPlan plan, List<String> trios, long firstWindow) {
+        return to(plan, trios, firstWindow, false);
+    }
+
+    /**
+     * The same for a change that can wait for twins to checkpoint at one window, which they do every minute. The earlier
+     * version's other checkpoints are of no use to the new one, so otherwise one lost disk could lose the table.
+     */
+    Outcome toUnhurried(QueryPlan plan, List<String> trios, long firstWindow) {
+        return to(plan, trios, firstWindow, true);
+    }
+
+    private Outcome to(QueryPlan plan, List<String> trios, long firstWindow, boolean canWait) {
         List<StageTable> carried = carried(plan);
         if (carried.isEmpty()) return new Start(plan, Query.OPEN, null);
         long first = firstWindowOfTables();
@@ -76,6 +88,12 @@ public final class TableSuccession {
         Set<String> regions = regionsOf(trios);
         Start again = start(keeping, beginningAgain(pairs, regions));
         Start onward = start(keeping, goingOn(pairs, regions, firstWindow));
+        if (canWait && onward != null && lacksASecondCopy(onward)) {
+            if (again == null || lacksASecondCopy(again))
+                return new Obstacle("the replicas of the LATEST tables of " + earlier.name()
+                        + " have no checkpoint in common yet, so one lost disk could lose rows; try again in a minute");
+            onward = null;
+        }
         return (earlier.leftOutSites().isEmpty() ? Stream.of(onward, again) : Stream.of(again, onward))
                 .filter(Objects::nonNull)
                 .map(Outcome.class::cast)
@@ -154,6 +172,22 @@ public final class TableSuccession {
         }
         return new TableOrigin(
                 former.version(), former.firstWindow(), former.inputFromWindow(), tables, former.lackingSites());
+    }
+
+    /** Waiting gains nothing for a partition that has one replica, or whose holder is out of reach. */
+    private boolean lacksASecondCopy(Start start) {
+        for (TableOrigin.Checkpoint checkpoint :
+                Objects.requireNonNull(start.origin()).checkpoints()) {
+            if (checkpoint.holders().size() > 1
+                    || !view.isUp(checkpoint.holders().getFirst())) continue;
+            if (checkpoint.partition().query() != earlier.id()) return true;
+            if (state.catalog().replicas().stream()
+                            .filter(replica ->
+                                    replica.serving() && replica.partition().equals(checkpoint.partition()))
+                            .count()
+                    > 1) return true;
+        }
+        return false;
     }
 
     private boolean canBeFetched(TableOrigin.Checkpoint checkpoint) {
