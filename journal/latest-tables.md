@@ -86,3 +86,14 @@ would have rebuilt both tables.
 
 Each has a test in `TableTest`, and both failed before the change. With expired input there is still a gap of a few seconds: if a checkpoint's only holder loses its disk between
 the placer's choice and the new replicas' fetch, the query stops with `state-lost`.
+
+Small seed 3500120 fell into that gap. A replica had joined from a snapshot and checkpointed at a window of its own. A new site's version began from that checkpoint five seconds later, and
+its disk was wiped, while the twin's older checkpoint lay unused.
+
+| Option | Verdict |
+| --- | --- |
+| Name both checkpoints, and take whichever can be had | No. Twins that took different ones would give different frames until the later window, and after a suspension for good. |
+| Copy the checkpoint to a second node, and then commit | Not built. It needs a further step in every handover, and is what would close the gap for suspensions too. |
+| Let a change that can wait do so until the twins have a checkpoint in common | Chosen. They have one within a minute. The seed passes, and `TableTest` has the case. |
+
+The gap remains for a suspension and for a paused or stopped query, whose stages write no further checkpoint, and for a resume that goes back to a suspension's checkpoint.

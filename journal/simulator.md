@@ -260,13 +260,34 @@ The other three were the simulator's own:
 
 ## 19,126 small seeds of 2f30eb7
 
-From seed 1,000,000, with `--sites 2 --storms 1`, until a limit of 53 minutes ended the sweep. It drew 498,000 faults and compared 21 million delivered windows. None was wrong. **Ten seeds failed, and seven of them are still open.**
+From seed 1,000,000, with `--sites 2 --storms 1`, until a limit of 53 minutes ended the sweep. It drew 498,000 faults and compared 21 million delivered windows. None was wrong. Ten seeds failed, and all have since been fixed.
 They replay only on that commit.
 
 | Seeds | Failure | Cause |
 | --- | --- | --- |
 | 1003819, 1008225 | `state-lost` | [Inherited checkpoints](latest-tables.md#inherited-checkpoints-were-a-weaker-copy-than-the-input). Both pass once the table is rebuilt from its input. |
 | 1007179 | `lost-batch` | [An export trusted a damaged index](ingest-log.md#an-export-that-trusted-a-damaged-index). It passes with the fix. |
-| 1003173, 1018881 | A dead probe that declares its failover time held a window for over 850 ms | Not traced. In the first, a deaf member had held its request for 592 ms, so the check may be too strict. |
-| 1004208, 1011562, 1018626 | A dead probe held a window for over 10,250 ms | Not traced. In 1011562 two members were cut off from each other, and one of the three gave up on time. |
-| 1015208, 1016787 | A source was late through no fault of its own, and its receipt said so | Not traced. In both, its site was cut off from its clients at the window's end. In the first that lasted 384 ms. |
+| 1003173, 1018881, 1004208, 1011562, 1018626 | `waited-too-long` | [False alarms](closing-on-evidence.md#false-alarms). We had suspected the check, and it was right each time. |
+| 1015208, 1016787 | `late-through-no-fault` | The same page. Each was an outage that the members noticed too little of. |
+
+## Sweeps after the false alarms
+
+Most failures came from one seed in ten, or needed a second trio, so half of the CPU went to two variants that aren't in the repository. Both have one query, and a second trio in one seed of four. *Storms* has no prelude, and
+*days* has only the ordinary day. A sweep was stopped at each new build, so we know its CPU time and not its count. A small seed takes about 2 CPU-s.
+
+| Code | Shape | Size | Failures |
+| --- | --- | --- | --- |
+| `2f30eb7` | Small, from 2,000,000 | About 4,200 seeds | 1 `waited-too-long`, 1 `late-through-no-fault`, 2 `gave-up-wrongly`. Also 1 `lost-batch` and 1 `state-lost`, which we put down to the causes above and didn't replay with their fixes. |
+| With the fixes as they came | Small | 210 CPU-minutes | 1 `state-lost`: [a checkpoint on one disk](latest-tables.md#inherited-checkpoints-were-a-weaker-copy-than-the-input) |
+| The same | Storms | Over 130 CPU-minutes | 3 `late-through-no-fault`, 1 `no-progress`, and 2 of the simulator's own |
+| The same | Days | Over 3,600 seeds | 1 `waited-too-long` |
+| `8b02a93` | Default, from 1 | 320 seeds | None |
+
+The causes in closing are [on that page](closing-on-evidence.md#false-alarms). The others:
+
+| Seed | What | Now |
+| --- | --- | --- |
+| 4004440, storms | **A query stalled for good.** A power loss kept a spool's slot and lost its value. The window was wanted while the slot pointed past the file's end. As the file grew the slot looked sound, so nobody computed the window again, and nobody read it either. | Such a slot is cleared on disk. `WindowStoreTest` has the case. |
+| 29, storms | The simulator's own. Half of a trio's sources were silent, but the check overlooked a dead one whose first batch had been held up past its own window. | It is silent until the window that its receipt promised |
+| 4000215, storms | The simulator's own. A source fell silent before a new site's first window, and then left. The site rightly missed it there, although it had no rows to be late. | That is allowed if its own silence kept its last batch back. A source now also counts once at most, where a late and dead one had counted twice. |
+| 7002547 of `4ab7408`, **open** | A trio was cut from its clients for 276 ms while one member was down. A hedging source lost both tries at each live member, and TCP's next came 2 ms too late. The other sources were held up for only 50 ms. | Unchanged. It is the guarantees' limit for a fault on the source's own path, which the check allows only to a source that uses one node. The source's next batch did arrive, so the trio could have known that it was alive. |
