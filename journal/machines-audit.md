@@ -1,6 +1,6 @@
 # An audited run on separate machines
 
-Two later runs, of commit 2f30eb77, are [at the end](#release-03-power-losses-in-the-middle-of-new-mechanisms).
+Two later runs, of commit 2f30eb77, are [further down](#release-03-power-losses-in-the-middle-of-new-mechanisms), and the last, of 4ab7408c, is [at the end](#the-final-commit-power-losses-while-queries-change).
 
 One run of commit **bb6e068** on 49 virtual machines, at 100,000 rows/s through nine faults, by an auditor (a model) that
 wrote none of Braid's code. **It passed.** An earlier run, on 855abe1, [failed by a slip in its schedule](#every-run).
@@ -283,3 +283,93 @@ This is from reading the differences and the reasons given for them. No test was
 | `BatchQueueTest`, `ExamplesTest`, `CheckpointsTest`, `neighbours/base` | Follow a new clock, plan or file, or name a second to export | No | Yes. The cases for a power cut and for the last release's file remain. |
 | `loss-or-jam` | Back to the last release's queries | | Yes, with the same limits |
 | `RandomFaultsTest`, `ModelTest`, `ResultCheck` | At most one winner even with lost disks, restarts without a bound, and a check for emptied tables | | Stricter |
+
+## The final commit: power losses while queries change
+
+One run of **4ab7408c** on 28 machines, by another auditor (a model) that wrote none of Braid's code. **`lab check` passed it.** No answer was wrong, no batch
+was lost, no query stopped, and every window that is promised the deadline met it. Three replicas took 15.5 to 17.7 s to replace while their site was stalled,
+against the promised 15 s. One check of the auditor's own script failed, [by the script's fault](#a-drop-that-was-asked-for-twice).
+
+[changes.yaml](../experiments/machines-audit/changes.yaml) was committed before the run, with the fresh seed 856328733. It has the layout, load and round trips of
+`mechanisms.yaml`: 24 nodes on one-core machines, 400 probes that come and go, 40,000 rows/s, and packets of 1,500 bytes. Four two-core machines played the clients.
+Traffic uses the machines' own cores, and their speeds can differ by a factor of two. The nodes had been idle for 14 minutes when the load began.
+
+### What changed in the plan
+
+| The last run's fault | Now |
+| --- | --- |
+| Each wait for a log line delayed the later faults, past their excused spans. | Every power loss has a fixed time, and came within 1 s of it. Up to 4 s before, [freeze.py](../experiments/machines-audit/freeze.py) stops the node at the log line, which took it at most 3 ms. |
+| Consoles asked for a window before the query's first. | A query is created with `from`, so its first window is known beforehand. |
+| The lab records no refusal and no end of a stream, and its oracle knows no table. | [witness.py](../experiments/machines-audit/witness.py) follows the run-time queries at all 24 nodes, and works out a checkpointed table from the export. |
+
+The limit is still 99% on time. The excused spans are 173 to 201, 208 to 257 and 273 to 299 s: 103 s of 315, where the last plan had 171 of 410. Each ends 20 s after the nodes' start.
+
+### The faults
+
+Times are seconds after the warm-up. From 45 s on, each fault is a power loss, from the freeze to the next start, and Europe's link to North America loses 1%.
+The delay is the worst of the lab's ten queries at any console. The repair is the time until the node's last replica ran elsewhere.
+
+| Seconds | Fault | What happened | Worst delay | Repair |
+| --- | --- | --- | --- | --- |
+| 5 to 40 | 5% loss between Europe and North America. From 12 s, 4 Mbit/s from Europe to Asia and to Oceania. From 18 to 37 s, the ocean is cut. | | 1,081 ms | |
+| 45 to 66 | `fra-2`, with a replica of Europe's `anomalies` | | 780 ms | 7.8 s |
+| 73 to 92 | `tyo-1`, during a split of Asia's in three | **Missed its aim:** it was to receive a slice, and was given none. The split ended at 75.2. | 744 ms | 7.5 s |
+| 96.2 to 114 | `chi-3`, as **a split** of North America's is ordered | It held one of the two old replicas, and was given a new slice. The split ended at 100.5. | 734 ms | 8.3 s |
+| 120.3 to 138 | `ams-3`, the placer, as it **creates** `changing` | The command got its 200 at 128.1, through the next placer. | 789 ms | 9.3 s |
+| 148.4 to 163 | `lon-1`, a console node, at the hold that **replaces** `changing` | The change was called off with 503. The second try succeeded at 154.2. | 1,287 ms | 10.0 s |
+| 177.5 to 181 | All of `syd`, as **a new shared job starts** on `syd-3` after a drop. The other two died at 179.1. | Merged at 186.9. The job took over at 194.3. | 9.8 s | |
+| 200 to 229 | `nyc-1` | Fenced off at 209.6 | 885 ms until then | 7.9 s |
+| 209.6 to 214 | `nyc-2`, **as it notes the fence** | It merged from `nyc-3` alone at 219.1. | 11.8 s | **15.5 and 17.7 s** |
+| 231.6 to 237 | `nyc-3`, by then the placer, **as it lifts the fence** | All three had merged at 242.6. | 11.2 s | **16.7 s** |
+| 275.2 to 279 | All 24 nodes, **between the two catalog changes of a drop** | Merged at 285.3. The end was fixed at 284.8. | 22.1 s | |
+
+The late windows were 178 to 190, 209 to 225, 231 to 244 and 275 to 297. Each span began with a fault that left a trio without two ready members.
+
+The three slow repairs were slices of North America's `anomalies`, one of them of its regional feed. The others on those nodes took at most 11.4 s. The two slices of
+`anomalies` itself replayed 59 windows, and that needs `nyc`, whose trio had stalled. The guarantee excepts only a site that is *cut off*, so it should name a stalled trio too.
+
+### What was checked
+
+    bin/braid lab check --plan plan records --seconds=-40:315 --part I --parts 3 --fault 44:66 --fault 70:92 --fault 96:114 \
+      --fault 120:138 --fault 148:163 --fault 177:181 --fault 199:237 --fault 275:279
+    experiments/machines-audit/witness.py judge records/*/witness-*.json.gz
+
+| Promise | Evidence | Result |
+| --- | --- | --- |
+| Exact windows, also of a created and a replaced query | All 3,162 answers of the ten queries, against DuckDB's | 0 wrong. With another seed in the plan, all 18 that were compared were called wrong. |
+| Once, in order, at every console | The lab's streams, and the witness's 96 | 0 gaps or repeats |
+| No acknowledged batch lost | 1,655,811 exported copies, read after the whole cluster's power loss | Every batch had a receipt, and none was lost. |
+| 99% within 2 s | Outside the excused spans | 100% for each query |
+| Late rows only for a source that fell silent; `late` and `stale` | 174 batches had `late_windows`. Both flags were seen. | No finding |
+| All consoles switch at one window | The witness's 25,038 copies | All agree. Each dropped query ended at the same window on all 24 nodes. |
+| A checkpointed table survives a power loss | A `LATEST` over an aggregate, which grew to 242,619 keys | All 8,520 copies equal the export's. `nyc-3` restarted twice at a checkpoint that was an increment, by its files and the number of windows that it replayed. |
+
+### A drop that was asked for twice
+
+The request to drop `changing` got no answer, since its node lost power. The cluster finished that drop after its restart, and the repeated request then got 404,
+"no query is named changing". That is true, but the witness wanted 200 and exited with 1. It was changed after the run to accept 404 for a repeated drop, and passes on the same
+record. It still demands that the query ends at one window everywhere.
+
+### Every run
+
+| Run | Commit | Seed | Outcome |
+| --- | --- | --- | --- |
+| Rehearsal of the witness: three local nodes, no faults | 1d3f7f45 | 856328733 | Answers right. The two splits were refused, as that cluster had neither region. |
+| The 28 machines | 4ab7408c | 856328733 | As above. The only run. |
+| Strike `fencing` | 4ab7408c | 831235914 | Held; 1,845 races, each with one winner |
+| Strike `changes` | 4ab7408c | 760144297 | Held; 4,884 windows |
+| Strike `faults` | 4ab7408c | 40893176 | Held |
+| Strike `pressure` | 4ab7408c | 541593520 | Held |
+| Strike `outlets` | 4ab7408c | 927208168 | Held |
+| Strike `changes` | f711f810 | 60989178 | Held; 4,566 windows |
+| Strike `faults` | f711f810 | 641130462 | Held |
+
+f711f810 has one later change to the product, ab2e4ad1, which makes a change of a checkpointed table wait for a second copy. None of these runs changes such a table,
+so they show only that it broke no other change.
+
+### What this run did not check
+
+- A power loss while a slice is in transit, at either end. The run of 2f30eb77 had both.
+- Replacing a checkpointed table's query, or suspending a site, under faults.
+- A lost or old disk on separate machines, slow disks, overload, and the strike `replacement`.
+- Each fault came once, on a cluster with room to spare.

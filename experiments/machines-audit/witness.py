@@ -128,7 +128,9 @@ def judge(files):
         broken.extend([] if held else [promise])
 
     for (what, given), tries in sorted(grouped(notes["command"], "what", "given").items(), key=lambda item: item[0][1]):
-        check(f"at {given} s, {what}", tries[-1]["status"] == 200, ([t["status"] for t in tries], tries[-1]["at"], tries[-1]["text"][:150]))
+        # A drop whose answer was lost may have gone through. The streams' ends show whether it did.
+        accepted = (200, 404) if what.startswith("DELETE") and len(tries) > 1 else (200,)
+        check(f"at {given} s, {what}", tries[-1]["status"] in accepted, ([t["status"] for t in tries], tries[-1]["at"], tries[-1]["text"][:150]))
     streams, right = grouped(notes["window"], "node", "query"), table_by_window(notes["routes"])
     for query, first in FIRST_WINDOWS.items():
         got = [[note["window"] for note in streams[node, query]] for node in nodes]
