@@ -32,7 +32,8 @@ get, work out the right answers from the receipts, and compare. Every run is lis
 
 **Not checked here:** the console's page, the Kafka sink, regional feeds, the `ingest` list of a site with several trios, alert rules other than a
 stopped query's metric, pausing for memory, the live RIS and Atlas feeds, upgrades from 0.2, a real power cut (a killed process keeps
-what it wrote), and separate machines.
+what it wrote), and separate machines, which have [their own audit](machines-audit.md). The manual also makes these promises, which no run here checks: a dead replica is
+replaced within 15 s, replicas that disagree stop their query, a costly query gives way to protected ones, one node's wrong clock changes no result, and a source may raise its failover time.
 
 ## The strikes
 
@@ -219,3 +220,88 @@ No window was wrong or repeated. R6 and R7 are about the stale mark and a status
 
 **`busy-site-faults` collapsed.** Its nodes got 2.7 cores in all, and the hot site had not caught up when the run ended, with 8,400 windows undelivered. The checker counted 91,574 batches as lost. The examples that
 we read were exports refused with 503, because their windows were not sealed yet. The run is invalid, since the checker lagged too, but it shows that hedging probes can still hold a starved site down.
+
+## Commit 4ab7408 on a quiet machine
+
+A second auditor, who also wrote none of the code, ran the checker on a quiet machine with 32 cores (AMD EPYC): `taskset -c CORES check SCENARIO --seed N`. Each scenario ran once, at its own size and on
+a fresh seed, where the targets ask for three. Those with 16 cores ran two at a time. The only later change to the product, ab2e4ad, is about checkpointed tables, which these queries don't use.
+
+**No run had a wrong, missing or repeated window, or a lost batch. Eleven passed and two failed.** `wide-keys` was planned too, and the time ran out before it.
+
+Delays are p99 / worst in ms, over all windows. The floor is 146 to 150. "On time" is the lowest share of the three queries, and the slowest seconds count from the end of the warm-up.
+
+| Scenario, seed, cores | Verdict | On time, % | `anomalies` | `region_health` | `worst_prefixes` | Slowest seconds | Nodes' cores | Mbit/s between regions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `everyday`, 986906844, 32 | **fail** (R6, R7, T1) | 86.64 | 10942 / 11956 | 10832 / 11874 | 11230 / 12281 | 131 to 137 | 13.72 | 6.62 |
+| `busy-site-faults`, 746709397, 16 | pass | 100 | 1251 / 1291 | 1254 / 1294 | 1270 / 1306 | 14, 39, 46 | 3.05 | 1.44 |
+| `busy-site`, 306873434, 16 | pass | 100 | 736 / 779 | 727 / 780 | 786 / 822 | 9, 39, 69 | 2.97 | 1.24 |
+| `rush`, 98263683, 32 | pass | 94 | 4182 / 4520 | 4147 / 4443 | 4264 / 4529 | 55 to 60 | 3.42 | 1.49 |
+| `crash`, 19627181, 16 | pass | 100 | 486 / 550 | 371 / 542 | 799 / 1793 | 67, 68, 80 | 3.66 | 5.05 |
+| `pause`, 788804905, 16 | pass | 98.88 | 2706 / 2799 | 913 / 1094 | 1718 / 1879 | 59, 60, 67 | 2.90 | 5.62 |
+| `healthy`, 463487950, 16 | pass | 100 | 268 / 289 | 264 / 294 | 369 / 399 | 59, 9, 48 | 2.46 | 4.19 |
+| `lossy`, 672966231, 16 | pass | 100 | 301 / 341 | 301 / 327 | 412 / 449 | 59, 13, 20 | 2.64 | 5.51 |
+| `crowded`, 146411197, 32 | pass | 100 | 866 / 1026 | 844 / 1037 | 1102 / 1257 | 52, 42, 27 | 8.94 | 3.23 |
+| `lanternet`, 152781273, 32 | pass | 100 | 487 / 517 | 473 / 509 | 671 / 722 | 59, 53, 7 | 8.75 | 4.54 |
+| `ocean-cut`, 9739302, 16 | pass | 100 | 819 / 1041 | 411 / 939 | 1123 / 1191 | 73, 53, 72 | 2.55 | 4.89 |
+| `dead-detour`, 209042436, 16 | pass | 100 | 324 / 351 | 321 / 329 | 411 / 480 | 69, 13, 15 | 2.68 | 5.90 |
+| `lanternet-faults`, 932545970, 32 | **fail** (R7) | 70.76 | 24306 / 24670 | 24028 / 24308 | 24498 / 24763 | 94 to 103 | 13.34 | 8.29 |
+
+Six scenarios demand timing only in some spans, which are those with one fault at most. In those spans:
+
+| Scenario | `anomalies` | `region_health` | `worst_prefixes` |
+| --- | --- | --- | --- |
+| `rush` | 265 / 270 | 258 / 262 | 359 / 397 |
+| `crash` | 485 / 549 | 282 / 306 | 392 / 418 |
+| `pause` | 279 / 289 | 275 / 285 | 369 / 373 |
+| `ocean-cut` | 273 / 341 | 263 / 303 | 722 / 749 |
+| `dead-detour` | 225 / 225 | 225 / 225 | 371 / 372 |
+| `lanternet-faults` | 345 / 366 | 337 / 351 | 590 / 613 |
+
+| Target | Measured | Outcome |
+| --- | --- | --- |
+| `everyday`: p99 1.3 s for `anomalies`, every window within 2 s | 10,942; 12,281 | **Missed** |
+| `busy-site-faults`: the same | 1,251; 1,306 | Met |
+| `busy-site`: p99 1 s, every window within 2 s | 786; 822 | Met |
+| `crowded`: the same | 866, 844 and 1,102; 1,257 | **Missed** by `worst_prefixes`; met |
+| `rush`: passes, worst window 5 s | 4,529 | Met |
+| `crash`: every window within 2 s | 1,793 | Met |
+| `pause`: the same | 2,799, in the one window that ends as a node at every site freezes | **Missed,** by more than 0f7268e's 2,240, although stand-ins are now called sooner |
+| p99 within floor + 70 (216) in `healthy` | 268, 264 and 369 | **Missed** by all three queries |
+| p99 within floor + 100 (246) in `lossy` | 301, 301 and 412 | **Missed** by all three |
+| p99 within floor + 150 (296) in `crash` | Demanded: 485, 282 and 392 | **Missed** by `anomalies` and `worst_prefixes` |
+| The same in `pause` | Demanded: 279, 275 and 369 | **Missed** by `worst_prefixes` |
+| p99 within floor + 350 (496) in `ocean-cut` | Demanded: 273, 263 and 722 | **Missed** by `worst_prefixes` |
+| The same in `dead-detour` | 324, 321 and 411 | Met |
+| `ocean-cut`'s tighter phase: every window within 2 s, `anomalies` within 1 s | 1,191; 1,041 | Met; **missed** |
+| `lanternet`: 4 cores | 8.75 | **Missed** |
+| `lanternet`: 5 Mbit/s between regions | 4.54 | Met |
+
+`dead-mate`, `lagging-replica` and `flapping` have targets too, and were not run. In `healthy`, `lossy` and `lanternet` the slowest window is the last, as the input ends. It is one of 60, so it weighs heavily on the p99.
+
+**`everyday` broke the brief's promise of 99% on time, and the cause is not known.** Second 131's window took 12 s in all three queries, and the next ones each about a second less. The only fault then was a one-way
+cut from Asia to North America, which had begun 8 s before and healed at second 135. The nodes used 14 to 17 cores, and the checker kept up. Within 6 s of that window the logs had three warnings, all that a node had
+stood still, one of them for 1.7 s. In all, 21 windows were late, which is more than that one hold explains. One node also gave no status for 1.6 s, and showed no `stale` for 1 s of that.
+
+The machine was less quiet than it should have been: its virtual CPUs waited 703 s in all for their host during that run, against 5 to 121 s in the others. That could make nodes stand still. It doesn't explain how a
+pause of under 2 s would hold every query for 12. The length suggests `failover_grace`, but nothing shows that. An [earlier run](quiet-runs.md) also stalled late in this scenario, and was never explained, while
+the run of 2147021 passed with a worst window of 1.4 s. The logs were not kept and the run was not repeated. The next step is this seed, with the logs kept.
+
+**`lanternet-faults` failed as 60 nodes restarted at once on the one machine.** There were 68 warnings that a node had stood still, and a status came after 1.4 s. Its single faults were on time. 0f7268e passed
+this scenario with a worst window of 22 s, and c73b1ab failed it in the same way.
+
+### Tests that were changed since af22703
+
+Every change to an existing test, scenario or simulator check was read, up to 5096b6b.
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `TestSite` in `ingest` (b665d74) | Any export that met damage was tried again | **Too loose, and it hid a bug.** The failing seeds had no flipped bits: a start counted a replaced record twice. b6785ef fixes that, and b3bbde9 retries only where a fault flipped bits. |
+| The simulator's `ResultCheck` (d83c128) | A window may miss a source whose own silence kept its last batch back | Right, but one source could count twice and so excuse another. b3bbde9 counts each once. It still excuses a span of windows, where the manual has one. |
+| The simulator's `SimulatedSource` (77858ff) | A dead probe counts as silent up to its receipt's `open_from` | Looser, and right: the site promised to wait for it there |
+| `FoundBugsTest`, the refused sources | 330 sources really fill the index, where 30 mimicked it | Another workload, and right: the old one can't be told from an outage. Its author saw it fail without the rule. |
+| `split.yaml` | The regions need not be split in turn. Both must be split 20 s sooner, with no pause and no window over 1.5 s. | Stricter. The manual allows one split in each region. |
+| `merge.yaml`, new | It wants fewer slices than at the peak, where it first wanted one | Eased after it failed, to what the manual says. Its pattern would also let four or more slices pass. |
+| `RecoveryTest` in `results`, a new case | The replica restarts after 8 s, not 5 | Stricter: only then does it need the wait that it tests |
+| `SendScheduleTest`, `WorkerTest` | They expect the longer failover time, and the class for costly queries | As strict, for intended changes |
+
+`NarrowCableTest` became stricter, with 90 s for 240 and 16 seeds for 4. So did the stand-ins' limit in `RecoveryTest`, and `PacingTest`. `limping.yaml` and the overlay's older tests are unchanged.
