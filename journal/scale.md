@@ -3,6 +3,25 @@
 Release 0.3 holds a fifth of the target: 159 nodes, 50 queries and 3.9 million rows a second, and 5.4 million too. Release 0.2 collapsed there.
 **Half of the target, on 390 nodes, did not hold, and nor did the whole, on 1,000 machines.** The newest runs come first.
 
+## The slice with 50 queries, once joiners took live input
+
+`slice-fifty-faults.yaml` at 4ab7408, once, on 51 one-core machines, after [the changes to joiners](joiners.md). No stage was sliced beforehand. Delays are in ms.
+
+| Seconds | Million rows/s | What went on | `anomalies`: p50 | Worst | Slowest query's p99 | The same at 83244f0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 to 60 | 1.0 and 1.4 | The ramp | 262 | 1,630 | 1,539 | 3,923 |
+| 60 to 128 | 2.0 | The placer's splits | 455 | 980 | **1,789** | 3,115 |
+| 128 to 170 | 2.0 | An operator split two stages of 150 and 185 MB | 332 | 861 | 1,302 | 1,473 |
+| 170 to 199 | 2.0 | Power loss of a node with a slice of `anomalies`, and its restart 25 s later | 367 | 1,068 | 1,125 | 1,565 |
+| 200 to 230 | 2.8 | A step of 43%. The job by prefix was split twice. | 588 | 1,062 | **6,439** | 1,282 |
+| 230 to 260 | 3.5 | More splits and moves | 656 | 1,509 | **2,941** | 4,295 |
+| 260 to 290 | 4.2 | Five or more nodes over 95% busy | 1,103 | **6,067** | **11,319** | |
+
+50 answers from the power loss equalled DuckDB's, and 45,672 exported batches were right. `lab check` fails the run for its late windows, as the scenario raises the load until it fails.
+
+Splits at a steady load are about half as dear as before. The step to 2.8 million was much worse than in the earlier run. The job by prefix had only two slices in Europe when it came, and its split to four began 15 s later.
+We take that for the cause, but the machines differ from run to run, and we did not repeat it. The 390 nodes were not run again, so the cure for their joiners has been seen only on nine nodes and here.
+
 ## With a placer that doesn't wait
 
 Each run was made once, with probes coming and going and no stage sliced beforehand, on machines like those of [the next section](#release-03). See [the placer's changes](placer-liveness.md).
