@@ -286,8 +286,45 @@ The machine was less quiet than it should have been: its virtual CPUs waited 703
 pause of under 2 s would hold every query for 12. The length suggests `failover_grace`, but nothing shows that. An [earlier run](quiet-runs.md) also stalled late in this scenario, and was never explained, while
 the run of 2147021 passed with a worst window of 1.4 s. The logs were not kept and the run was not repeated. The next step is this seed, with the logs kept.
 
+**That seed failed again** on another quiet machine with 32 cores, at f711f81 (R6, R7, T1), but in another place. No answer was wrong and nothing was lost. It was 95.27% on time, with a p99 of 3,751 ms and a worst window of 4,784.
+The one-way cut passed unnoticed. Seconds 67 to 74 were late, just after the restarted node was ready, and it and a replacement had fetched the state of North America's `anomalies`.
+
+| Seconds | Nodes' cores | The whole machine | `anomalies`, ms |
+| --- | --- | --- | --- |
+| 0 to 58 | 12 to 16 | 52 to 68% | 315 to 802 in those that we read |
+| 60 to 65, the restart | 15 to 19 | 62 to 81% | 375 to 871 |
+| 66 to 75 | 14.5 to 17 | 80 to 88% | 927 to 4,281 |
+
+So in the late seconds everything but the nodes took about 11 cores, where it usually takes 5. That fits [a storm of hedges](hedging-storm.md) in the checker, which runs above the nodes' priority.
+Members of 12 sites called each other silent, though only one had a fault. We did not profile it. The nodes also took 13.9 cores over the run, against 11.2 at 2147021, while `lanternet` has not grown. That may be the machine, or a regression that only 400,000 prefixes show,
+and it leaves less room for a restart's compiling. The next step is the two commits in turn on one machine. Stand-ins that are now called sooner are among the suspects, since a false call compiles a stage.
+
 **`lanternet-faults` failed as 60 nodes restarted at once on the one machine.** There were 68 warnings that a node had stood still, and a status came after 1.4 s. Its single faults were on time. 0f7268e passed
 this scenario with a worst window of 22 s, and c73b1ab failed it in the same way.
+
+### The other scenarios, on 12 cores of a busy machine
+
+These were run by an author. No window was wrong, missing or repeated, and no batch was lost. Delays are the worst window of `anomalies`, excused ones included.
+
+| Scenario | Commit | Seed | Verdict | Worst, ms |
+| --- | --- | --- | --- | --- |
+| `chaos`, on cores that the test suite and a sweep also used | 4ab7408 | 521365440 | **Fail:** R7, as nodes stood still for over 1 s | 32,881 |
+| The same, with the cores to itself | 4ab7408 | 521365440 | Pass | 22,441 |
+| `disk-loss`, on shared cores, with the machine up to 97% busy | 4ab7408 | 265735969 | **Fail:** R6, R7 | 9,657 |
+| The same, with the cores to itself | 4ab7408 | 265735969 | Pass | 382 |
+| `site-isolated` | 4ab7408 | 865532109 | Pass | 30,305 |
+| `site-restart` | 4ab7408 | 270405959 | Pass | 19,922 |
+| `lagging-replica` | 4ab7408 | 99883061 | Pass | 448 |
+| `flapping` | 4ab7408 | 211377508 | Pass | 305 |
+| `harsh` | 4ab7408 | 160696446 | Pass | 498 |
+| `naive-probes` | a3859bb | 542895201 | Pass | 3,430 |
+| `dead-mate` | a3859bb | 356871329 | Pass | 5,165 |
+| `probe-churn` | a3859bb | 111640524 | Pass | 779 |
+| `busy-site-faults`, with the 12 cores 84% busy | a3859bb | 545934363 | **Invalid:** T1, V1 | 33,010 |
+
+The second runs only show that the failures come with a lack of CPU. They don't undo them.
+
+With an empty Maven cache on 2 cores, `bin/braid test` passed in 27 minutes at f6f3f46, and `bin/braid demo` then ran and checked its answers.
 
 ### Tests that were changed since af22703
 

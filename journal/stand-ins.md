@@ -56,4 +56,6 @@ Here a wrong guess costs little, since the stand-in checks for itself. So the co
 | Call as soon as a window is overdue | Not built | A dead probe makes a window overdue every few seconds, and each call compiles a stage and opens a spool |
 | A site mate steps in unasked when the replica's heartbeats stop | Not built | It would act on every single fault, to gain 400 ms in a double one |
 
+On real processes the gain is not shown. The one later run of `pause` that seems to have frozen both replicas had a window of 2,799 ms, and its logs were not kept.
+
 What is left is the 400 ms until a consumer first looks, and the round trips that fetch the history.

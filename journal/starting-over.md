@@ -96,3 +96,7 @@ The times are from the log: the moment of starting over, and 59 s more.
 
 `loss-or-jam` held once, and **failed once** while a build and a second cluster shared its cores. All windows were on time, but the direct link carried only 0.85 times its usual bytes under random loss, where the scenario expects 1.1.
 Its routes show bulk leaving a link that was said to be full. Our reading is that waits for a core passed for a short queue beside the loss. We did not check whether older builds do the same.
+
+On six cores, the shipped build then held `one-way`, `two-relays`, `heal`, `slow-path`, `two-machines`, `full-relays` and `flapping`. `herd` held one overlay commit earlier, with 691 streams on nine relays and a worst window of 284 ms.
+**`loss-or-jam` held in three runs of four.** In the other, seed 1907445519, the capped cable was offered 1.16 times its usual bytes, where 1.1 is allowed. Every window was on time. We did not find the cause, or whether the
+changes above brought it. `narrow.json` on 12 cores had 1,119 ms for `anomalies`, and 2,540, 2,491 and 2,401 for `worst_prefixes` in the cap's first three seconds.
