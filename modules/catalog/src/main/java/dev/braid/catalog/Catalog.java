@@ -29,7 +29,8 @@ public record Catalog(
         long keepWindows,
         long safeBeforeWindow,
         List<String> revokedTokens,
-        List<SharedJob> sharedJobs) {
+        List<SharedJob> sharedJobs,
+        Level level) {
     public static final long DEFAULT_KEEP_WINDOWS = ClusterFile.DEFAULT_KEEP_WINDOWS;
 
     public Catalog {
@@ -58,7 +59,8 @@ public record Catalog(
                 keepWindows,
                 safeBeforeWindow,
                 List.of(),
-                List.of());
+                List.of(),
+                Level.OF_NEW_CLUSTER);
     }
 
     /** A first version, in which every trio feeds every window from {@code firstWindow} on. */
@@ -73,6 +75,11 @@ public record Catalog(
                 .toList();
         return new Catalog(
                 1, topology, List.of(), streams, queries, feeds, replicas, DEFAULT_KEEP_WINDOWS, firstWindow);
+    }
+
+    /** Whether every node runs this release, so that its new messages and catalog fields may be used. */
+    public boolean isUpgraded() {
+        return level.number() >= Level.NEWEST;
     }
 
     /** The replicas, indexed. */

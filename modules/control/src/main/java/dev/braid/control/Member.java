@@ -43,6 +43,7 @@ public record Member(
                 platform, self, file, planner, overlay, overlay, ingest, replicas, results, ceilings, heapBytes);
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
+            if (catalog.isUpgraded()) overlay.refuseOlderReleases();
             siteMessenger.topology(catalog.topology());
             ingest.catalog(catalog);
             replicas.catalog(catalog);

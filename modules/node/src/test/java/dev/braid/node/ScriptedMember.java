@@ -86,7 +86,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
                 1,
                 0,
                 List.of(idOrName),
-                List.of());
+                List.of(),
+                catalog.level());
         catalogListeners.forEach(listener -> listener.accept(catalog));
     }
 

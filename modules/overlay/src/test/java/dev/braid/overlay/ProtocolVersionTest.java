@@ -7,6 +7,7 @@ import dev.braid.overlay.datagram.Header;
 import dev.braid.overlay.datagram.Keyring;
 import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.Route;
+import dev.braid.overlay.packet.PathHeader;
 import dev.braid.platform.Warning;
 import dev.braid.wire.WireWriter;
 import java.util.Arrays;
@@ -17,9 +18,13 @@ class ProtocolVersionTest {
     private final Globe globe = new Globe(1, 2, 1);
 
     private void greet(int version, byte[] secret) {
+        send(version, 0, secret);
+    }
+
+    private void send(int version, int echo, byte[] secret) {
         int from = new NodeId("nyc-1").code(), to = new NodeId("ams-1").code();
-        var header = new Header(version, Header.Kind.URGENT, from, to, Route.DIRECT, 7, 0, 0);
-        Keyring.Bytes sealed = new Keyring(List.of(secret)).seal(header, new WireWriter().u8(0));
+        var header = new Header(version, Header.Kind.URGENT, from, to, Route.DIRECT, 7, echo, 0);
+        Keyring.Bytes sealed = new Keyring(List.of(secret)).seal(header, new WireWriter().u8(PathHeader.ABSENT));
         globe.network.inject(globe.machine("ams-1"), Arrays.copyOf(sealed.array(), sealed.length()));
     }
 
@@ -37,6 +42,25 @@ class ProtocolVersionTest {
         globe.machine("nyc-1").start();
         globe.run(10);
         assertThat(globe.overlay("ams-1").warnings()).isEmpty();
+    }
+
+    @Test
+    void theLastReleaseIsRefusedOnlyOnceTheUpgradeIsOver() {
+        globe.machine("nyc-1").kill();
+        send(2, 9, Globe.SECRET);
+        globe.run(1);
+        assertThat(globe.count("wrong_version")).isZero();
+
+        globe.overlay("ams-1").refuseOlderReleases();
+        send(2, 9, Globe.SECRET);
+        globe.run(1);
+        assertThat(globe.overlay("ams-1").warnings())
+                .anyMatch(warning -> warning.problem().contains("nyc-1 runs an older release"));
+
+        globe.machine("nyc-1").start();
+        globe.run(10);
+        assertThat(globe.overlay("ams-1").warnings()).isEmpty();
+        assertThat(globe.count("wrong_version")).isOne();
     }
 
     @Test

@@ -62,7 +62,7 @@ class ReleasedDataTest {
     private SimulatedCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(strings = {"79992af", "c73b1ab"})
+    @ValueSource(strings = {"79992af", "c73b1ab", "f52223d5"})
     void everythingIsThereAndTheQueriesGoOnFromTheirState(String release) throws IOException {
         Map<String, byte[]> files = unpack(release);
         List<String> delivered = Files.readAllLines(directory.resolve("windows.jsonl"));
@@ -77,6 +77,7 @@ class ReleasedDataTest {
             for (String stream : STREAMS) batches.get(stream).add(send(nodes.getFirst(), stream, window));
         }
 
+        assertThat(cluster.catalog().isUpgraded()).isTrue();
         assertThat(cluster.catalog().revokedTokens()).containsExactly("former-colleague");
         for (String stream : STREAMS) {
             List<String> lines = Files.readAllLines(directory.resolve(stream + ".jsonl"));
@@ -101,8 +102,31 @@ class ReleasedDataTest {
     }
 
     @Test
-    void aTableOfTheLastReleaseOutlivesItsInputAndItsQuerysVersion() throws IOException {
-        Map<String, byte[]> files = unpack("c73b1ab");
+    void theUpgradeIsOverOnlyOnceEveryNodeHasReported() throws IOException {
+        Map<String, byte[]> files = unpack("f52223d5");
+        long last = JSON.readTree(
+                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
+                .get("window")
+                .asLong();
+        List<NodeId> nodes = boot(files, Windows.endMillis(last));
+        world.runFor(Duration.ofMillis(1500));
+        NodeId absent = cluster.catalog().members().getFirst();
+        NodeId asked = nodes.get(nodes.getFirst().equals(absent) ? 1 : 0);
+        cluster.machine(absent).kill();
+        world.runFor(Duration.ofSeconds(20));
+        assertThat(cluster.catalog().isUpgraded()).isFalse();
+        assertThat(status(asked).get("problems").toString())
+                .contains("upgrade-unfinished", "run this release: " + absent);
+
+        cluster.machine(absent).start();
+        assertThat(world.runUntil(() -> cluster.catalog().isUpgraded(), PATIENCE))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c73b1ab", "f52223d5"})
+    void aTableOfAnEarlierReleaseOutlivesItsInputAndItsQuerysVersion(String release) throws IOException {
+        Map<String, byte[]> files = unpack(release);
         long last = JSON.readTree(
                         Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
                 .get("window")
@@ -124,6 +148,13 @@ class ReleasedDataTest {
             assertThat(lossByOrigin(node, next).toString())
                     .isEqualTo(before.toString().replace("loss_percent", column));
         }
+    }
+
+    private JsonNode status(NodeId node) throws IOException {
+        var request = new Control.Request("GET", List.of("status"), Map.of(), new byte[0]);
+        Control.Response response =
+                ask(node, (member, reply) -> member.control().handle(request, reply));
+        return JSON.readTree(response.json());
     }
 
     /** Returns the window after those that it has sent. */
@@ -164,6 +195,14 @@ class ReleasedDataTest {
     }
 
     private List<NodeId> start(Map<String, byte[]> files, long nowMillis) throws IOException {
+        List<NodeId> nodes = boot(files, nowMillis);
+        assertThat(world.runUntil(() -> nodes.stream().allMatch(cluster::ready), PATIENCE))
+                .as(cluster::complaints)
+                .isTrue();
+        return nodes;
+    }
+
+    private List<NodeId> boot(Map<String, byte[]> files, long nowMillis) throws IOException {
         cluster =
                 new SimulatedCluster(world, ClusterFile.read(directory.resolve("cluster.yaml")), new SqlPlanner(), 10);
         clockOffsetMillis = nowMillis - world.millis();
@@ -177,9 +216,6 @@ class ReleasedDataTest {
             cluster.machine(node).stepClock(clockOffsetMillis);
             cluster.machine(node).start();
         }
-        assertThat(world.runUntil(() -> nodes.stream().allMatch(cluster::ready), PATIENCE))
-                .as(cluster::complaints)
-                .isTrue();
         return nodes;
     }
 

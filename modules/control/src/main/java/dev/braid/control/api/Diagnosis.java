@@ -14,6 +14,7 @@ import dev.braid.control.health.Health;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.control.placer.Upgrade;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ final class Diagnosis {
             state.topology().nodes().forEach(node -> machine(node.id()));
             running.forEach(this::stages);
             running.forEach(this::consoles);
+            unfinishedUpgrade();
         } else
             add(
                     "no-placer",
@@ -102,6 +104,17 @@ final class Diagnosis {
                     "When it is back, run `braid site resume " + site + "`");
         nodeWarnings();
         return problems.subList(0, Math.min(problems.size(), MOST_PROBLEMS));
+    }
+
+    private void unfinishedUpgrade() {
+        List<NodeId> awaited = state.catalog().isUpgraded() ? List.of() : Upgrade.awaited(state, view);
+        if (!awaited.isEmpty())
+            add(
+                    "upgrade-unfinished",
+                    "These nodes are not known to run this release: " + some(awaited),
+                    0,
+                    "The fixes that need every node are not in effect yet",
+                    "Upgrade and start them. Remove a node that is gone for good, or suspend its site");
     }
 
     private void unreachableSites() {

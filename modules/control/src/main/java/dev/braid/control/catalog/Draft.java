@@ -2,6 +2,7 @@ package dev.braid.control.catalog;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
+import dev.braid.catalog.Level;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -41,6 +42,7 @@ public final class Draft {
     public final List<SliceOrder> sliceOrders;
     public Topology topology;
     public NodeId placer;
+    public Level level;
     public long keepWindows;
     public long safeBeforeWindow;
     public long expiredBeforeWindow;
@@ -64,6 +66,7 @@ public final class Draft {
         safeBeforeWindow = catalog.safeBeforeWindow();
         revokedTokens = new TreeSet<>(catalog.revokedTokens());
         placer = base.placer();
+        level = catalog.level();
         expiredBeforeWindow = base.expiredBeforeWindow();
         nextQueryId = base.nextQueryId();
         definitions = new ArrayList<>(base.definitions());
@@ -258,7 +261,8 @@ public final class Draft {
                 keepWindows,
                 safeBeforeWindow,
                 List.copyOf(revokedTokens),
-                List.copyOf(sharedJobs));
+                List.copyOf(sharedJobs),
+                level);
         return new ClusterState(
                 catalog,
                 placer,

@@ -2,6 +2,7 @@ package dev.braid.control.catalog;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
+import dev.braid.catalog.Level;
 import dev.braid.catalog.Placement;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
@@ -37,6 +38,7 @@ final class StateCodec {
     private static final String EXPIRED = "expired";
     private static final String SHARED = "shared";
     private static final String SLICE_ORDERS = "slice-orders";
+    private static final String LEVEL = "level";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
@@ -94,6 +96,10 @@ final class StateCodec {
                         state.definitions(),
                         (out, definition) -> out.text(definition.name()).text(definition.sql()));
         Fields.writeTexts(section.apply(REVOKED), catalog.revokedTokens());
+        if (!catalog.level().equals(Level.OLDEST))
+            section.apply(LEVEL)
+                    .varint(catalog.level().number())
+                    .varint(catalog.level().fromWindow());
         section.apply(EXPIRED).varint(state.expiredBeforeWindow());
         section.apply(SLICE_ORDERS).list(state.sliceOrders(), (out, order) -> {
             Fields.writeOptional(out.text(order.query()).varint(order.stage()), order.zone(), WireWriter::text);
@@ -143,7 +149,8 @@ final class StateCodec {
                 head.keepWindows(),
                 head.safeBeforeWindow(),
                 sections.read(REVOKED, in -> TokenNames.idsAndNames(Fields.readTexts(in))),
-                List.copyOf(jobs));
+                List.copyOf(jobs),
+                sections.readOr(LEVEL, in -> new Level(Fields.readInt(in), in.varint()), Level.OLDEST));
         return new ClusterState(
                 catalog,
                 head.placer(),

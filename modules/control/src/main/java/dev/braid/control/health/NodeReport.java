@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param stallMillis how late its timers have run lately, on average
  * @param upMillis how long its process has run, which is as far back as it remembers for certain
  * @param roomForSiteStages see {@link Replicas#roomForSiteStages}
+ * @param level the newest {@link dev.braid.catalog.Level} that its release knows
  */
 public record NodeReport(
         long version,
@@ -44,7 +45,8 @@ public record NodeReport(
         long heapBytes,
         long upMillis,
         List<Testimony> testimonies,
-        int roomForSiteStages) {
+        int roomForSiteStages,
+        int level) {
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}

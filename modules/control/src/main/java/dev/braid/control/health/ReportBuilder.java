@@ -1,5 +1,6 @@
 package dev.braid.control.health;
 
+import dev.braid.catalog.Level;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -126,7 +127,8 @@ public final class ReportBuilder {
                 heapBytes,
                 Seconds.toMillis(platform.loop().nanos() - startNanos),
                 witness.testimonies(),
-                replicas.roomForSiteStages());
+                replicas.roomForSiteStages(),
+                Level.NEWEST);
     }
 
     private NodeReport.Details details() {

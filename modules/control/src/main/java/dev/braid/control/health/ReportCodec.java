@@ -1,5 +1,6 @@
 package dev.braid.control.health;
 
+import dev.braid.catalog.Level;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.witness.Testimony;
@@ -46,6 +47,7 @@ final class ReportCodec {
                 .varint(report.upMillis())
                 .list(report.testimonies(), Testimony::write)
                 .varint(report.roomForSiteStages())
+                .varint(report.level())
                 .toBytes();
     }
 
@@ -71,7 +73,8 @@ final class ReportCodec {
                 in.varint(),
                 in.varint(),
                 in.list(Testimony::read),
-                Fields.readInt(in));
+                Fields.readInt(in),
+                in.remaining() > 0 ? Fields.readInt(in) : Level.OLDEST.number());
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

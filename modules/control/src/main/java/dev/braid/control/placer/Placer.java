@@ -139,6 +139,7 @@ public final class Placer {
                     now.reconciler.apply(state, draft);
                     now.migrations.advance(state, draft);
                     if (everything) {
+                        Upgrade.advance(state, draft, view);
                         now.handovers.stopFailures(state, draft);
                         now.querySites.renewVersions(state, draft);
                         now.querySites.openGainedStreams(state, draft);

@@ -7,7 +7,7 @@ package dev.braid.overlay.datagram;
  */
 public final class Protocol {
     public static final int OLDEST = 2;
-    public static final int NEWEST = 2;
+    public static final int NEWEST = 3;
 
     private Protocol() {}
 

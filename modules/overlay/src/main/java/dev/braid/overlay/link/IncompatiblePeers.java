@@ -54,7 +54,7 @@ public final class IncompatiblePeers {
     }
 
     private Warning warning(NodeId peer, int version) {
-        boolean older = version < Protocol.OLDEST;
+        boolean older = version < Protocol.NEWEST;
         return new Warning(
                 "incompatible-version",
                 "%s runs %s release of Braid (protocol version %d), which %s (version %d) refuses"

@@ -70,6 +70,7 @@ public final class Links {
     private final Metrics.Counter replayed;
     private final IncompatiblePeers incompatible;
 
+    private int oldestVersion = Protocol.OLDEST;
     private long ticks;
     private final StallClock stalls;
 
@@ -144,6 +145,17 @@ public final class Links {
 
     public IncompatiblePeers incompatible() {
         return incompatible;
+    }
+
+    public void refuseOlderReleases() {
+        oldestVersion = Protocol.NEWEST;
+    }
+
+    /** Whether a peer that speaks no newer version than this is refused. Notes it if so. */
+    boolean refuses(NodeId peer, int version) {
+        if (version >= oldestVersion) return false;
+        incompatible.heard(peer, version);
+        return true;
     }
 
     public List<Peer> peers() {

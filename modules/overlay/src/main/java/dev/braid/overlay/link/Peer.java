@@ -162,6 +162,8 @@ public final class Peer implements Link {
         boolean challenge = header.kind() == Header.Kind.CHALLENGE;
         int refusedEcho = challenge ? in.i32() : 0;
         int offeredVersion = challenge ? in.u8() : header.version();
+        // First contact echoes nothing, and is made in the oldest version by every release.
+        if (header.echo() != 0 && links.refuses(id(), offeredVersion)) return true;
         PathHeader packet = PathHeader.read(in, header.route());
         Session.Verdict verdict = session.judge(header, refusedEcho, offeredVersion, now);
         if (verdict == Session.Verdict.STALE) return false;

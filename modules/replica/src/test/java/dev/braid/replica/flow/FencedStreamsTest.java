@@ -3,6 +3,7 @@ package dev.braid.replica.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Level;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
@@ -109,7 +110,8 @@ class FencedStreamsTest {
                         60,
                         0,
                         List.of(),
-                        List.of(job)),
+                        List.of(job),
+                        Level.OF_NEW_CLUSTER),
                 NODE);
     }
 
