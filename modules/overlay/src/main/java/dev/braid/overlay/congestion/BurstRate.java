@@ -45,6 +45,7 @@ final class BurstRate implements RateController {
     private long tailNanos = -1, leastNanos = -1;
 
     private long newestQueueNanos;
+    private long peakQueueNanos;
     private long lastDemandBytes;
     private long deliveredBytes;
     private long droppedBytes;
@@ -106,8 +107,11 @@ final class BurstRate implements RateController {
         // What would still be in the queue when the next small frames are ready waits for them here instead.
         long leftNanos =
                 (Windows.LENGTH_MILLIS - Math.floorMod(loop.wallMillis(), Windows.LENGTH_MILLIS)) * Nanos.MILLI;
-        if (newestQueueNanos > leftNanos + LEAST_TARGET_NANOS && now - opensAt >= 0)
+        if (newestQueueNanos > leftNanos + LEAST_TARGET_NANOS && now - opensAt >= 0) {
             opensAt = now + leftNanos + HEAD_START_NANOS / 4;
+            // Only a packet can measure the queue again, and one of over a second would hold every packet back.
+            newestQueueNanos = 0;
+        }
         return opensAt;
     }
 
@@ -134,6 +138,9 @@ final class BurstRate implements RateController {
         if (neededNanos >= 0) spreadNanos = Math.max(0, neededNanos - calmBursts / 2 * LEAST_TARGET_NANOS);
         // Loss that never came with a queue was probably no overflow.
         if (!detour && !sawQueue && calmBursts > 0 && !congestion.lately(now)) spreadNanos /= 2;
+        // A spread of many seconds shrinks by a fifth for each burst, and frames would be late long after the link has room.
+        if (spreadNanos > 2 * FULL_NANOS && deliveredBytes > 0 && droppedBytes == 0 && peakQueueNanos < LEAST_TARGET_NANOS)
+            spreadNanos /= 2;
 
         if (now - burstAt > OUTDATED_NANOS) {
             spreadNanos = congestion.present(now) || limitExpected ? FULL_NANOS : Math.min(spreadNanos, FULL_NANOS);
@@ -152,7 +159,7 @@ final class BurstRate implements RateController {
         sawQueue = spreadNanos > 0 && (sawQueue || congestion.present(now));
 
         neededNanos = tailNanos = leastNanos = -1;
-        deliveredBytes = droppedBytes = 0;
+        deliveredBytes = droppedBytes = peakQueueNanos = 0;
         burstAt = now;
     }
 
@@ -181,6 +188,7 @@ final class BurstRate implements RateController {
 
         deliveredBytes += packet.bytes;
         newestQueueNanos = queueNanos;
+        peakQueueNanos = Math.max(peakQueueNanos, queueNanos);
 
         sawQueue |= queueNanos > LEAST_TARGET_NANOS;
         shortQueue &= queueNanos < SHORT_QUEUE_NANOS && !congestion.lately(now);
