@@ -63,8 +63,9 @@ final class Doorkeeper {
         verified.clear();
     }
 
-    String sign(Token token) {
-        return tokens.sign(token);
+    /** A token that stands in for one that has just been let in. */
+    Pass derive(Pass shown, Token token) {
+        return new Pass(token, tokens.signLike(shown.text(), token));
     }
 
     Pass admit(Exchange exchange) {

@@ -33,19 +33,19 @@ final class Sessions {
         }
     }
 
-    private Token admit(Exchange exchange) {
-        Token token =
-                doorkeeper.admit(exchange).require(Role.READ).requireAllSites().token();
-        return token.asSession(token.role(), backend.loop().wallMillis() + LIFETIME_MILLIS);
+    private Doorkeeper.Pass admit(Exchange exchange) {
+        Doorkeeper.Pass shown = doorkeeper.admit(exchange).require(Role.READ).requireAllSites();
+        Token token = shown.token();
+        return doorkeeper.derive(shown, token.asSession(token.role(), backend.loop().wallMillis() + LIFETIME_MILLIS));
     }
 
     private void logIn(Exchange exchange) {
-        Token session = admit(exchange);
+        Doorkeeper.Pass login = admit(exchange);
         setCookie(
                 exchange,
-                doorkeeper.sign(session),
-                (session.expiresMillis() - backend.loop().wallMillis()) / 1000);
-        describe(exchange, session);
+                login.text(),
+ (login.token().expiresMillis() - backend.loop().wallMillis()) / 1000);
+        describe(exchange, login);
     }
 
     private static void logOut(Exchange exchange) {
@@ -63,7 +63,8 @@ final class Sessions {
                         + (secure ? "; Secure" : ""));
     }
 
-    private void describe(Exchange exchange, Token session) {
+    private void describe(Exchange exchange, Doorkeeper.Pass login) {
+ Token session = login.token();
         Site site = backend.site();
         List<String> others = site.nodes().stream()
                 .filter(node -> !node.id().equals(backend.self()))
@@ -73,7 +74,7 @@ final class Sessions {
             out.writeStringField("name", session.name());
             out.writeStringField("role", session.role().toString());
             out.writeNumberField("expires", session.expiresMillis());
-            out.writeStringField("read_token", doorkeeper.sign(session.asSession(Role.READ, Token.NEVER)));
+            out.writeStringField("read_token", doorkeeper.derive(login, session.asSession(Role.READ, Token.NEVER)).text());
             out.writeStringField("node", backend.self().name());
             out.writeStringField("site", site.name());
             Json.texts(out, "other_gateways", others);

@@ -24,7 +24,10 @@ final class FileWatch<T> {
     private final List<Path> files;
     private final Callable<T> load;
     private final Consumer<T> apply;
-    private List<Object> seen;
+
+    /** Empty at first, since the files may have changed since the node read them. */
+    private List<Object> seen = List.of();
+
     private @Nullable Warning warning;
 
     /** {@code load} runs off the loop. If it fails, what was loaded before stays in use. */
@@ -33,7 +36,6 @@ final class FileWatch<T> {
         this.files = files;
         this.load = load;
         this.apply = apply;
-        seen = stamps(files);
         loop.schedule(POLL_NANOS, this::poll);
     }
 
@@ -61,7 +63,7 @@ final class FileWatch<T> {
             return () -> {
                 warning = null;
                 apply.accept(loaded);
-                LOG.info("Reloaded {}", files);
+                LOG.info("Using what is now in {}", files);
             };
         } catch (Exception cause) {
             return () -> {

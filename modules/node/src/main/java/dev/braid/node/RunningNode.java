@@ -1,5 +1,6 @@
 package dev.braid.node;
 
+import java.util.Arrays;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.SecretFile;
@@ -58,6 +59,7 @@ public final class RunningNode implements AutoCloseable {
     private final NettyLoop loop;
     private final DataDirectory disk;
     private final List<FileWatch<?>> watches = new ArrayList<>();
+    private List<byte[]> secretsInUse;
     private @Nullable Alerts alerts;
 
     /** Returns once it listens. {@code boot} runs on the loop. */
@@ -65,6 +67,7 @@ public final class RunningNode implements AutoCloseable {
             throws IOException {
         this.cluster = cluster;
         this.self = self;
+        secretsInUse = cluster.secrets();
         warmUp = shell.warmUp();
         InetSocketAddress peerAddress = resolve(cluster.bind(self).peer());
         InetSocketAddress httpAddress = resolve(cluster.bind(self).http());
@@ -138,6 +141,9 @@ public final class RunningNode implements AutoCloseable {
                         return SecretFile.read(secretFile);
                     },
                     secrets -> {
+                        // New keys end the connections inside the site.
+                        if (Arrays.deepEquals(secrets.toArray(), secretsInUse.toArray())) return;
+                        secretsInUse = secrets;
                         member.secrets(secrets);
                         gateway.secrets(secrets);
                     }));

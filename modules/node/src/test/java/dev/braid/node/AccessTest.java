@@ -153,6 +153,26 @@ class AccessTest {
     }
 
     @Test
+    void aLoginEndsWithTheKeyOfTheTokenThatMadeIt() throws Exception {
+        Path file = directory.resolve("cluster.key");
+        String old = Files.readString(file).strip();
+        byte[] fresh = "f".repeat(32).getBytes(StandardCharsets.UTF_8);
+        String freshToken = new Tokens(List.of(fresh)).sign(Token.create(Role.READ));
+        Files.writeString(file, Base64.getEncoder().encodeToString(fresh) + "\n" + old);
+        TestNode.await("the new key", () -> status("GET", "/v1/status", freshToken) == 200);
+        Wire.Reply login = node.call("POST", "/v1/session", token(Token.create(Role.ADMIN)), "");
+        String cookie = "Cookie: " + login.headers().get("set-cookie").split(";")[0];
+        String freshLogin = node.call("POST", "/v1/session", freshToken, "").json().get("read_token").asText();
+        assertThat(status("GET", "/v1/status", null, cookie)).isEqualTo(200);
+
+        Files.writeString(file, Base64.getEncoder().encodeToString(fresh));
+        TestNode.await("the old token refused", () -> status("GET", "/v1/status", READ) == 401);
+        assertThat(status("GET", "/v1/status", null, cookie)).isEqualTo(401);
+        assertThat(status("GET", "/v1/status", login.json().get("read_token").asText())).isEqualTo(401);
+        assertThat(status("GET", "/v1/status", freshLogin)).isEqualTo(200);
+    }
+
+    @Test
     void aLoginWorksOnlyFromTheNodesOwnPage() throws IOException {
         Wire.Reply login = node.call("POST", "/v1/session", token(Token.create(Role.ADMIN)), "");
         assertThat(login.headers().get("set-cookie")).contains("HttpOnly", "SameSite=Strict");

@@ -1,5 +1,6 @@
 package dev.braid.gateway.access;
 
+import java.util.Objects;
 import dev.braid.cluster.TokenNames;
 import dev.braid.wire.Hmac;
 import dev.braid.wire.WireReader;
@@ -25,6 +26,15 @@ public final class Tokens {
     }
 
     public String sign(Token token) {
+        return sign(token, keys.getFirst());
+    }
+
+    /** Signs with the key of a token that has been verified, so that what is derived from it ends with that key. */
+    public String signLike(String verified, Token token) {
+        return sign(token, Objects.requireNonNull(keyOf(decode(verified))));
+    }
+
+    private static String sign(Token token, byte[] key) {
         var out = new WireWriter()
                 .text(token.id())
                 .text(token.name())
@@ -32,22 +42,23 @@ public final class Tokens {
                 .list(token.sites(), WireWriter::text)
                 .i64(token.expiresMillis())
                 .bool(token.session());
-        out.raw(Hmac.sha256(keys.getFirst(), out.toBytes()));
+        out.raw(Hmac.sha256(key, out.toBytes()));
         return TokenNames.PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     }
 
     /** Null unless one of the secrets signed it. Expiry and revocation are the caller's to check. */
     public @Nullable Token verify(String text) {
         byte[] bytes = decode(text);
+        if (keyOf(bytes) == null) return null;
+        var in = new WireReader(bytes, 0, bytes.length - SIGNATURE_BYTES);
+        return new Token(in.text(), in.text(), in.oneOf(Role.values()), in.list(WireReader::text), in.i64(), in.bool());
+    }
+
+    private byte @Nullable [] keyOf(byte[] bytes) {
         if (bytes.length <= SIGNATURE_BYTES) return null;
         byte[] claims = Arrays.copyOf(bytes, bytes.length - SIGNATURE_BYTES);
         byte[] signature = Arrays.copyOfRange(bytes, claims.length, bytes.length);
-        for (byte[] key : keys) {
-            if (!MessageDigest.isEqual(Hmac.sha256(key, claims), signature)) continue;
-            var in = new WireReader(claims);
-            return new Token(
-                    in.text(), in.text(), in.oneOf(Role.values()), in.list(WireReader::text), in.i64(), in.bool());
-        }
+        for (byte[] key : keys) if (MessageDigest.isEqual(Hmac.sha256(key, claims), signature)) return key;
         return null;
     }
 

@@ -1,0 +1,31 @@
+package dev.braid.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.world.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileWatchTest {
+    @Test
+    void aChangeBetweenTheFirstReadAndTheWatchIsNoticed(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("cluster.key"), "old");
+        var inUse = new AtomicReference<>(Files.readString(file));
+        Files.writeString(file, "new");
+
+        var world = new World(1);
+        world.add(
+                        "node",
+                        "node:1",
+                        platform -> new FileWatch<>(platform.loop(), List.of(file), () -> Files.readString(file), inUse::set))
+                .start();
+        world.runFor(Duration.ofSeconds(5));
+        assertThat(inUse).hasValue("new");
+    }
+}
