@@ -30,7 +30,7 @@ public final class CatalogCommand extends Group {
     @Command(description = "Names new members when most of the old ones are gone for good.")
     int recover(
             @Mixin Connection cluster,
-            @Parameters(arity = "3..5", paramLabel = "NODE", description = "Three or five running nodes.")
+            @Parameters(arity = "2..5", paramLabel = "NODE", description = "Two to five running nodes.")
                     List<String> members,
             @Option(names = "--force", description = "Confirms that the old members will not come back.") boolean force)
             throws IOException {

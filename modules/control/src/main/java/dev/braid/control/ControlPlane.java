@@ -36,6 +36,7 @@ import dev.braid.results.Results;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,7 +98,18 @@ public final class ControlPlane implements Control {
         reporter = new Reporter(loop, channel, reportBuilder);
         placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election);
         api = new Api(new ApiContext(
-                loop, channel, store, distributor, view, reporter, placer, planner, routes, ingest, this::warnings));
+                loop,
+                channel,
+                store,
+                distributor,
+                catalogAcceptor,
+                view,
+                reporter,
+                placer,
+                planner,
+                routes,
+                ingest,
+                this::warnings));
         channel.onStranger(this::meetStranger);
         store.watch(this::announce);
         if (store.encoded() != null) announce();
@@ -150,6 +162,15 @@ public final class ControlPlane implements Control {
                     0,
                     "It refuses tokens, since they may have been revoked",
                     "Start the other nodes of its site, or check its peer port"));
+        List<NodeId> awaited = catalogAcceptor.awaited();
+        if (!awaited.isEmpty())
+            warnings.add(new Warning(
+                    "catalog-member-waiting",
+                    self + " may have forgotten votes, and can't vote again until it has heard from "
+                            + awaited.stream().map(NodeId::name).collect(Collectors.joining(" or ")),
+                    0,
+                    "Changes and repairs wait, unless most of the catalog's members can vote without it",
+                    "Start that node; an empty disk will do. If it is gone for good, run `braid catalog recover`"));
         if (stranger != null && loop.wallMillis() - stranger.sinceMillis() < STRANGER_WARNING_MILLIS)
             warnings.add(stranger);
         return warnings;
@@ -170,6 +191,7 @@ public final class ControlPlane implements Control {
     }
 
     private void tick() {
+        api.tick();
         catalogAcceptor.tick();
         election.tick();
         if (store.encoded() == null) bootstrap.tick();

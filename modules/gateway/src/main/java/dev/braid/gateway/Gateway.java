@@ -118,11 +118,16 @@ public final class Gateway implements HttpServer.Handler {
         Map<String, String> parameters = exchange.request().parameters();
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(MOST_CONTROL_BODY_BYTES, body -> {
             var request = new Control.Request(method, List.copyOf(path), parameters, body.take());
-            backend.loop()
-                    .defer(() -> backend.control()
+            backend.loop().defer(() -> {
+                // After a pause this may be a change that its caller has since reversed.
+                if (exchange.abandoned())
+                    exchange.refuse(new Refusal(503, "the client left before its request was served"));
+                else
+                    backend.control()
                             .handle(
                                     request,
-                                    response -> exchange.reply(response.status(), Json.CONTENT_TYPE, response.json())));
+                                    response -> exchange.reply(response.status(), Json.CONTENT_TYPE, response.json()));
+            });
         });
     }
 

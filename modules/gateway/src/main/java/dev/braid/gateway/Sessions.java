@@ -36,7 +36,8 @@ final class Sessions {
     private Doorkeeper.Pass admit(Exchange exchange) {
         Doorkeeper.Pass shown = doorkeeper.admit(exchange).require(Role.READ).requireAllSites();
         Token token = shown.token();
-        return doorkeeper.derive(shown, token.asSession(token.role(), backend.loop().wallMillis() + LIFETIME_MILLIS));
+        return doorkeeper.derive(
+                shown, token.asSession(token.role(), backend.loop().wallMillis() + LIFETIME_MILLIS));
     }
 
     private void logIn(Exchange exchange) {
@@ -44,7 +45,7 @@ final class Sessions {
         setCookie(
                 exchange,
                 login.text(),
- (login.token().expiresMillis() - backend.loop().wallMillis()) / 1000);
+                (login.token().expiresMillis() - backend.loop().wallMillis()) / 1000);
         describe(exchange, login);
     }
 
@@ -64,7 +65,7 @@ final class Sessions {
     }
 
     private void describe(Exchange exchange, Doorkeeper.Pass login) {
- Token session = login.token();
+        Token session = login.token();
         Site site = backend.site();
         List<String> others = site.nodes().stream()
                 .filter(node -> !node.id().equals(backend.self()))
@@ -74,7 +75,11 @@ final class Sessions {
             out.writeStringField("name", session.name());
             out.writeStringField("role", session.role().toString());
             out.writeNumberField("expires", session.expiresMillis());
-            out.writeStringField("read_token", doorkeeper.derive(login, session.asSession(Role.READ, Token.NEVER)).text());
+            out.writeStringField(
+                    "read_token",
+                    doorkeeper
+                            .derive(login, session.asSession(Role.READ, Token.NEVER))
+                            .text());
             out.writeStringField("node", backend.self().name());
             out.writeStringField("site", site.name());
             Json.texts(out, "other_gateways", others);

@@ -162,13 +162,17 @@ class AccessTest {
         TestNode.await("the new key", () -> status("GET", "/v1/status", freshToken) == 200);
         Wire.Reply login = node.call("POST", "/v1/session", token(Token.create(Role.ADMIN)), "");
         String cookie = "Cookie: " + login.headers().get("set-cookie").split(";")[0];
-        String freshLogin = node.call("POST", "/v1/session", freshToken, "").json().get("read_token").asText();
+        String freshLogin = node.call("POST", "/v1/session", freshToken, "")
+                .json()
+                .get("read_token")
+                .asText();
         assertThat(status("GET", "/v1/status", null, cookie)).isEqualTo(200);
 
         Files.writeString(file, Base64.getEncoder().encodeToString(fresh));
         TestNode.await("the old token refused", () -> status("GET", "/v1/status", READ) == 401);
         assertThat(status("GET", "/v1/status", null, cookie)).isEqualTo(401);
-        assertThat(status("GET", "/v1/status", login.json().get("read_token").asText())).isEqualTo(401);
+        assertThat(status("GET", "/v1/status", login.json().get("read_token").asText()))
+                .isEqualTo(401);
         assertThat(status("GET", "/v1/status", freshLogin)).isEqualTo(200);
     }
 

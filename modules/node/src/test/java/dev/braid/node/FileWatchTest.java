@@ -23,7 +23,8 @@ class FileWatchTest {
         world.add(
                         "node",
                         "node:1",
-                        platform -> new FileWatch<>(platform.loop(), List.of(file), () -> Files.readString(file), inUse::set))
+                        platform -> new FileWatch<>(
+                                platform.loop(), List.of(file), () -> Files.readString(file), inUse::set))
                 .start();
         world.runFor(Duration.ofSeconds(5));
         assertThat(inUse).hasValue("new");

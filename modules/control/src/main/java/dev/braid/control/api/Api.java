@@ -3,6 +3,7 @@ package dev.braid.control.api;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.messaging.Seconds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,27 +36,50 @@ public final class Api {
 
     private final ApiContext context;
     private final RpcForwarder forwarder;
+    private final Staleness staleness;
     private final List<Route> routes = new ArrayList<>();
 
     public Api(ApiContext context) {
         this.context = context;
-        forwarder = new RpcForwarder(context.loop(), context.channel(), this::serveHere);
+        staleness = new Staleness(context.loop(), context.store());
+        forwarder = new RpcForwarder(
+                context.loop(),
+                context.channel(),
+                (request, sendersVersion, reply) ->
+                        (isRead(request) || !staleness.mayBeStale(sendersVersion)) && serveHere(request, reply));
+    }
+
+    /** Call every second. */
+    public void tick() {
+        staleness.tick();
+    }
+
+    private static boolean isRead(Control.Request request) {
+        return request.method().equals("GET");
+    }
+
+    private Call call(Control.Request request, Consumer<Control.Response> reply) {
+        return new Call(request, reply, context.loop().nanos() + Seconds.nanos(CHANGE_SECONDS));
     }
 
     public void handle(Control.Request request, Consumer<Control.Response> reply) {
-        var call = new Call(request, reply);
+        Call call = call(request, reply);
         call.attempt(() -> {
             Route route = find(request);
             if (context.store().encoded() == null)
                 throw new Refusal(503, context.warnings().get().getFirst().problem());
             if (request.body().length > MOST_BODY_BYTES) throw new Refusal(413, "the body is over 4 MiB");
+            if (!isRead(request) && staleness.hasJustWoken())
+                throw new Refusal(
+                        503,
+                        "this node has just stood still, so the request may be an old one; nothing was changed, so try again");
             if (!serveHere(request, reply)) forward(route, call);
         });
     }
 
     private boolean serveHere(Control.Request request, Consumer<Control.Response> reply) {
         if (context.store().encoded() == null) return false;
-        var call = new Call(request, reply);
+        Call call = call(request, reply);
         try {
             Route route = find(request);
             boolean here = switch (route.where()) {
@@ -72,7 +96,7 @@ public final class Api {
     }
 
     private void forward(Route route, Call call) {
-        boolean reads = route.method().equals("GET");
+        boolean reads = isRead(call.request());
         Supplier<NodeId> to = route.where() == Where.NAMED_NODE
                 ? () -> new NodeId(call.name())
                 : () -> context.state().placer();
@@ -153,12 +177,12 @@ public final class Api {
         add("POST nodes/*/release", Where.NAMED_NODE, ingest::releaseHere);
         add("POST nodes/*/stop-waiting", Where.NAMED_NODE, ingest::stopWaiting);
 
-        var catalog = new CatalogChanges(context, scripts, queries, forwarder);
+        var catalog = new CatalogChanges(context, scripts, queries);
         add("POST revocations", Where.PLACER, catalog::revoke);
         add("DELETE revocations/*", Where.PLACER, catalog::reinstate);
         add("PUT retention", Where.PLACER, catalog::setRetention);
         add("POST catalog/restore", Where.PLACER, catalog::restore);
-        add("POST catalog/recover", Where.HERE, catalog::recover);
+        add("POST catalog/recover", Where.HERE, new Recovery(context, forwarder)::recover);
     }
 
     private void add(String address, Where where, Consumer<Call> handler) {

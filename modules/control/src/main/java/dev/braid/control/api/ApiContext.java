@@ -4,6 +4,8 @@ import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Refusal;
+import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogDistributor;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Reporter;
@@ -34,6 +36,7 @@ public record ApiContext(
         ControlChannel channel,
         CatalogStore store,
         CatalogDistributor distributor,
+        CatalogAcceptor acceptor,
         ClusterView view,
         Reporter reporter,
         Placer placer,
@@ -53,7 +56,13 @@ public record ApiContext(
 
     /** Has an edit agreed, then goes on with a step that answers. */
     void change(Call call, Consumer<Draft> edit, Runnable then) {
-        placer.editor().change(edit, () -> call.attempt(then), call::refuse);
+        Consumer<Draft> inTime = _ -> requireInTime(call);
+        placer.editor().change(inTime.andThen(edit), () -> call.attempt(then), call::refuse);
+    }
+
+    void requireInTime(Call call) {
+        if (loop.nanos() - call.deadlineNanos() > 0)
+            throw new Refusal(503, "the change waited too long for its turn; nothing was changed, so try again");
     }
 
     /** Goes on once the condition holds, or the time is up. */

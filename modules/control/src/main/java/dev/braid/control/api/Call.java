@@ -13,8 +13,8 @@ import dev.braid.operators.plan.SqlException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request that is being served, and the way to answer it. */
-record Call(Control.Request request, Consumer<Control.Response> reply) {
+/** A request that is being served, and the way to answer it. Past the deadline its caller may have given up. */
+record Call(Control.Request request, Consumer<Control.Response> reply, long deadlineNanos) {
     /** The second part of the path, which names a query, stream, node or site. */
     String name() {
         return request.path().get(1);

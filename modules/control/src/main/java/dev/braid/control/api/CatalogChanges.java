@@ -4,42 +4,32 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
-import dev.braid.cluster.NodeId;
 import dev.braid.cluster.TokenNames;
-import dev.braid.control.Control;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
-import dev.braid.control.catalog.EncodedCatalog;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.placer.Sizing;
 import dev.braid.operators.plan.Planner;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
-/** Revokes tokens, sets the retention, restores a backup, and recovers from the loss of most members. */
+/** Revokes tokens, sets the retention, and restores a backup. */
 final class CatalogChanges {
     private static final int MOST_REVOKED = 10_000;
 
     private static final long LONGEST_KEEP_WINDOWS = 3650L * 24 * 3600;
 
-    /** More than the lost members can have agreed on unheard, so that no version number is used twice. */
-    private static final long RECOVERY_LEAP = 1_000_000;
-
     private final ApiContext context;
     private final PlanningQueue scripts;
     private final QueryChanges queries;
-    private final RpcForwarder forwarder;
 
-    CatalogChanges(ApiContext context, PlanningQueue scripts, QueryChanges queries, RpcForwarder forwarder) {
+    CatalogChanges(ApiContext context, PlanningQueue scripts, QueryChanges queries) {
         this.context = context;
         this.scripts = scripts;
         this.queries = queries;
-        this.forwarder = forwarder;
     }
 
     void revoke(Call call) {
@@ -130,43 +120,6 @@ final class CatalogChanges {
                     Math.clamp(saved.path("slices").asInt(), 1, Math.max(1, Sizing.mostSlices(context.state()))));
             if (!existing.contains(order.query())) draft.sliceOrders.add(order);
         }
-    }
-
-    /** Names new members without the old ones' consent. */
-    void recover(Call call) {
-        List<NodeId> members = ApiJson.texts(call.json(), "members").stream()
-                .map(name -> Call.node(context.state().topology(), name))
-                .distinct()
-                .toList();
-        if (members.size() != 3 && members.size() != 5)
-            throw new Refusal(400, "name three or five running nodes as the new members");
-        if (!call.isForced())
-            throw new Refusal(
-                    409,
-                    "this is only for when most of " + context.state().catalog().members()
-                            + " are gone for good. If they still run somewhere, the cluster splits in two and consoles may disagree. Force it if you are sure");
-        var probe = new Control.Request("GET", List.of("nodes"), Map.of(), new byte[0]);
-        forwarder.call(
-                () -> context.state().placer(),
-                probe,
-                10,
-                _ -> call.refuse(
-                        new Refusal(409, "the placer answers, so the catalog has its majority and needs no recovery")),
-                () -> {
-                    var draft = new Draft(context.state(), context.store().incomingVersion() + RECOVERY_LEAP);
-                    draft.members.clear();
-                    draft.members.addAll(members);
-                    draft.placer = members.getFirst();
-                    long clusterId =
-                            Objects.requireNonNull(context.store().encoded()).clusterId();
-                    // Every section counts as new, so that no part of the lost history is taken for a part of this one.
-                    context.distributor()
-                            .publish(
-                                    EncodedCatalog.first(clusterId, draft.toState())
-                                            .changesSince(0),
-                                    _ -> true);
-                    call.confirm("The catalog's members are now " + members);
-                });
     }
 
     private List<Planner.Declaration> planEach(List<String> present, List<String> statements) {

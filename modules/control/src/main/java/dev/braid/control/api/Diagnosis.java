@@ -94,7 +94,7 @@ final class Diagnosis {
                     "This report is only one node's. Without a placer results still flow, but nothing is repaired or changed",
                     "Another member takes over within seconds if most of "
                             + state.catalog().members()
-                            + " are up. If this lasts, start them, or ask a node elsewhere");
+                            + " can vote. One that has restarted may be waiting for one that is down. If this lasts, start them all, or ask one of them");
         for (String site : state.suspendedSites())
             add(
                     "site-suspended",

@@ -26,9 +26,10 @@ final class RpcForwarder {
 
     /** Serves a request from another node, unless this one is not the right one just now. */
     interface Server {
-        boolean serve(Control.Request request, Consumer<Control.Response> reply);
+        boolean serve(Control.Request request, long sendersVersion, Consumer<Control.Response> reply);
     }
 
+    private final Loop loop;
     private final ControlChannel channel;
     private final Requests<Consumer<Control.Response>> open;
 
@@ -37,6 +38,7 @@ final class RpcForwarder {
 
     RpcForwarder(Loop loop, ControlChannel channel, Server server) {
         open = new Requests<>(loop);
+        this.loop = loop;
         this.channel = channel;
         channel.on(MessageKind.CALL, received -> serve(received, server));
         channel.on(MessageKind.ANSWER, received -> {
@@ -56,7 +58,16 @@ final class RpcForwarder {
             Runnable unanswered) {
         if (open.size() >= MOST_OPEN)
             throw new Refusal(429, "too many requests are waiting at this node; try again shortly");
-        open.start(reply, seconds, RESEND_NANOS, id -> channel.send(to.get(), encode(id, request)), unanswered);
+        // Tries are counted, and a node that stood still has some left long after its caller has gone.
+        long deadlineNanos = loop.nanos() + Seconds.nanos(seconds);
+        open.start(
+                reply,
+                seconds,
+                RESEND_NANOS,
+                id -> {
+                    if (loop.nanos() - deadlineNanos < 0) channel.send(to.get(), encode(id, request));
+                },
+                unanswered);
     }
 
     private WireWriter encode(long id, Control.Request request) {
@@ -83,7 +94,7 @@ final class RpcForwarder {
         var request = new Control.Request(method, path, parameters, in.bytes());
         served.put(id, Optional.empty());
         if (served.size() > REMEMBERED) served.pollFirstEntry();
-        boolean taken = server.serve(request, response -> {
+        boolean taken = server.serve(request, received.version(), response -> {
             if (method.equals("GET") || path.equals(List.of("explain"))) served.remove(id);
             else served.replace(id, Optional.of(response));
             answer(received.from(), id, response);

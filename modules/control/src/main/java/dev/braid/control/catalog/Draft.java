@@ -94,6 +94,10 @@ public final class Draft {
         return nextQueryId;
     }
 
+    public void skipQueryIds(long count) {
+        nextQueryId += count;
+    }
+
     public long takeQueryId() {
         return nextQueryId++;
     }

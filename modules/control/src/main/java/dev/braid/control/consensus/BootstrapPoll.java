@@ -5,6 +5,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.Fields;
+import dev.braid.control.health.MedianClock;
 import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.Seconds;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class BootstrapPoll {
     /** An answer from long ago says little about a node now. */
     private static final long VALID_NANOS = Seconds.nanos(60);
+
+    private static final long ASK_AGAIN_NANOS = Seconds.nanos(2);
+    private static final long AGREEING_MILLIS = 5000;
 
     /** The origin is what the node's clock would have said when this one's monotonic clock read zero. */
     private record Answer(long nanos, long originMillis) {}
@@ -56,9 +60,11 @@ final class BootstrapPoll {
     }
 
     void call() {
+        long freshNanos =
+                answers.size() > topology.nodes().size() / 2 && !clocksAgree() ? ASK_AGAIN_NANOS : VALID_NANOS / 2;
         for (Node node : topology.nodes()) {
             Answer answer = answers.get(node.id());
-            if (answer == null || loop.nanos() - answer.nanos() > VALID_NANOS / 2)
+            if (answer == null || loop.nanos() - answer.nanos() > freshNanos)
                 channel.send(node.id(), MessageKind.ROLL_CALL);
         }
     }
@@ -72,7 +78,10 @@ final class BootstrapPoll {
                 .map(Site::name)
                 .toList();
         int nodes = topology.nodes().size();
-        if (silent.isEmpty() && answers.size() > nodes / 2) return null;
+        if (silent.isEmpty() && answers.size() > nodes / 2)
+            return clocksAgree()
+                    ? null
+                    : "the clocks of the nodes that have answered disagree; check their time service";
         if (!dissenters.isEmpty()) return dissenters.first() + " was started with other sites in its cluster file";
         return silent.isEmpty()
                 ? "only " + answers.size() + " of " + nodes + " nodes have answered"
@@ -81,10 +90,17 @@ final class BootstrapPoll {
 
     /** The time by the median clock, so that one wrong clock can't set the first window. */
     long clusterMillis() {
-        long[] origins = answers.values().stream()
-                .mapToLong(Answer::originMillis)
-                .sorted()
-                .toArray();
-        return Seconds.toMillis(loop.nanos()) + origins[origins.length / 2];
+        return Seconds.toMillis(loop.nanos()) + median().latest();
+    }
+
+    private boolean clocksAgree() {
+        MedianClock median = median();
+        return median.latest() - median.earliest() <= AGREEING_MILLIS;
+    }
+
+    private MedianClock median() {
+        return MedianClock.of(
+                answers.values().stream().mapToLong(Answer::originMillis),
+                topology.nodes().size());
     }
 }

@@ -19,13 +19,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's vote on the next version. Version V+1 is one Paxos instance among the members of V.
  *
- * <p>The disk may be empty or old, so after every start, and whenever the members change, an acceptor first merges the
+ * <p>The disk may be empty or old, so after every start an acceptor first merges the
  * votes of the others. Hearing from all of them is enough. Otherwise it needs enough of them to meet every majority that
  * it was in, and must have asked them after any ballot that could still count its forgotten answers has expired.
+ *
+ * <p>If the very version that it merged for changes the members, its last life may have voted among the new ones too, so it
+ * merges again. Once the members have outlasted that version, no later vote can be from before its start.
  */
 public final class CatalogAcceptor {
     /** A proposer counts answers to a ballot for this long at most. */
@@ -46,6 +50,9 @@ public final class CatalogAcceptor {
     private boolean hasMemory;
     private long mergingFor = -1;
     private boolean merged;
+    private long mergedAtVersion;
+    private boolean remembersAll;
+    private @Nullable Survey survey;
     private long slot;
     private Acceptor<byte[]> acceptor = Acceptor.blank();
 
@@ -88,7 +95,7 @@ public final class CatalogAcceptor {
 
     /** Whether it may take part in the decision on the next version. */
     public boolean canVote() {
-        return merged && mergingFor == membersSince() && store.durable() && slot <= store.version() + 1;
+        return isMember() && isCaughtUp() && store.durable() && slot <= store.version() + 1;
     }
 
     /** Whether it has voted for a next version that is not known to be decided. */
@@ -96,7 +103,27 @@ public final class CatalogAcceptor {
         return current().value() != null;
     }
 
+    /** The members whose votes it has yet to hear, if it can't vote without them. */
+    public List<NodeId> awaited() {
+        if (!isMember() || isCaughtUp() || loop.nanos() - startNanos < 2 * OLD_BALLOTS_EXPIRED_NANOS) return List.of();
+        return members().stream()
+                .filter(member -> !member.equals(channel.self()) && !answered.contains(member))
+                .toList();
+    }
+
+    /** Ends any earlier one. */
+    public Survey survey() {
+        survey = new Survey(channel, store, loop.random().nextLong());
+        return survey;
+    }
+
+    private boolean isCaughtUp() {
+        return remembersAll || (merged && mergingFor == membersSince());
+    }
+
     public void tick() {
+        remembersAll |= isCaughtUp() && store.version() > mergedAtVersion;
+        if (remembersAll) return;
         if (mergingFor != membersSince()) {
             mergingFor = membersSince();
             merged = false;
@@ -166,10 +193,13 @@ public final class CatalogAcceptor {
 
     private void merge(ControlChannel.Message received) {
         WireReader in = received.body();
-        if (in.i64() != startNonce || received.version() != store.version() || slot > store.version() + 1) return;
-        if (merged || mergingFor != membersSince() || !isMember() || !members().contains(received.from())) return;
+        long nonce = in.i64();
         boolean vouches = in.bool();
-        acceptor = current().merge(Acceptor.read(in, WireReader::bytes));
+        Acceptor<byte[]> theirs = Acceptor.read(in, WireReader::bytes);
+        if (survey != null) survey.hear(received.from(), nonce, received.version(), theirs);
+        if (nonce != startNonce || received.version() != store.version() || slot > store.version() + 1) return;
+        if (merged || mergingFor != membersSince() || !isMember() || !members().contains(received.from())) return;
+        acceptor = current().merge(theirs);
         slot = store.version() + 1;
         answered.add(received.from());
         if (vouches) vouched.add(received.from());
@@ -181,6 +211,7 @@ public final class CatalogAcceptor {
         int majority = count / 2 + 1;
         if (answered.size() < count - 1 && vouched.size() < count - majority + 1) return;
         merged = true;
+        mergedAtVersion = store.version();
         hasMemory = true;
         if (slot <= store.version() + 1) store(current(), _ -> {});
     }

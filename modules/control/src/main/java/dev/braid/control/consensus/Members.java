@@ -10,6 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes that agree on the catalog: spread over regions first, then over sites. */
 public final class Members {
@@ -17,9 +20,29 @@ public final class Members {
 
     private Members() {}
 
+    /**
+     * Five let one member restart while another is dead, and so do four. They are taken unless some site or region would then
+     * be needed for a majority that isn't with three.
+     */
     public static int wanted(Topology topology) {
         int nodes = topology.nodes().size();
-        return nodes < 3 ? 1 : topology.sites().size() <= SMALL_CLUSTER_SITES ? 3 : 5;
+        if (nodes < 3) return 1;
+        if (topology.sites().size() > SMALL_CLUSTER_SITES) return 5;
+        long least = indispensablePlaces(topology, 3);
+        for (int count = Math.min(5, nodes); count > 3; count--)
+            if (indispensablePlaces(topology, count) <= least) return count;
+        return 3;
+    }
+
+    private static long indispensablePlaces(Topology topology, int count) {
+        return fill(topology, List.of(), _ -> true, count).stream()
+                .map(topology::siteOf)
+                .flatMap(site -> Stream.of("site " + site.name(), "region " + site.region()))
+                .collect(Collectors.groupingBy(place -> place, Collectors.counting()))
+                .values()
+                .stream()
+                .filter(seats -> count - seats <= count / 2)
+                .count();
     }
 
     /** The first members, which depend on the names in the cluster file and not on their order. */
@@ -29,6 +52,11 @@ public final class Members {
 
     /** The given members, and as many eligible others as are missing and can be found. */
     public static List<NodeId> fill(Topology topology, List<NodeId> kept, Predicate<NodeId> eligible) {
+        return fill(topology, kept, eligible, wanted(topology));
+    }
+
+    private static List<NodeId> fill(Topology topology, List<NodeId> kept, Predicate<NodeId> eligible, int count) {
+        if (kept.size() >= count) return kept;
         var members = new ArrayList<>(kept);
         var remoteness = new HashMap<String, Double>();
         List<Site> sites = topology.sites();
@@ -41,7 +69,7 @@ public final class Members {
                 sum += Math.round(site.kilometresTo(sites.get(i)) / 100);
             remoteness.put(site.name(), sum);
         }
-        while (members.size() < wanted(topology)) {
+        while (members.size() < count) {
             // A site's last node is the one least likely to be busy with ingest and reports.
             Optional<NodeId> next = nodes.reversed().stream()
                     .filter(node -> !members.contains(node))
@@ -54,12 +82,28 @@ public final class Members {
         return List.copyOf(members);
     }
 
+    /** How much the members share sites and regions. */
+    public static int crowding(Topology topology, List<NodeId> members) {
+        return members.stream()
+                .mapToInt(member -> crowding(topology, members, member))
+                .sum();
+    }
+
+    /** Null if none but the spared one shares its region. */
+    public static @Nullable NodeId mostCrowded(Topology topology, List<NodeId> members, NodeId spared) {
+        return members.stream()
+                .filter(member -> !member.equals(spared) && crowding(topology, members, member) > 0)
+                .max(Comparator.comparingInt(member -> crowding(topology, members, member)))
+                .orElse(null);
+    }
+
     private static int crowding(Topology topology, List<NodeId> members, NodeId candidate) {
         Site site = topology.siteOf(candidate);
         int crowding = 0;
         for (NodeId member : members) {
             Site other = topology.siteOf(member);
-            if (other.region().equals(site.region())) crowding += other.name().equals(site.name()) ? 10 : 1;
+            if (!member.equals(candidate) && other.region().equals(site.region()))
+                crowding += other.name().equals(site.name()) ? 10 : 1;
         }
         return crowding;
     }

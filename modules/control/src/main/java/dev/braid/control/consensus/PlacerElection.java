@@ -1,5 +1,6 @@
 package dev.braid.control.consensus;
 
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.Draft;
@@ -87,6 +88,11 @@ public final class PlacerElection {
                 .bool(missed)
                 .bool(isActing());
         for (NodeId member : catalogAcceptor.members()) if (!member.equals(channel.self())) channel.send(member, beat);
+        // Between sites, versions otherwise travel only with the placer's messages.
+        if (missed) {
+            List<Node> nodes = store.state().topology().nodes();
+            channel.greet(nodes.get(loop.random().nextInt(nodes.size())).id());
+        }
         if (missed
                 && !channel.self().equals(placer)
                 && catalogAcceptor.canVote()

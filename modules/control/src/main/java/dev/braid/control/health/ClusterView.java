@@ -26,9 +26,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the placer has heard of every node. It is empty on other nodes, and starts afresh with each term. */
@@ -67,6 +69,7 @@ public final class ClusterView {
     private long sinceNanos;
     private long periodNanos;
     private OptionalLong originMillis = OptionalLong.empty();
+    private boolean timeIsAgreed;
     private int polls;
 
     public ClusterView(Loop loop, ControlChannel channel, CatalogStore store) {
@@ -94,12 +97,46 @@ public final class ClusterView {
             for (List<NodeId> group : ReportGroups.of(site))
                 if (group.stream().allMatch(this::isOverdue))
                     channel.send(group.get(polls % group.size()), MessageKind.POLL);
-        long[] origins = nodes.values().stream()
-                .filter(seen -> seen.report != null && seen.said == Health.UP)
+        reckonTime();
+    }
+
+    /**
+     * Time runs on from what it was, and moves only as far as most of all clocks demand. A node that is away counts with its
+     * last clock. Within those bounds, it is no earlier than what every trio has sealed.
+     */
+    private void reckonTime() {
+        ClusterState state = store.state();
+        List<Seen> counted = state.topology().nodes().stream()
+                .filter(node -> !state.suspendedSites().contains(node.site()) || isUp(node.id()))
+                .map(node -> Objects.requireNonNull(nodes.get(node.id())))
+                .toList();
+        long[] origins = counted.stream()
+                .filter(seen -> !seen.originsMillis.isEmpty())
                 .mapToLong(seen -> seen.originsMillis.getLast())
-                .sorted()
                 .toArray();
-        if (origins.length > 0) originMillis = OptionalLong.of(origins[origins.length / 2]);
+        boolean mostAreKnown = origins.length > counted.size() / 2;
+        if (origins.length < Math.min(2, state.catalog().members().size()) || (timeIsAgreed && !mostAreKnown)) return;
+        var median = MedianClock.of(LongStream.of(origins), mostAreKnown ? counted.size() : origins.length);
+        long least = Math.max(timeIsAgreed ? originMillis.orElseThrow() : Long.MIN_VALUE, sealedOriginMillis());
+        originMillis = OptionalLong.of(Math.clamp(least, median.earliest(), median.latest()));
+        timeIsAgreed = mostAreKnown;
+    }
+
+    private long sealedOriginMillis() {
+        var sealedBefore = new HashMap<String, Long>();
+        for (NodeId node : nodes.keySet())
+            if (report(node) instanceof NodeReport report)
+                report.sealedBefore().forEach((trio, window) -> sealedBefore.merge(trio, window, Math::max));
+        long window = sealedBefore.values().stream()
+                .filter(before -> before > 0)
+                .min(Comparator.naturalOrder())
+                .orElse(0L);
+        return Windows.startMillis(window) - Seconds.toMillis(loop.nanos());
+    }
+
+    /** False while it has only one clock to go by. */
+    public boolean knowsTheTime() {
+        return originMillis.isPresent();
     }
 
     /** Gives everyone time again, after this node has been paused or out of touch. */
@@ -225,6 +262,7 @@ public final class ClusterView {
         if (!state.placer().equals(channel.self())) {
             watching = false;
             originMillis = OptionalLong.empty();
+            timeIsAgreed = false;
             nodes.clear();
             digests.clear();
             links = new LinkHistory();

@@ -10,8 +10,6 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.ReplicaId;
-import dev.braid.control.consensus.Members;
-import dev.braid.control.consensus.PlacerElection;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
@@ -25,58 +23,25 @@ import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Slow tasks: the catalog's members, versions that have ended, and how much input must be kept. */
+/** Slow tasks: trios' seats, versions that have ended, and how much input must be kept. */
 final class Maintenance {
-    private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
-    private static final long MEMBER_LOST_NANOS = Seconds.nanos(30);
 
     private final Loop loop;
     private final ClusterView view;
     private final NodeFitness fitness;
-    private final PlacerElection election;
     private final Map<Long, Long> endedNanos = new HashMap<>();
 
-    Maintenance(Loop loop, ClusterView view, NodeFitness fitness, PlacerElection election) {
+    Maintenance(Loop loop, ClusterView view, NodeFitness fitness) {
         this.loop = loop;
         this.view = view;
         this.fitness = fitness;
-        this.election = election;
     }
 
     void advance(ClusterState state, Draft draft) {
-        renewMembers(state, draft);
         TrioRepairs.advance(state, draft, view, fitness);
         retireVersions(state, draft);
         advanceSafeWindow(state, draft);
-    }
-
-    private void renewMembers(ClusterState state, Draft draft) {
-        List<NodeId> members = state.catalog().members();
-        List<NodeId> kept = members.stream()
-                .filter(member -> !state.draining().contains(member)
-                        && !(fitness.isLost(member) && view.silentNanos(member) > MEMBER_LOST_NANOS))
-                .toList();
-        if (kept.size() >= Math.max(members.size(), Members.wanted(state.topology()))) return;
-        List<NodeId> renewed = Members.fill(state.topology(), kept, fitness::isUsable);
-        // Every member merges anew after a change, which takes all of three or four of five.
-        long able = renewed.stream()
-                .filter(member -> !members.contains(member) || election.voters().contains(member))
-                .count();
-        if (renewed.size() < members.size()
-                || renewed.size() % 2 == 0
-                || able < Math.min(renewed.size(), renewed.size() / 2 + 2)) return;
-        if (renewed.equals(members)) return;
-        LOG.info("The catalog's members become {}", renewed);
-        draft.members.clear();
-        draft.members.addAll(renewed);
-        if (!renewed.contains(draft.placer))
-            draft.placer = renewed.stream()
-                    .filter(election.voters()::contains)
-                    .findFirst()
-                    .orElse(renewed.getLast());
     }
 
     private void retireVersions(ClusterState state, Draft draft) {

@@ -41,7 +41,8 @@ public final class Placer {
         final Migrations migrations =
                 new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler, handovers);
         final Pauses pauses = new Pauses(loop, view, handovers);
-        final Maintenance maintenance = new Maintenance(loop, view, fitness, election);
+        final Maintenance maintenance = new Maintenance(loop, view, fitness);
+        final MemberRenewal memberRenewal = new MemberRenewal(view, fitness, election);
     }
 
     private final Loop loop;
@@ -79,6 +80,7 @@ public final class Placer {
         return term != null
                 && election.isActing()
                 && view.watchedNanos() >= SETTLING_NANOS
+                && view.knowsTheTime()
                 && loop.nanos() - actedNanos < PAUSE_NANOS;
     }
 
@@ -146,6 +148,7 @@ public final class Placer {
                         now.regionalFeeds.reconcile(state, draft);
                         now.querySites.admitNewSites(state, draft);
                         now.sizing.review(state, draft);
+                        now.memberRenewal.advance(state, draft);
                         now.maintenance.advance(state, draft);
                         now.pauses.review(state, draft);
                         if (!now.incidents.isStorm()) now.sharing.advance(state, draft);

@@ -1,6 +1,5 @@
 package dev.braid.gateway.access;
 
-import java.util.Objects;
 import dev.braid.cluster.TokenNames;
 import dev.braid.wire.Hmac;
 import dev.braid.wire.WireReader;
@@ -10,6 +9,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Signs and verifies bearer tokens, offline, under keys derived from the cluster's secrets. Immutable. */

@@ -138,9 +138,12 @@ final class BurstRate implements RateController {
         if (neededNanos >= 0) spreadNanos = Math.max(0, neededNanos - calmBursts / 2 * LEAST_TARGET_NANOS);
         // Loss that never came with a queue was probably no overflow.
         if (!detour && !sawQueue && calmBursts > 0 && !congestion.lately(now)) spreadNanos /= 2;
-        // A spread of many seconds shrinks by a fifth for each burst, and frames would be late long after the link has room.
-        if (spreadNanos > 2 * FULL_NANOS && deliveredBytes > 0 && droppedBytes == 0 && peakQueueNanos < LEAST_TARGET_NANOS)
-            spreadNanos /= 2;
+        // A spread of many seconds shrinks by a fifth for each burst, and frames would be late long after the link has
+        // room.
+        if (spreadNanos > 2 * FULL_NANOS
+                && deliveredBytes > 0
+                && droppedBytes == 0
+                && peakQueueNanos < LEAST_TARGET_NANOS) spreadNanos /= 2;
 
         if (now - burstAt > OUTDATED_NANOS) {
             spreadNanos = congestion.present(now) || limitExpected ? FULL_NANOS : Math.min(spreadNanos, FULL_NANOS);

@@ -136,7 +136,8 @@ final class NetworkFaults {
     }
 
     private Fault cap() {
-        var bottleneck = new CappedLink(random.nextDouble(0.05, 1), Duration.ofMillis(random.nextInt(3) == 0 ? 2000 : 200));
+        var bottleneck =
+                new CappedLink(random.nextDouble(0.05, 1), Duration.ofMillis(random.nextInt(3) == 0 ? 2000 : 200));
         return onPaths("cap", "", path -> path.bottleneck = bottleneck, path -> path.bottleneck = null);
     }
 

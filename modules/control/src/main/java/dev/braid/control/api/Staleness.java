@@ -1,0 +1,45 @@
+package dev.braid.control.api;
+
+import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.platform.Loop;
+import dev.braid.platform.StallClock;
+import java.util.ArrayDeque;
+
+/**
+ * Tells when a request may have waited for longer than its caller, in a socket or a queue. A change that was given up
+ * could undo the ones that were made since.
+ */
+final class Staleness {
+    private static final long STALL_NANOS = Seconds.nanos(5);
+
+    /** Long enough to read what came during a stall. */
+    private static final long WAKING_NANOS = Seconds.nanos(2);
+
+    private static final int NEWS_SPREADS_TICKS = 5;
+
+    private final CatalogStore store;
+    private final StallClock stalls;
+    private final ArrayDeque<Long> versions = new ArrayDeque<>();
+
+    Staleness(Loop loop, CatalogStore store) {
+        this.store = store;
+        stalls = new StallClock(loop, STALL_NANOS);
+    }
+
+    /** Call every second. */
+    void tick() {
+        stalls.tick();
+        versions.addLast(store.version());
+        if (versions.size() > NEWS_SPREADS_TICKS) versions.removeFirst();
+    }
+
+    boolean hasJustWoken() {
+        return stalls.awakeNanos() < WAKING_NANOS;
+    }
+
+    /** For a request from a node that had this version. One that still waits asks again, with its newest. */
+    boolean mayBeStale(long sendersVersion) {
+        return hasJustWoken() || (!versions.isEmpty() && sendersVersion < versions.getFirst());
+    }
+}

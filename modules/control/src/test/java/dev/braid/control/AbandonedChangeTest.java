@@ -1,0 +1,74 @@
+package dev.braid.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.NodeId;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An operator gives up on undoing a revocation. Whatever has become of that request, the token must stay revoked. */
+class AbandonedChangeTest {
+    private static final Control.Request UNDO =
+            new Control.Request("DELETE", List.of("revocations", "probes"), Map.of(), new byte[0]);
+
+    private final Rig rig = Rig.formed(1, Maps.topology(5, 3, 1));
+    private final NodeId gateway = new NodeId("oceania1-1");
+
+    @BeforeEach
+    void revoke() {
+        rig.ok("POST", "revocations", "{\"token\": \"probes\"}");
+        rig.run(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itWaitsInTheSocketOfANodeThatStandsStill(boolean atThePlacer) {
+        NodeId node = atThePlacer ? rig.placer() : gateway;
+        rig.machine(node).pause();
+        ask(node);
+        rig.run(60);
+        rig.machine(node).resume();
+        assertStillRevoked();
+    }
+
+    @Test
+    void itsForwarderStandsStillBetweenTwoTries() {
+        Runnable heal = rig.isolate(gateway.name());
+        ask(gateway);
+        rig.run(0.5);
+        rig.machine(gateway).pause();
+        heal.run();
+        rig.run(60);
+        rig.machine(gateway).resume();
+        assertStillRevoked();
+    }
+
+    @Test
+    void itIsHeldUpOnItsWayToThePlacer() {
+        rig.jitterMillis = 0.001;
+        rig.oneWayMillis = (_, _) -> 60_000;
+        rig.machine(gateway).run(() -> {
+            rig.peers.get(gateway.name()).control.handle(UNDO, _ -> {});
+            rig.oneWayMillis = Maps::oneWayMillis;
+        });
+        rig.run(0.001);
+        rig.machine(gateway).pause();
+        rig.run(40);
+        rig.ok("DELETE", "revocations/probes", "");
+        rig.ok("POST", "revocations", "{\"token\": \"probes\"}");
+        assertStillRevoked();
+    }
+
+    private void ask(NodeId node) {
+        rig.machine(node).run(() -> rig.peers.get(node.name()).control.handle(UNDO, _ -> {}));
+    }
+
+    private void assertStillRevoked() {
+        rig.run(40);
+        assertThat(rig.catalog().revokedTokens()).containsExactly("probes");
+    }
+}

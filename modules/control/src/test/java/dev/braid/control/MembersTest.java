@@ -1,0 +1,180 @@
+package dev.braid.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.NodeId;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is lost here stays lost: the catalog must take changes before anything heals. */
+class MembersTest {
+    private Rig rig;
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, node, kept",
+        "1, node, old",
+        "1, node, empty",
+        "2, node, kept",
+        "2, node, old",
+        "2, node, empty",
+        "3, site, kept",
+        "3, site, old",
+        "3, site, empty",
+        "4, site, kept",
+        "5, site, old"
+    })
+    void everyOtherMemberCanRestartAfterALoss(int sites, String lost, String disk) {
+        rig = Rig.formed(sites, Maps.topology(sites, 3, 1));
+        String dead = members().getFirst().name();
+        String prefix = lost.equals("site") ? dead.split("-")[0] + "-" : dead;
+        List<SortedMap<String, byte[]>> oldDisks = new ArrayList<>();
+        List<Machine> machines = List.copyOf(rig.world.machines());
+        for (Machine machine : machines) oldDisks.add(machine.disk().copy());
+        machines.stream().filter(machine -> machine.name().startsWith(prefix)).forEach(Machine::kill);
+        rig.run(25);
+
+        var revoked = new ArrayList<String>();
+        for (NodeId member : members()) {
+            Machine machine = rig.machine(member);
+            if (!machine.isUp()) continue;
+            machine.kill();
+            if (disk.equals("old")) machine.disk().restore(oldDisks.get(machines.indexOf(machine)));
+            if (disk.equals("empty")) machine.disk().wipe();
+            machine.start();
+            rig.run(10);
+            revoked.add(revoke(member, "after-" + member));
+        }
+        assertThat(rig.catalog().revokedTokens()).isNotEmpty().containsExactlyInAnyOrderElementsOf(revoked);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4", "2, 3", "3, 3", "4, 2"})
+    void oneMemberCanRestartAsAnotherDies(int sites, int nodesPerSite) {
+        rig = Rig.formed(1, Maps.topology(sites, nodesPerSite, 1));
+        NodeId restarted = members().getLast();
+        rig.machine(members().getFirst()).kill();
+        rig.machine(restarted).kill();
+        rig.machine(restarted).start();
+        rig.run(10);
+        revoke(restarted, "leaked");
+    }
+
+    @Test
+    void theSeatsSpreadAgainOnceASiteIsBack() {
+        rig = Rig.formed(1, Maps.topology(3, 3, 1));
+        Runnable heal = rig.isolate("asia1");
+        rig.await("no seat in the cut", 25, () -> seatsBySite().size() == 2);
+        heal.run();
+        rig.run(40);
+        assertThat(seatsBySite()).hasSize(2);
+        rig.await("seats at every site", 60, () -> seatsBySite().equals(List.of(1L, 2L, 2L)));
+    }
+
+    @Test
+    void aThirdNodeGetsItsSeatBackAndMayDieAtOnce() {
+        rig = Rig.formed(1, Maps.topology(1, 3, 1));
+        NodeId third = members().getLast();
+        rig.machine(third).kill();
+        rig.await("two members", 25, () -> members().size() == 2);
+        rig.run(5);
+        revoke(members().getFirst(), "one");
+        rig.machine(third).start();
+        rig.world.runUntil(() -> members().size() == 3, Duration.ofSeconds(15));
+        rig.machine(third).kill();
+        assertThat(members()).hasSize(3);
+        revoke(members().getFirst(), "two");
+    }
+
+    @Test
+    void twoOfThreeThatReturnFromAPowerCutSayWhomTheyAwaitAndCanBeRecovered() {
+        rig = Rig.formed(1, Maps.topology(1, 3, 1));
+        var first = new NodeId("europe1-1");
+        revoke(first, "before");
+        rig.world.machines().forEach(Machine::losePower);
+        rig.world.machine("europe1-1").start();
+        rig.world.machine("europe1-2").start();
+        rig.run(20);
+        assertThat(rig.requestAt(first, "GET", "status", "")
+                        .json()
+                        .path("problems")
+                        .toString())
+                .contains("catalog-member-waiting", "heard from europe1-3");
+
+        assertThat(recover(first, "europe1-1", "europe1-3").json().toString()).contains("europe1-3 did not answer");
+        assertThat(recover(first, "europe1-1", "europe1-2").status()).isEqualTo(200);
+        revoke(first, "after");
+        assertThat(rig.catalog().revokedTokens()).containsExactly("after", "before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoveryBuildsOnTheNewestThatAnyNodeHolds(boolean onlyAsAVote) {
+        rig = Rig.formed(1, Maps.topology(7, 3, 1));
+        List<NodeId> members = members();
+        NodeId placer = rig.placer();
+        NodeId behind = rig.live().stream()
+                .map(peer -> peer.id)
+                .filter(node ->
+                        members.stream().noneMatch(member -> site(member).equals(site(node))))
+                .findFirst()
+                .orElseThrow();
+        Runnable heal = rig.isolate(site(behind));
+        if (onlyAsAVote) rig.live().forEach(peer -> rig.deafToCatalogs.add(peer.id));
+        rig.deafToCatalogs.remove(placer);
+        revoke(placer, "leaked");
+        if (!onlyAsAVote) rig.run(1);
+        rig.machine(placer).kill();
+        members.stream()
+                .filter(member -> !member.equals(placer))
+                .limit(2)
+                .map(rig::machine)
+                .forEach(Machine::kill);
+        rig.run(1);
+        rig.deafToCatalogs.clear();
+        heal.run();
+
+        Rig.Answer answer = recover(behind, "europe1-1", "asia1-1", "america1-1");
+        assertThat(answer.json().path("result").asText()).contains(placer.name());
+        rig.run(5);
+        for (Peer peer : rig.live())
+            assertThat(peer.control.catalog().revokedTokens()).containsExactly("leaked");
+        revoke(behind, "later");
+    }
+
+    private Rig.Answer recover(NodeId at, String... names) {
+        return rig.requestAt(
+                at, "POST", "catalog/recover?force=true", "{\"members\": [\"" + String.join("\", \"", names) + "\"]}");
+    }
+
+    private String revoke(NodeId at, String token) {
+        Rig.Answer answer = rig.requestAt(at, "POST", "revocations", "{\"token\": \"" + token + "\"}");
+        assertThat(answer.status()).as("%s", answer.json()).isEqualTo(200);
+        return token;
+    }
+
+    private List<NodeId> members() {
+        return rig.catalog().members();
+    }
+
+    private List<Long> seatsBySite() {
+        return members().stream()
+                .collect(Collectors.groupingBy(MembersTest::site, Collectors.counting()))
+                .values()
+                .stream()
+                .sorted()
+                .toList();
+    }
+
+    private static String site(NodeId node) {
+        return node.name().split("-")[0];
+    }
+}
