@@ -157,7 +157,7 @@ final class TrioMember implements Peer.Handler {
 
         var lateness = new Lateness(ledger, fetcher);
         receipts = new Receipts(platform, name, pulse, peers, store.log(), lateness, disputes, endorsements, roster);
-        intake = new Intake(loop, disputes, peers, store, ledger, roster, admission, history, receipts);
+        intake = new Intake(loop, pulse, disputes, peers, store, ledger, roster, admission, history, receipts);
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes);
         stamper = new Stamper(loop, peers, ledger, fetcher);
         sealed = new SealedWindows(store, ledger, fetcher);

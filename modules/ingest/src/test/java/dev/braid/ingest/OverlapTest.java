@@ -2,13 +2,16 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.TreeSet;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,9 +93,86 @@ class OverlapTest {
         }
     }
 
-    private Batch batchAt(long... offsets) {
+    /** All three held the acknowledged batch with no rival, since the only copy of that was on a disk that was away. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void anAcknowledgedBatchBeatsARivalOnADiskThatComesBack(int rows) {
+        Batch acknowledged = TestSite.batch("a", now - 30_000, now - 20_000, true, rows);
+        Batch rival = TestSite.batch("a", now - 21_000, now - 10_000, true, 1);
+        site.isolate(0);
+        site.send(0, TestSite.STREAM, rival, _ -> {});
+        site.run(100).machine(0).kill();
+        var abandoned = site.machine(0).disk().copy();
+        site.machine(0).disk().wipe();
+        site.run(4000).heal();
+        site.machine(0).start();
+        List<Long> late = SavingTest.late(site.run(5000).save(1, acknowledged));
+        site.machine(0).kill();
+        site.machine(0).disk().restore(abandoned);
+        site.machine(0).start();
+        site.run(5000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.save(node, rival)).isEqualTo(new SaveOutcome.Overlaps(acknowledged.until()));
+            assertThat(SavingTest.late(site.save(node, acknowledged))).isEqualTo(late);
+            assertThat(site.export(node, TestSite.FIRST_WINDOW, site.window()))
+                    .extracting(saved -> saved.batch().digest())
+                    .containsExactly(acknowledged.digest());
+        }
+    }
+
+    /** The other two settle the dispute, and the verdict overtakes the winner's bytes. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMemberThatHearsAVerdictBeforeItsWinnerGivesNoWrongAnswer(boolean sameRows) {
+        long from = now + 9000;
+        long[] times = new SplittableRandom(1).longs(5000, from, from + 50).toArray();
+        site.isolate(2);
+        site.run(4000);
+        SavingTest.late(site.save(0, batchOf(from, from + 100, times)));
+        Arrays.sort(times);
+        Batch loser = batchOf(from, from + (sameRows ? 100 : 500), times);
+        site.wires.largestBytes.put(site.ids.get(0), 2000);
+        site.wires.largestBytes.put(site.ids.get(1), 2000);
+        site.run(4000).heal();
+        var outcomes = new ArrayList<SaveOutcome>();
+        outcomes.add(site.run(1000).save(2, loser));
+        site.wires.largestBytes.clear();
+        outcomes.add(site.run(8000).save(2, loser));
+        outcomes.removeIf(SaveOutcome.Unavailable.class::isInstance);
+        assertThat(outcomes).isNotEmpty().allSatisfy(outcome -> {
+            if (sameRows) assertThat(SavingTest.late(outcome)).isEmpty();
+            else assertThat(outcome).isEqualTo(new SaveOutcome.Overlaps(from + 100));
+        });
+    }
+
+    @Test
+    void coveredUntilNamesOnlyBatchesThatAreSaved() {
+        site.wires.delayNanos = 5_000_000;
+        var named = new TreeSet<Long>();
+        for (int delay = 0; delay < 80; delay += 2) {
+            String source = "source-" + delay;
+            long from = site.world.millis();
+            SavingTest.late(site.save(0, TestSite.batch(source, from, from + 100, false, 1)));
+            long[] savedUntil = {from + 100};
+            site.send(0, TestSite.STREAM, TestSite.batch(source, from, from + 100, false, 2), outcome -> {
+                long coveredUntil = ((SaveOutcome.Overlaps) outcome).coveredUntilMillis();
+                assertThat(coveredUntil).isLessThanOrEqualTo(savedUntil[0]);
+                named.add(coveredUntil - from);
+            });
+            Batch next = TestSite.batch(source, from + 100, from + 200, true, 1);
+            site.run(delay).send(0, TestSite.STREAM, next, _ -> savedUntil[0] = next.until());
+            site.run(300);
+        }
+        assertThat(named).containsExactly(100L, 200L);
+    }
+
+    private static Batch batchOf(long from, long until, long[] times) {
         var rows = new Rows(TestSite.SCHEMA);
-        for (long offset : offsets) rows.longs(0).add(now - 100 + offset);
-        return Batch.of("a", now - 100, now, true, rows);
+        for (long time : times) rows.longs(0).add(time);
+        return Batch.of("a", from, until, true, rows);
+    }
+
+    private Batch batchAt(long... offsets) {
+        return batchOf(now - 100, now, Arrays.stream(offsets).map(offset -> now - 100 + offset).toArray());
     }
 }

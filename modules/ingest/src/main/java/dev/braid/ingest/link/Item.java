@@ -40,7 +40,7 @@ public enum Item {
     PARSED(false),
     /** How far the sender has come in shutting a dead member out. */
     FENCE(false),
-    /** An endorsement of batches that the third member has not confirmed. */
+    /** An endorsement of batches that a peer has confirmed. */
     ENDORSE(true),
     /** The endorsement of these batches is on the sender's disk. */
     ENDORSED(false);

@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets at most one of two overlapping batches count. A member that holds both confirms, endorses and votes for neither,
  * and opens a dispute. One Paxos instance settles that in favour of the batch that an {@linkplain Endorsements
- * endorsement}, a vote or a seal names, or else of the lower key. A batch that counts is named so on two disks, or has
- * reached all three members before any rival, which none of them will then take.
+ * endorsement}, a vote or a seal names, or else of the lower key. A batch that counts is named so on two disks.
  */
 public final class Disputes {
     /** What disputes need from the rest of the member. */

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 
 /**
  * An endorsement is a record that two members have held some batches with no rival, which no two can then do for a rival.
- * A batch that the third member has not confirmed gets its receipt only once this is on two disks, so that any two
+ * A batch gets its receipt only once this is on two disks, so that any two
  * members can still tell which batch to keep. Members copy these records like batches.
  */
 public final class Endorsements {

@@ -1,5 +1,7 @@
 package dev.braid.ingest.serve;
 
+import dev.braid.ingest.link.Pulse;
+import java.util.function.BiConsumer;
 import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
@@ -34,6 +36,7 @@ public final class Intake {
     private static final int MAX_VOUCHING = 64;
 
     private final Loop loop;
+    private final Pulse pulse;
     private final Disputes disputes;
     private final Peers peers;
     private final Store store;
@@ -48,6 +51,7 @@ public final class Intake {
 
     public Intake(
             Loop loop,
+            Pulse pulse,
             Disputes disputes,
             Peers peers,
             Store store,
@@ -57,6 +61,7 @@ public final class Intake {
             HistoryMerge history,
             Receipts receipts) {
         this.loop = loop;
+        this.pulse = pulse;
         this.disputes = disputes;
         this.peers = peers;
         this.store = store;
@@ -117,7 +122,11 @@ public final class Intake {
         boolean repeat = store.find(batch.firstWindow(), batch.key()) != null;
         if (repeat) {
             if (disputes.standing(batch) == Disputes.Standing.LOST) {
-                yieldTo(disputes.latestRival(batch), batch, bytes, reply);
+                Label rival = disputes.latestRival(batch);
+                if (rival != null) yieldTo(rival, batch, bytes, reply);
+                // A verdict can overtake its winner, which may have the same rows.
+                else if (!vouched) vouchFirst(batch, bytes, reply);
+                else refuse(batch, batch.from(), reply);
                 return;
             }
         } else {
@@ -140,7 +149,7 @@ public final class Intake {
         if (stored == null) reply.accept(new SaveOutcome.Unavailable("the disk is full"));
         else
             receipts.await(stored, bytes, repeat, outcome -> {
-                if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, true, reply);
+                if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, false, reply);
                 else reply.accept(outcome);
             });
     }
@@ -163,30 +172,26 @@ public final class Intake {
     /**
      * Answers for a batch that a stored one overlaps. The source will skip what that one covers, so it must be safe on two
      * machines first. If it has the same rows in another order, its receipt serves for both.
-     *
-     * @param rival null if the batch lost to one that has since lost too
      */
-    private void yieldTo(@Nullable Label rival, Label batch, byte[] bytes, Consumer<SaveOutcome> reply) {
-        if (rival == null) {
-            reply.accept(new SaveOutcome.Overlaps(batch.until()));
-            return;
-        }
-        Entry entry = store.find(rival.firstWindow(), rival.key());
-        byte[] rivalBytes = entry == null ? null : store.read(entry);
-        if (entry == null || rivalBytes == null) {
-            reply.accept(new SaveOutcome.Unavailable("a batch that this one overlaps is being repaired"));
-            return;
-        }
-        receipts.await(entry.label(), rivalBytes, outcome -> {
-            if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, true, reply);
+    private void yieldTo(Label rival, Label batch, byte[] bytes, Consumer<SaveOutcome> reply) {
+        confirm(rival, (rivalBytes, outcome) -> {
+            if (outcome instanceof SaveOutcome.Overlaps) save(batch, bytes, false, reply);
             else if (outcome instanceof SaveOutcome.Saved)
-                compare(
-                        batch,
-                        Batch.decode(bytes),
-                        Batch.decode(rivalBytes),
-                        same -> reply.accept(same ? outcome : new SaveOutcome.Overlaps(coveredUntil(rival))));
+                compare(batch, Batch.decode(bytes), Batch.decode(rivalBytes), same -> {
+                    if (same) reply.accept(outcome);
+                    else refuse(batch, rival.until(), reply);
+                });
             else reply.accept(outcome);
         });
+    }
+
+    /** Takes a stored batch through what a resend of it would. */
+    private void confirm(Label stored, BiConsumer<byte[], SaveOutcome> done) {
+        Entry entry = store.find(stored.firstWindow(), stored.key());
+        byte[] bytes = entry == null ? null : store.read(entry);
+        if (entry == null || bytes == null)
+            done.accept(new byte[0], new SaveOutcome.Unavailable("a batch that this one overlaps is being repaired"));
+        else receipts.await(entry.label(), bytes, outcome -> done.accept(bytes, outcome));
     }
 
     private void compare(Label label, Batch batch, Batch rival, Consumer<Boolean> same) {
@@ -195,12 +200,20 @@ public final class Intake {
         else loop.offload(Loop.Priority.INGEST, () -> SameRows.in(batch, rival, stream.schema()), same);
     }
 
-    /** The end of the source's newest batch, unless that one has lost a dispute. */
-    private long coveredUntil(Label saved) {
-        long newest = roster.newestUntil(saved.source());
-        if (newest <= saved.until()) return saved.until();
-        var lastMoment = new Label(
-                Label.Kind.BATCH, saved.key(), saved.source(), newest - 1, newest, false, false, saved.marks());
-        return disputes.latestRival(lastMoment) == null ? saved.until() : newest;
+    /** Tells the source to go on from the end of its newest batch, if that is saved, and otherwise from {@code leastUntil}. */
+    private void refuse(Label batch, long leastUntil, Consumer<SaveOutcome> reply) {
+        long until = roster.newestUntil(batch.source());
+        Label newest = until <= leastUntil
+                ? null
+                : disputes.latestRival(new Label(
+                        Label.Kind.BATCH, batch.key(), batch.source(), until - 1, until, false, false, batch.marks()));
+        if (newest == null) reply.accept(new SaveOutcome.Overlaps(leastUntil));
+        else {
+            confirm(
+                    newest,
+                    (_, outcome) -> reply.accept(new SaveOutcome.Overlaps(
+                            outcome instanceof SaveOutcome.Saved ? newest.until() : leastUntil)));
+            pulse.wake();
+        }
     }
 }

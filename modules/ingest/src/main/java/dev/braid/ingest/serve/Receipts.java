@@ -22,9 +22,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Sees a stored batch through to its receipt: a second copy, a third or else an endorsement, and two on-time copies or else the seal. */
+/** Sees a stored batch through to its receipt: a second copy, an endorsement on two disks, and two on-time copies or else the seal. */
 public final class Receipts {
     private static final int MAX_WAITING = 16_384;
     private static final long MAX_WAITING_BYTES = 40 << 20;
@@ -32,9 +31,6 @@ public final class Receipts {
 
     /** A receipt that takes longer may be waiting for a seal. */
     private static final long SLOW_NANOS = 100_000_000;
-
-    /** How long the third member's copy is waited for, before an endorsement is written in its place: two of a busy log's syncs. */
-    private static final long THIRD_COPY_NANOS = 16_000_000;
 
     private static final long UNHEARD = Long.MAX_VALUE;
 
@@ -53,7 +49,6 @@ public final class Receipts {
         /** Whether it is in line for an endorsement, or has been since the last change of sessions. */
         boolean endorsing;
 
-        long secondCopyNanos;
         long endorsementTicket;
         /** The peers that have the endorsement on disk, one bit each. */
         int endorsedBy;
@@ -63,10 +58,6 @@ public final class Receipts {
             this.bytes = bytes;
             this.ticket = ticket;
             this.sinceNanos = sinceNanos;
-        }
-
-        boolean isOnAllThree() {
-            return peerMarks[0] != UNHEARD && peerMarks[1] != UNHEARD;
         }
 
         /** The first window that two of the copies came in time for. */
@@ -101,10 +92,9 @@ public final class Receipts {
     /** Those whose disputes have ended, and those that couldn't be confirmed before their windows are merged. */
     private final ArrayDeque<Waiting> reconsidered = new ArrayDeque<>();
 
-    /** Those with just two copies, and those whose endorsement a peer has synced before this member. */
-    private final ArrayDeque<Waiting> lackingThird = new ArrayDeque<>(), endorsed = new ArrayDeque<>();
+    /** Those in line for an endorsement, and those whose endorsement a peer has synced before this member. */
+    private final ArrayDeque<Waiting> unendorsed = new ArrayDeque<>(), endorsed = new ArrayDeque<>();
 
-    private Loop.@Nullable Timer thirdCopyTimer;
     private long sealsSeen;
     private long waitingBytes;
     private int waitingReplies;
@@ -138,7 +128,7 @@ public final class Receipts {
         return waitingReplies >= MAX_WAITING || waitingBytes >= MAX_WAITING_BYTES;
     }
 
-    /** Takes a batch that is in the log under this label, and has not lost a dispute. If it does, it overlaps. */
+    /** Takes a batch that is in the log under this label, and has not lost a dispute. If it does, it overlaps, and covers nothing. */
     void await(Label label, byte[] bytes, Consumer<SaveOutcome> reply) {
         await(label, bytes, true, reply);
     }
@@ -222,7 +212,7 @@ public final class Receipts {
             long onTimeFrom = batch.onTimeFrom();
             if (batch.answered || onTimeFrom == UNHEARD || !log.reached(batch.ticket)) continue;
             batch.copied = true;
-            if (!isSafeFromRivals(batch, now)) continue;
+            if (!isSafeFromRivals(batch)) continue;
             List<Long> late = lateness.of(batch.label, onTimeFrom);
             if (late == null) {
                 needingSeals.add(batch);
@@ -264,46 +254,33 @@ public final class Receipts {
         for (Waiting batch : List.copyOf(waiting.values())) answer(batch, new SaveOutcome.Unavailable(reason));
     }
 
-    /** Whether any two members would keep the batch in a dispute. If not, it gets in line for an endorsement. */
-    private boolean isSafeFromRivals(Waiting batch, long nowNanos) {
-        if (batch.isOnAllThree() || batch.label.source().isOneOff()) return true;
+    /**
+     * Whether any two members would keep the batch in a dispute. If not, it gets in line for an endorsement. Three copies are
+     * not enough: a member's earlier disk may come back with a rival, and nothing would tell which of the two has a receipt.
+     */
+    private boolean isSafeFromRivals(Waiting batch) {
+        if (batch.label.source().isOneOff()) return true;
         if (batch.endorsedBy != 0) return log.reached(batch.endorsementTicket);
         if (!batch.endorsing) {
             batch.endorsing = true;
-            batch.secondCopyNanos = nowNanos;
-            lackingThird.add(batch);
+            unendorsed.add(batch);
         }
         return false;
     }
 
-    /** Endorses the batches whose third copy is overdue. */
     private void endorse() {
         List<Waiting> due = List.of();
-        for (Waiting batch; (batch = lackingThird.peek()) != null; lackingThird.remove()) {
-            if (batch.answered || batch.endorsedBy != 0 || batch.isOnAllThree()) continue;
-            long leftNanos = peers.bothPrompt() ? batch.secondCopyNanos + THIRD_COPY_NANOS - loop.nanos() : 0;
-            if (leftNanos > 0) {
-                if (thirdCopyTimer == null) thirdCopyTimer = loop.schedule(leftNanos, this::thirdCopyIsDue);
-                break;
-            }
+        for (Waiting batch; (batch = unendorsed.poll()) != null; ) {
+            if (batch.answered || batch.endorsedBy != 0) continue;
             batch.endorsing = batch.onTimeFrom() != UNHEARD && disputes.mayConfirm(batch.label);
             if (batch.endorsing) {
                 if (due.isEmpty()) due = new ArrayList<>();
                 due.add(batch);
             } else if (disputes.standing(batch.label) != Disputes.Standing.DISPUTED) reconsidered.add(batch);
         }
-        if (lackingThird.isEmpty() && thirdCopyTimer != null) {
-            thirdCopyTimer.cancel();
-            thirdCopyTimer = null;
-        }
         if (due.isEmpty()
                 || !endorsements.write(due.stream().map(batch -> batch.label).toList())) return;
         for (Waiting batch : due) batch.endorsementTicket = log.barrier();
-        pulse.wake();
-    }
-
-    private void thirdCopyIsDue() {
-        thirdCopyTimer = null;
         pulse.wake();
     }
 
@@ -321,7 +298,7 @@ public final class Receipts {
     private void reconsider(Waiting batch) {
         if (batch.answered) return;
         if (disputes.standing(batch.label) == Disputes.Standing.LOST) {
-            answer(batch, new SaveOutcome.Overlaps(batch.label.until()));
+            answer(batch, new SaveOutcome.Overlaps(batch.label.from()));
             return;
         }
         confirmed.add(batch);

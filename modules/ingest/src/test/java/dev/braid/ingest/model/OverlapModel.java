@@ -8,7 +8,8 @@ import java.util.function.Consumer;
 
 /**
  * Explores every order in which three members store, confirm, endorse and vote for two overlapping batches, with any
- * number of restarts, and one disk that loses any part of what it held. Every verdict that any two members could reach by
+ * number of restarts. At each of its own, the first member may find any part of all that it has ever written, so a disk that
+ * it had abandoned may come back. Every verdict that any two members could reach by
  * the shipped {@link Verdict#of} is held against what was acknowledged or sealed, before or after. Picking one of those
  * verdicts is plain Paxos, which {@link Model} covers.
  */
@@ -17,10 +18,8 @@ final class OverlapModel {
     enum Rule {
         /** A member that holds both batches takes no part in making either count. */
         NOTHING_IN_DISPUTE,
-        /** A member takes a batch from its source only once it has merged, and if it holds no rival. */
-        TAKE_ONLY_WITH_NO_RIVAL,
-        /** Without an endorsement, a receipt takes all three copies. */
-        THREE_COPIES_OR_AN_ENDORSEMENT,
+        /** Even a batch that all three hold with no rival gets no receipt without an endorsement. */
+        ENDORSE_FOR_EVERY_RECEIPT,
         ENDORSEMENT_ON_TWO_DISKS,
         /** A member writes an endorsement, or casts a first vote, only for a batch that a peer has held with no rival. */
         ENDORSE_ONLY_WHAT_TWO_HELD,
@@ -49,10 +48,13 @@ final class OverlapModel {
 
     private static final class State {
         final Member[] members = {new Member(), new Member(), new Member()};
-        int counted, mayLose, diskLost;
+        int counted, mayLose;
+
+        /** All that the first member has held and endorsed, on any disk. */
+        int everHeld, everEndorsed;
 
         long pack() {
-            long bits = (counted << 2 | mayLose) << 1 | diskLost;
+            long bits = ((counted << 2 | mayLose) << 2 | everHeld) << 2 | everEndorsed;
             for (Member one : members) {
                 int sets = ((one.claims << 2 | one.holds) << 2 | one.endorses) << 2 | one.merged;
                 for (int side = 0; side < 2; side++)
@@ -76,9 +78,10 @@ final class OverlapModel {
                 one.holds = own >> 4 & 3;
                 one.claims = own >> 6 & 7;
             }
-            state.diskLost = (int) bits & 1;
-            state.mayLose = (int) bits >> 1 & 3;
-            state.counted = (int) bits >> 3 & 3;
+            state.everEndorsed = (int) bits & 3;
+            state.everHeld = (int) bits >> 2 & 3;
+            state.mayLose = (int) bits >> 4 & 3;
+            state.counted = (int) bits >> 6 & 3;
             return state;
         }
     }
@@ -116,7 +119,7 @@ final class OverlapModel {
     private void act(State state, int self, int bit) {
         Member me = state.members[self];
         if ((me.holds & bit) == 0) {
-            boolean takes = (me.holds == 0 && me.isReady()) || !rules.contains(Rule.TAKE_ONLY_WITH_NO_RIVAL);
+            boolean takes = me.holds == 0 && me.isReady();
             if (takes || ((peer(state, self, 0).holds | peer(state, self, 1).holds) & bit) != 0)
                 step(next -> next.members[self].holds |= bit);
             return;
@@ -136,9 +139,7 @@ final class OverlapModel {
         boolean second = ((me.confirmedBy[0] | me.confirmedBy[1]) & bit) != 0;
         if (second || !rules.contains(Rule.ENDORSE_ONLY_WHAT_TWO_HELD))
             step(next -> next.members[self].endorses |= bit);
-        boolean copies = rules.contains(Rule.THREE_COPIES_OR_AN_ENDORSEMENT)
-                ? (me.confirmedBy[0] & me.confirmedBy[1] & bit) != 0
-                : second;
+        boolean copies = !rules.contains(Rule.ENDORSE_FOR_EVERY_RECEIPT) && (me.confirmedBy[0] & me.confirmedBy[1] & bit) != 0;
         int endorsed =
                 rules.contains(Rule.ENDORSEMENT_ON_TWO_DISKS) ? me.endorsedBy[0] | me.endorsedBy[1] : me.endorses;
         if (copies || (endorsed & bit) != 0) step(next -> next.counted |= bit);
@@ -164,19 +165,16 @@ final class OverlapModel {
                     peer.confirmedBy[1 - side] = peer.endorsedBy[1 - side] = 0;
                 });
         }
-        step(next -> restart(next.members[self], BOTH, BOTH));
-        for (int kept = 0; kept < 16 && state.diskLost == 0; kept++) {
-            int holds = kept & 3, endorses = kept >> 2;
-            step(next -> {
-                next.diskLost = 1;
-                restart(next.members[self], holds, endorses);
-            });
+        step(next -> restart(next.members[self], me.holds, me.endorses));
+        for (int kept = 0; kept < 16 && self == 0; kept++) {
+            int holds = kept & 3 & state.everHeld, endorses = kept >> 2 & state.everEndorsed;
+            if (kept == (endorses << 2 | holds)) step(next -> restart(next.members[self], holds, endorses));
         }
     }
 
     private static void restart(Member me, int holds, int endorses) {
-        me.holds &= holds;
-        me.endorses &= endorses;
+        me.holds = holds;
+        me.endorses = endorses;
         me.merged = me.claims = 0;
         for (int side = 0; side < 2; side++) me.confirmedBy[side] = me.endorsedBy[side] = 0;
     }
@@ -193,6 +191,8 @@ final class OverlapModel {
     private void step(Consumer<State> change) {
         State next = State.unpack(current);
         change.accept(next);
+        next.everHeld |= next.members[0].holds;
+        next.everEndorsed |= next.members[0].endorses;
         for (int one = 0; one < 3; one++) judge(next, next.members[one], peer(next, one, 0));
         long packed = next.pack();
         if (!frontier.add(packed)) return;
