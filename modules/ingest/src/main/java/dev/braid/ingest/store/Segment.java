@@ -82,12 +82,13 @@ final class Segment {
                 disk, directory + "/" + hex.toHexDigits(number) + hex.toHexDigits(salt) + SUFFIX, number, salt);
     }
 
-    static Segment load(Disk disk, String name) {
+    /** A number identifies a segment, but names repeat them where release 0.3 overlooked a log and began another. */
+    static Segment load(Disk disk, String name, long leastNumber) {
         String id = name.substring(name.lastIndexOf('/') + 1);
         if (!id.endsWith(SUFFIX) || id.length() != 32 + SUFFIX.length())
             throw new MalformedException(name + " is not in a format that this release reads");
-        var segment = new Segment(
-                disk, name, HexFormat.fromHexDigitsToLong(id, 0, 16), HexFormat.fromHexDigitsToLong(id, 16, 32));
+        long number = Math.max(leastNumber, HexFormat.fromHexDigitsToLong(id, 0, 16));
+        var segment = new Segment(disk, name, number, HexFormat.fromHexDigitsToLong(id, 16, 32));
         if (segment.readFooter()) segment.close();
         else segment.recover();
         return segment;

@@ -44,12 +44,10 @@ public final class Store {
         damage = platform.metrics()
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
         String directory = "ingest/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
-        for (String name : disk.list(directory)) segments.add(Segment.load(disk, name));
-        if (segments.isEmpty() || segments.getLast().finished) {
-            long number = segments.isEmpty() ? 0 : segments.getLast().number + 1;
+        for (String name : disk.list(directory)) segments.add(Segment.load(disk, name, nextNumber()));
+        if (segments.isEmpty() || segments.getLast().finished)
             segments.add(Segment.create(
-                    disk, directory, number, platform.loop().random().nextLong()));
-        }
+                    disk, directory, nextNumber(), platform.loop().random().nextLong()));
         for (Segment segment : segments) adopt(segment, onSynced);
         segments.getLast().progress = progress;
         segments.getLast().fence = fence;
@@ -350,6 +348,10 @@ public final class Store {
         if (active.entries == 0) return;
         if (active.begunInWindow == 0) active.begunInWindow = presentWindow;
         if (presentWindow - active.begunInWindow >= windows || active.end >= bytes) log.rollSoon();
+    }
+
+    private long nextNumber() {
+        return segments.isEmpty() ? 0 : segments.getLast().number + 1;
     }
 
     private void adopt(Segment segment, Runnable onSynced) {

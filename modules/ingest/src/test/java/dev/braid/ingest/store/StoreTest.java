@@ -3,6 +3,7 @@ package dev.braid.ingest.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.TreeMap;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.Platform;
@@ -90,6 +91,32 @@ class StoreTest {
         assertThat(store.read(store.batchesIn(WINDOW + 1234).getFirst()))
                 .asString()
                 .isEqualTo("batch 123400");
+    }
+
+    /** Release 0.3 began a log afresh at every start if its directory was a link. */
+    @Test
+    void segmentsThatShareANumberAreAllRead() {
+        var files = new TreeMap<String, byte[]>();
+        for (int life = 0; life < 6; life++) {
+            for (int batch = 0; batch <= 10 * life; batch++) add(life, life + " " + batch);
+            sync();
+            machine.kill();
+            files.putAll(machine.disk().copy());
+            machine.disk().wipe();
+            machine.start();
+        }
+        machine.kill();
+        machine.disk().restore(files);
+        for (int start = 0; start < 2; start++) {
+            machine.start();
+            add(10, "new " + start);
+            sync();
+            for (int life = 0; life < 6; life++)
+                assertThat(store.batchesIn(WINDOW + life))
+                        .hasSize(10 * life + 1)
+                        .allMatch(entry -> Digest.of(store.read(entry)).equals(entry.label().key()));
+            machine.kill();
+        }
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.braid.node.shell;
 
+import java.nio.file.FileVisitOption;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
@@ -80,7 +81,7 @@ public final class DataDirectory implements Disk, AutoCloseable {
     public List<String> list(String directory) {
         Path start = root.resolve(directory);
         if (!Files.isDirectory(start)) return List.of();
-        try (Stream<Path> found = Files.find(start, Integer.MAX_VALUE, (_, file) -> file.isRegularFile())) {
+        try (Stream<Path> found = Files.find(start, Integer.MAX_VALUE, (_, file) -> file.isRegularFile(), FileVisitOption.FOLLOW_LINKS)) {
             return found.map(path -> root.relativize(path).toString().replace(File.separatorChar, '/'))
                     .sorted()
                     .toList();

@@ -3,6 +3,7 @@ package dev.braid.node.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Connections;
 import dev.braid.platform.DiskFile;
@@ -184,6 +185,16 @@ class ShellTest {
             });
             for (int i = 0; i < 50; i++) assertThat(seen.take()).isEqualTo("synced");
             assertThat(directory.resolve("a").toFile().list()).containsExactly("kept");
+        }
+    }
+
+    @Test
+    void aDirectoryThatIsALinkListsItsFiles(@TempDir Path volume) throws IOException {
+        Files.createFile(volume.resolve("kept"));
+        Files.createSymbolicLink(Files.createDirectory(directory.resolve("a")).resolve("b"), volume);
+        try (var disk = new DataDirectory(directory, SELF, loop, Metrics.NONE)) {
+            assertThat(disk.list("a/b")).containsExactly("a/b/kept");
+            assertThat(disk.list("a")).containsExactly("a/b/kept");
         }
     }
 
