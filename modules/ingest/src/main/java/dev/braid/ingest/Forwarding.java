@@ -247,7 +247,12 @@ final class Forwarding {
             if (!batch.isStamped() && unable) failedAt = readThrough.nowAt();
             if (unanswered.get(trio.name()) instanceof SequencedSet<Save> saves) saves.remove(this);
             forwardedBytes -= batch.bytes().length + FORWARDING_OVERHEAD_BYTES;
-            reply.accept(outcome);
+            // Another member may have the batch still to read, and will judge it by a later time.
+            reply.accept(
+                    attempt > 1 && outcome instanceof SaveOutcome.OutOfTime refusal
+                            ? new SaveOutcome.Unavailable(
+                                    refusal.reason() + ", but a member that gave no final answer may save it")
+                            : outcome);
         }
     }
 }

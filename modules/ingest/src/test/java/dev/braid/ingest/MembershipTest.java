@@ -134,4 +134,24 @@ class MembershipTest {
                     .isLessThan(10_030);
         }
     }
+
+    /** The batch is too far ahead for the member that is asked second, and no longer for the first when that one wakes. */
+    @Test
+    void aForwardedBatchIsRefusedForGoodOnlyIfNoMemberCanStillSaveIt() {
+        int refused = 0;
+        for (int paused = 0; paused < 3; paused++) {
+            var site = new TestSite(1, 6);
+            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+            int first = Ingest.trioOf(site.trios, "a").name().equals("ams") ? 0 : 3;
+            long ahead = site.start().run(3000).world.millis() + 11_000;
+            site.machine(first + paused).pause();
+            SaveOutcome outcome = site.save(3 - first, TestSite.batch("a", ahead, ahead + 100, true, 1));
+            site.run(2000).machine(first + paused).resume();
+            var exported = site.run(15_000).export(first, Windows.of(ahead), Windows.of(ahead));
+            if (!(outcome instanceof SaveOutcome.OutOfTime)) continue;
+            assertThat(exported).isEmpty();
+            refused++;
+        }
+        assertThat(refused).isEqualTo(2);
+    }
 }
