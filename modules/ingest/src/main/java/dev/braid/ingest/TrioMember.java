@@ -237,8 +237,14 @@ final class TrioMember implements Peer.Handler {
     }
 
     void export(String stream, long first, long last, Consumer<ExportOutcome> reply) {
-        if (recovery.isReady()) exports.open(stream, first, last, reply);
-        else reply.accept(new ExportOutcome.NotYet(merging()));
+        if (!recovery.isReady()) {
+            reply.accept(new ExportOutcome.NotYet(merging()));
+            return;
+        }
+        exports.open(stream, first, last, outcome -> {
+            long oldest = Math.max(ledger.oldestKept(), reconciler.peersKeepFrom());
+            reply.accept(first < oldest ? new ExportOutcome.Gone(oldest) : outcome);
+        });
     }
 
     /** The last moment at which a request may have been refused or lost here. */

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.OptionalLong;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;
@@ -168,6 +169,19 @@ class RecoveryTest {
         }
         assertThat(site.worstDelayMillis(TestSite.FIRST_WINDOW)).isLessThan(200);
         Promises.check(site);
+    }
+
+    @Test
+    void aFullMemberExportsNoRangeThatItsPeersHaveDropped() {
+        site.retentionBytes = OptionalLong.of(1 << 20);
+        site.world.machines().forEach(Machine::kill);
+        site.start().addProbes(3, false).forEach(probe -> probe.rows = 1000);
+        VirtualDisk disk = site.run(3000).machine(0).disk();
+        disk.capacityBytes = disk.usedBytes();
+        assertThat(site.run(40_000).warnings(0)).contains("ingest-disk-full");
+        long missed = site.window() + 16;
+        assertThat(site.run(500_000).open(1, missed, missed)).isInstanceOf(ExportOutcome.Gone.class);
+        assertThat(site.open(0, missed, missed)).isInstanceOf(ExportOutcome.Gone.class);
     }
 
     @Test

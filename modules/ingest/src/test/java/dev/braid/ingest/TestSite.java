@@ -60,6 +60,7 @@ final class TestSite {
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
     long safeBeforeWindow = Long.MAX_VALUE;
     long version = 1;
+    OptionalLong retentionBytes = OptionalLong.empty();
     /** Which node has been sent which batch. */
     final Set<Map.Entry<Integer, Digest>> handovers = new HashSet<>();
     /** The machines on whose disks {@link Faults} has flipped bits. */
@@ -94,7 +95,7 @@ final class TestSite {
                 running.put(
                         index,
                         new TrioIngest(
-                                platform, ids.get(index), wires.messenger(ids.get(index)), OptionalLong.empty()));
+                                platform, ids.get(index), wires.messenger(ids.get(index)), retentionBytes));
                 var queue = new ArrayDeque<Long>();
                 unparsed.put(index, queue);
                 loops.put(index, platform.loop());

@@ -61,6 +61,8 @@ public final class CopyReconciler {
     /** The peer may be overloaded, or its reply large, so each timeout in a session allows more time. */
     private final int[] failures = new int[2];
 
+    private long peersKeepFrom;
+
     public CopyReconciler(Platform platform, Calls calls, String trio, Store store, Admission admission, Pulse pulse) {
         loop = platform.loop();
         this.calls = calls;
@@ -82,9 +84,19 @@ public final class CopyReconciler {
         job.pull(Page.of(window), keys, () -> job.end(Result.DONE));
     }
 
+    /** A comparison says nothing of the windows before this one, since a peer may have dropped them. */
+    public long peersKeepFrom() {
+        return peersKeepFrom;
+    }
+
     /** A new session starts with the short timeout. */
     public void forget(Peer peer) {
         failures[peer.slot()] = 0;
+    }
+
+    /** A member of release 0.3 doesn't say. */
+    private void readOldestKept(WireReader reply) {
+        if (reply.remaining() > 0) peersKeepFrom = Math.max(peersKeepFrom, reply.varint());
     }
 
     private final class Job {
@@ -116,7 +128,9 @@ public final class CopyReconciler {
             call(Calls.Request.COMPARE, request, in -> {
                 peerWhole &= in.bool();
                 long through = in.varint();
-                pullEach(in.list(WireReader::varint).iterator(), through);
+                List<Long> pages = in.list(WireReader::varint);
+                readOldestKept(in);
+                pullEach(pages.iterator(), through);
             });
         }
 
@@ -136,6 +150,7 @@ public final class CopyReconciler {
                 List<Digest> keys = new ArrayList<>(in.list(WireReader::digest));
                 keys.removeIf(key -> store.find(page * Page.WINDOWS, key) != null);
                 long next = in.varint();
+                readOldestKept(in);
                 pull(page, keys, next == 0 ? then : () -> list(page, next, then));
             });
         }
@@ -164,6 +179,7 @@ public final class CopyReconciler {
                     return;
                 }
                 int covered = in.bounded(asked.size());
+                readOldestKept(in);
                 Runnable rest = () -> pull(page, keys.subList(covered, keys.size()), then);
                 if (purpose == Purpose.HISTORY) loop.schedule(HISTORY_PAUSE_NANOS, rest);
                 else rest.run();

@@ -13,7 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Answers a peer that compares its pages with this member's, or pulls records from one. */
+/**
+ * Answers a peer that compares its pages with this member's, or pulls records from one. The oldest window that is kept here
+ * follows every reply, or what has been dropped would pass for never having been saved.
+ */
 public final class PageServer {
     /** The most pages that one comparison names, each way. */
     static final int MAX_PAGES = 512;
@@ -39,7 +42,7 @@ public final class PageServer {
             if (store.keySum(page) != theirs.getOrDefault(page, 0L)) differing.add(page);
             if (differing.size() == MAX_PAGES) last = page;
         }
-        return new WireWriter().bool(whole).varint(last).list(differing, WireWriter::varint);
+        return withOldestKept(new WireWriter().bool(whole).varint(last).list(differing, WireWriter::varint));
     }
 
     /**
@@ -56,12 +59,12 @@ public final class PageServer {
         long passed = 0;
         for (Entry entry : store.entries(page)) {
             if (keys.size() == MAX_KEYS)
-                return new WireWriter().list(keys, WireWriter::digest).varint(passed);
+                return withOldestKept(new WireWriter().list(keys, WireWriter::digest).varint(passed));
             Label label = entry.label();
             if (passed++ >= skip && label.kind() != Label.Kind.VOTE && differs[Page.slice(page, label)])
                 keys.add(label.key());
         }
-        return new WireWriter().list(keys, WireWriter::digest).varint(0);
+        return withOldestKept(new WireWriter().list(keys, WireWriter::digest).varint(0));
     }
 
     /** Sends those of the named records of a page that are here. The reply ends with how many of the names it covers. */
@@ -86,6 +89,10 @@ public final class PageServer {
             entry.label().write(out.bool(true));
             out.bytes(bytes);
         }
-        return out.bool(false).varint(covered);
+        return withOldestKept(out.bool(false).varint(covered));
+    }
+
+    private WireWriter withOldestKept(WireWriter reply) {
+        return reply.varint(store.progress().oldestKept());
     }
 }
