@@ -7,6 +7,7 @@ import static dev.braid.node.TestNode.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.SocketException;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
@@ -194,6 +195,23 @@ class BatchesTest {
             }
             node.member.exportOutcome = pages(2, new AtomicInteger(), "a record is damaged");
             assertThatThrownBy(() -> node.call("GET", EXPORT, READ, "")).isInstanceOf(IOException.class);
+        }
+    }
+
+    /** As a proxy asks by default. Such a reply has no chunks, so an orderly close would pass for its end. */
+    @Test
+    void anExportInTheOldProtocolEndsInOrderOnlyIfItIsWhole() throws IOException {
+        post(batch(10_000));
+        String request = Wire.head("GET", EXPORT, READ).replace("HTTP/1.1", "HTTP/1.0");
+        node.member.exportOutcome = pages(20, new AtomicInteger(), null);
+        try (Wire wire = node.connect().send(request)) {
+            assertThat(wire.reply().body().lines()).hasSize(20);
+        }
+        node.member.exportOutcome = pages(1000, new AtomicInteger(), null);
+        try (Wire wire = node.connect().send(request)) {
+            assertThat(wire.replyHead().status()).isEqualTo(200);
+            node.close();
+            assertThatThrownBy(wire::body).isInstanceOf(SocketException.class);
         }
     }
 

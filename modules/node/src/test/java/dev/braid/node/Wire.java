@@ -75,9 +75,13 @@ final class Wire implements AutoCloseable {
 
     Reply reply() throws IOException {
         Reply head = replyHead();
+        return new Reply(head.status, head.headers, body());
+    }
+
+    String body() throws IOException {
         var body = new ByteArrayOutputStream();
         for (int next; (next = bodyByte()) >= 0; ) body.write(next);
-        return new Reply(head.status, head.headers, body.toString(StandardCharsets.UTF_8));
+        return body.toString(StandardCharsets.UTF_8);
     }
 
     /** The next server-sent event of a type, without its first line, or null at the stream's end. */

@@ -128,12 +128,15 @@ public final class Exchange {
         describe(contentType).set("x-accel-buffering", "no");
         if (!replyHeaders.contains(HttpHeaderNames.CACHE_CONTROL))
             header(HttpHeaderNames.CACHE_CONTROL, "no-store, no-transform");
-        if (head.protocolVersion().isKeepAliveDefault())
-            header(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        if (hasChunks()) header(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         channel.write(
                 new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, replyHeaders),
                 channel.voidPromise());
         connection.countReply(200);
+    }
+
+    boolean hasChunks() {
+        return head.protocolVersion().isKeepAliveDefault();
     }
 
     /** Batches may be saved in any order, and their replies are whole, so one need not wait for another. */

@@ -146,8 +146,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         trusted = true;
     }
 
+    /** Under TLS an orderly close would say that a reply is complete. */
     void evict() {
-        channel.close();
+        if (exchanges.isEmpty()) channel.close();
+        else reset(channel);
     }
 
     boolean secure() {

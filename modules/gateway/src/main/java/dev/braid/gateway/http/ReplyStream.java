@@ -68,7 +68,10 @@ public final class ReplyStream {
         } while (unsentBytes > 0 && channel.isWritable());
         flushing = false;
         if (ending && unsentBytes == 0 && !closed) {
-            channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT, channel.voidPromise());
+            channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(written -> {
+                if (written.isSuccess() && !exchange.hasChunks())
+                    HttpConnection.trySet(channel, ChannelOption.SO_LINGER, -1);
+            });
             exchange.finishAnswer();
         }
     }
@@ -109,6 +112,8 @@ public final class ReplyStream {
         if (channel instanceof EpollSocketChannel)
             HttpConnection.trySet(channel, EpollChannelOption.TCP_NOTSENT_LOWAT, MOST_UNSENT_IN_KERNEL_BYTES);
         else HttpConnection.trySet(channel, ChannelOption.SO_SNDBUF, 16 * SLICE_BYTES);
+        // With no chunks the close marks the end. Until the kernel has it all, any close must reset, as this process's death too.
+        if (!exchange.hasChunks()) HttpConnection.trySet(channel, ChannelOption.SO_LINGER, 0);
         exchange.beginStream(contentType);
     }
 
