@@ -2,7 +2,6 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.TreeSet;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.wire.Windows;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -173,6 +173,9 @@ class OverlapTest {
     }
 
     private Batch batchAt(long... offsets) {
-        return batchOf(now - 100, now, Arrays.stream(offsets).map(offset -> now - 100 + offset).toArray());
+        return batchOf(
+                now - 100,
+                now,
+                Arrays.stream(offsets).map(offset -> now - 100 + offset).toArray());
     }
 }

@@ -2,12 +2,12 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.OptionalLong;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 

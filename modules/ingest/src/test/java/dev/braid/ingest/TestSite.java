@@ -94,8 +94,7 @@ final class TestSite {
             world.add("ams-" + i, "10.0.0." + i + ":7001", platform -> {
                 running.put(
                         index,
-                        new TrioIngest(
-                                platform, ids.get(index), wires.messenger(ids.get(index)), retentionBytes));
+                        new TrioIngest(platform, ids.get(index), wires.messenger(ids.get(index)), retentionBytes));
                 var queue = new ArrayDeque<Long>();
                 unparsed.put(index, queue);
                 loops.put(index, platform.loop());

@@ -7,11 +7,11 @@ import static dev.braid.node.TestNode.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.SocketException;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
 import java.io.IOException;
+import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -112,7 +112,8 @@ public final class ReplyStream {
         if (channel instanceof EpollSocketChannel)
             HttpConnection.trySet(channel, EpollChannelOption.TCP_NOTSENT_LOWAT, MOST_UNSENT_IN_KERNEL_BYTES);
         else HttpConnection.trySet(channel, ChannelOption.SO_SNDBUF, 16 * SLICE_BYTES);
-        // With no chunks the close marks the end. Until the kernel has it all, any close must reset, as this process's death too.
+        // With no chunks the close marks the end. Until the kernel has it all, any close must reset, as this process's
+        // death too.
         if (!exchange.hasChunks()) HttpConnection.trySet(channel, ChannelOption.SO_LINGER, 0);
         exchange.beginStream(contentType);
     }

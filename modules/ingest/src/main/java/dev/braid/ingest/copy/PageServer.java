@@ -59,7 +59,8 @@ public final class PageServer {
         long passed = 0;
         for (Entry entry : store.entries(page)) {
             if (keys.size() == MAX_KEYS)
-                return withOldestKept(new WireWriter().list(keys, WireWriter::digest).varint(passed));
+                return withOldestKept(
+                        new WireWriter().list(keys, WireWriter::digest).varint(passed));
             Label label = entry.label();
             if (passed++ >= skip && label.kind() != Label.Kind.VOTE && differs[Page.slice(page, label)])
                 keys.add(label.key());

@@ -1,13 +1,12 @@
 package dev.braid.ingest.serve;
 
-import dev.braid.ingest.link.Pulse;
-import java.util.function.BiConsumer;
 import dev.braid.frame.Batch;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.link.Peers;
+import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.overlap.SameRows;
 import dev.braid.ingest.recovery.HistoryMerge;
@@ -21,6 +20,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -12,13 +12,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection whose ends have both shown a secret of the cluster. Each sends its node's code and a random number in the
- * clear, derives the keys from both ends' values, and proves its key with an empty record.
+ * clear, derives the keys from both ends' values, and proves its key with an empty record. The end that was dialled holds
+ * its proof back until its owner has {@linkplain #admit admitted} the other.
  */
 final class SecureConnection implements Connections.Listener {
-    private static final int VERSION = 1;
+    /** Release 0.3 speaks 1, in which any holder of the secret could take a name. Such a mate gets no connection. */
+    private static final int VERSION = 2;
+
     private static final long HANDSHAKE_NANOS = 2_000_000_000L;
 
     interface Owner {
+        /** A connection that this end dialled has got its {@link #id}. */
+        void answered(SecureConnection connection);
+
+        /** A connection that the other end dialled now {@link #awaitsAdmission}. */
+        void proved(SecureConnection connection);
+
         void opened(SecureConnection connection);
 
         void received(SecureConnection connection, WireReader record);
@@ -37,6 +46,7 @@ final class SecureConnection implements Connections.Listener {
     private final Buffers buffers;
     private final List<byte[]> secrets;
     private final int self;
+    private final boolean dials;
     private final Digest random;
     private final Loop.Timer handshake;
     private Connections.@Nullable Connection connection;
@@ -44,11 +54,13 @@ final class SecureConnection implements Connections.Listener {
     private Digest peerRandom = new Digest(0, 0);
     private @Nullable RecordCipher sealing;
     private @Nullable RecordCipher opening;
+    private boolean open;
     private boolean closed;
 
     /** The first secret seals, and any opens. */
-    SecureConnection(Loop loop, int self, List<byte[]> secrets, Buffers buffers, Owner owner) {
+    SecureConnection(Loop loop, int self, boolean dials, List<byte[]> secrets, Buffers buffers, Owner owner) {
         this.self = self;
+        this.dials = dials;
         this.secrets = secrets;
         this.buffers = buffers;
         this.owner = owner;
@@ -70,6 +82,15 @@ final class SecureConnection implements Connections.Listener {
     /** The same at both ends, and at no other connection. */
     long id() {
         return random.low() ^ peerRandom.low();
+    }
+
+    boolean awaitsAdmission() {
+        return opening != null && !open;
+    }
+
+    void admit() {
+        send(new WireWriter(0));
+        open();
     }
 
     void send(WireWriter record) {
@@ -96,6 +117,7 @@ final class SecureConnection implements Connections.Listener {
         try {
             if (sealing == null) receiveHello(new WireReader(buffer, offset, length));
             else if (opening == null) receiveProof(buffer, offset, length);
+            else if (!open) throw new MalformedException("a record came before the admission");
             else {
                 buffers.plain = atLeast(buffers.plain, length);
                 int plainBytes = opening.open(buffer, offset, length, buffers.plain);
@@ -114,7 +136,9 @@ final class SecureConnection implements Connections.Listener {
         // An echo of this end's own hello would give both directions one key.
         if (peer == self) throw new MalformedException("a connection from this node to itself");
         sealing = new RecordCipher(secrets.getFirst(), purpose(self, random, peer, peerRandom));
+        if (!dials) return;
         send(new WireWriter(0));
+        owner.answered(this);
     }
 
     private void receiveProof(byte[] buffer, int offset, int length) {
@@ -123,6 +147,12 @@ final class SecureConnection implements Connections.Listener {
             if (cipher.open(buffer, offset, length, buffers.plain) == 0) opening = cipher;
         }
         if (opening == null) throw new MalformedException("the other end has none of the secrets");
+        if (dials) open();
+        else owner.proved(this);
+    }
+
+    private void open() {
+        open = true;
         handshake.cancel();
         owner.opened(this);
     }

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A node whose messages go unacknowledged says so by the overlay. If that arrives and they don't, the path is at fault, so
  * the connection ends and what it held goes by the overlay, which can detour. Each message still arrives at most once. A
  * mate that is only busy or frozen reads both together, and gets nothing twice.
+ *
+ * <p>A machine that was swapped for another still has the secret and the name. The overlay pairs only with the process at the
+ * catalog's address, so a connection is admitted only once its dialler has named it there.
  */
 public final class SiteMessenger implements Messenger {
     private static final long TICK_NANOS = 50_000_000;
@@ -39,7 +42,7 @@ public final class SiteMessenger implements Messenger {
     private static final int REMEMBERED_ENDED_STREAMS = 16;
 
     /** The first bytes of notices about a connection. No message of ingest's own begins with them. */
-    private static final int RESENT = 0xff, STALLED = 0xfe, ENDED = 0xfd;
+    private static final int RESENT = 0xff, STALLED = 0xfe, ENDED = 0xfd, DIALLED = 0xfc;
 
     private final Loop loop;
     private final Connections connections;
@@ -67,6 +70,9 @@ public final class SiteMessenger implements Messenger {
         @Nullable
         MessageStream stream;
 
+        /** The connection that it last said it had dialled. */
+        long dialled;
+
         long dialAtNanos = loop.nanos();
         long openedNanos;
         long backoffNanos = FIRST_BACKOFF_NANOS;
@@ -90,7 +96,7 @@ public final class SiteMessenger implements Messenger {
                 metrics.counter("braid_site_malformed_messages_total", "Messages from site mates that were dropped");
         topology(topology);
         connections.accept(accepted -> {
-            SecureConnection connection = newConnection();
+            SecureConnection connection = newConnection(false);
             connection.begin(accepted);
             return connection;
         });
@@ -100,6 +106,8 @@ public final class SiteMessenger implements Messenger {
         List<Node> site = topology.contains(self) ? topology.siteOf(self).nodes() : List.of();
         for (Mate mate : List.copyOf(mates.values())) {
             if (site.contains(mate.node)) continue;
+            // One of them may lead to its former address.
+            List.copyOf(handshakes).forEach(SecureConnection::close);
             disconnect(mate);
             mates.remove(mate.node.id().code());
         }
@@ -150,13 +158,13 @@ public final class SiteMessenger implements Messenger {
     private void dialIfDue(Mate mate) {
         if (mate.stream != null || self.code() > mate.node.id().code() || loop.nanos() - mate.dialAtNanos < 0) return;
         mate.dialAtNanos = loop.nanos() + REDIAL_NANOS;
-        SecureConnection connection = newConnection();
+        SecureConnection connection = newConnection(true);
         connection.begin(connections.connect(mate.node.peer(), connection));
     }
 
-    private SecureConnection newConnection() {
+    private SecureConnection newConnection(boolean dials) {
         if (handshakes.size() == MOST_HANDSHAKES) handshakes.getFirst().close();
-        var connection = new SecureConnection(loop, self.code(), secrets, buffers, events);
+        var connection = new SecureConnection(loop, self.code(), dials, secrets, buffers, events);
         handshakes.add(connection);
         return connection;
     }
@@ -199,12 +207,17 @@ public final class SiteMessenger implements Messenger {
         if (mate != null) dialIfDue(mate);
         var in = new WireReader(message);
         int kind = in.u8();
-        if (kind < ENDED) {
+        if (kind < DIALLED) {
             handler.receive(from, message);
             return;
         }
         if (mate == null) return;
         long id = in.i64();
+        if (kind == DIALLED) {
+            mate.dialled = id;
+            List.copyOf(handshakes).forEach(this::admitIfNamed);
+            return;
+        }
         MessageStream stream = mate.stream != null && mate.stream.connection.id() == id ? mate.stream : null;
         for (SecureConnection opening : List.copyOf(handshakes)) if (opening.id() == id) opening.close();
         if (kind == STALLED) {
@@ -215,6 +228,11 @@ public final class SiteMessenger implements Messenger {
         if (stream != null) stream.connection.close();
         if (kind == RESENT && in.varint() >= mate.ended.getOrDefault(id, Long.MAX_VALUE))
             handler.receive(from, in.raw(in.remaining()));
+    }
+
+    private void admitIfNamed(SecureConnection connection) {
+        Mate mate = mates.get(connection.peer());
+        if (mate != null && connection.awaitsAdmission() && connection.id() == mate.dialled) connection.admit();
     }
 
     private void endIfOvertaken(MessageStream stream, long oldestOwed) {
@@ -240,6 +258,17 @@ public final class SiteMessenger implements Messenger {
     }
 
     private final class Events implements SecureConnection.Owner {
+        @Override
+        public void answered(SecureConnection connection) {
+            Mate mate = mates.get(connection.peer());
+            if (mate != null) tell(mate, notice(DIALLED, connection.id()));
+        }
+
+        @Override
+        public void proved(SecureConnection connection) {
+            admitIfNamed(connection);
+        }
+
         @Override
         public void opened(SecureConnection connection) {
             handshakes.remove(connection);

@@ -139,7 +139,8 @@ final class OverlapModel {
         boolean second = ((me.confirmedBy[0] | me.confirmedBy[1]) & bit) != 0;
         if (second || !rules.contains(Rule.ENDORSE_ONLY_WHAT_TWO_HELD))
             step(next -> next.members[self].endorses |= bit);
-        boolean copies = !rules.contains(Rule.ENDORSE_FOR_EVERY_RECEIPT) && (me.confirmedBy[0] & me.confirmedBy[1] & bit) != 0;
+        boolean copies =
+                !rules.contains(Rule.ENDORSE_FOR_EVERY_RECEIPT) && (me.confirmedBy[0] & me.confirmedBy[1] & bit) != 0;
         int endorsed =
                 rules.contains(Rule.ENDORSEMENT_ON_TWO_DISKS) ? me.endorsedBy[0] | me.endorsedBy[1] : me.endorses;
         if (copies || (endorsed & bit) != 0) step(next -> next.counted |= bit);

@@ -3,7 +3,6 @@ package dev.braid.ingest.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.TreeMap;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
 import dev.braid.platform.Platform;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,7 +114,8 @@ class StoreTest {
             for (int life = 0; life < 6; life++)
                 assertThat(store.batchesIn(WINDOW + life))
                         .hasSize(10 * life + 1)
-                        .allMatch(entry -> Digest.of(store.read(entry)).equals(entry.label().key()));
+                        .allMatch(entry -> Digest.of(store.read(entry))
+                                .equals(entry.label().key()));
             machine.kill();
         }
     }

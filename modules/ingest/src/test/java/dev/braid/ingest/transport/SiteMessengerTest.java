@@ -18,16 +18,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteMessengerTest {
     private static final List<byte[]> SECRETS = List.of(new byte[32]);
     private static final int MESSAGE_BYTES = 5000;
 
+    private static final List<String> NAMES = List.of("a", "b", "c");
+
     private final World world = new World(1);
     private final Map<String, SiteMessenger> messengers = new HashMap<>();
+    private final Map<String, Overlay> overlays = new HashMap<>();
     private final List<Integer> delivered = new ArrayList<>();
     private Envelope kind = Envelope.SESSION;
     private int sent;
@@ -36,18 +42,7 @@ class SiteMessengerTest {
 
     @BeforeEach
     void connect() {
-        List<Node> nodes = List.of("a", "b", "c").stream()
-                .map(name -> new Node(new NodeId(name), "ams", name + ":1", name + ":2"))
-                .toList();
-        var topology = new Topology(List.of(new Site("ams", "europe", null, List.of(), false, nodes, List.of())));
-        for (Node node : nodes)
-            world.add(node.id().name(), node.peer(), platform -> {
-                        var overlay = new Overlay(platform, node.id(), topology, SECRETS);
-                        var messenger = new SiteMessenger(platform, node.id(), topology, SECRETS, overlay);
-                        messenger.listen(Messenger.Channel.INGEST, (_, message) -> note(message));
-                        messengers.put(node.id().name(), messenger);
-                    })
-                    .start();
+        for (String name : NAMES) start(name, name, topology(name, name));
         world.network().tap((_, datagram) -> datagramBytes += datagram.length);
         sendFor(1000);
     }
@@ -124,6 +119,61 @@ class SiteMessengerTest {
         sendFor(8000);
         assertThat(datagramShareOfASecond()).isLessThan(0.05);
         assertEachCameOnce();
+    }
+
+    /** One of the two dials the other, and either may be the one that is swapped. */
+    @ParameterizedTest
+    @CsvSource({"a, b", "b, a"})
+    void aMachineThatWasSwappedNeitherSpeaksNorHearsUnderItsName(String swapped, String mate) {
+        assertEachCameOnce();
+        world.machine(swapped).pause();
+        Topology moved = topology(swapped, "new");
+        for (String name : List.of(mate, "c")) {
+            overlays.get(name).topology(moved);
+            messengers.get(name).topology(moved);
+        }
+        start("new", swapped, moved);
+        var heard = new TreeSet<String>();
+        List<String> machines = List.of(swapped, "new", mate);
+        world.runFor(Duration.ofSeconds(5));
+        for (String machine : machines)
+            messengers
+                    .get(machine)
+                    .listen(
+                            Messenger.Channel.INGEST,
+                            (_, message) -> heard.add(machines.get(message[0]) + " to " + machine));
+        world.machine(swapped).resume();
+        for (int round = 0; round < 200; round++) {
+            for (byte from = 0; from < 3; from++)
+                messengers
+                        .get(machines.get(from))
+                        .send(
+                                new NodeId(from == 2 ? swapped : mate),
+                                Messenger.Channel.INGEST,
+                                Messenger.Priority.LIVE,
+                                new byte[] {from});
+            world.runFor(Duration.ofMillis(100));
+        }
+        assertThat(heard).containsExactlyInAnyOrder("new to " + mate, mate + " to new");
+    }
+
+    private static Topology topology(String name, String machine) {
+        List<Node> nodes = NAMES.stream()
+                .map(each ->
+                        new Node(new NodeId(each), "ams", (each.equals(name) ? machine : each) + ":1", each + ":2"))
+                .toList();
+        return new Topology(List.of(new Site("ams", "europe", null, List.of(), false, nodes, List.of())));
+    }
+
+    private void start(String machine, String name, Topology topology) {
+        world.add(machine, machine + ":1", platform -> {
+                    var overlay = new Overlay(platform, new NodeId(name), topology, SECRETS);
+                    var messenger = new SiteMessenger(platform, new NodeId(name), topology, SECRETS, overlay);
+                    messenger.listen(Messenger.Channel.INGEST, (_, message) -> note(message));
+                    overlays.put(machine, overlay);
+                    messengers.put(machine, messenger);
+                })
+                .start();
     }
 
     private double datagramShareOfASecond() {

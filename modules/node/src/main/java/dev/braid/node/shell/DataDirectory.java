@@ -1,6 +1,5 @@
 package dev.braid.node.shell;
 
-import java.nio.file.FileVisitOption;
 import dev.braid.cluster.NodeId;
 import dev.braid.platform.Disk;
 import dev.braid.platform.DiskFile;
@@ -12,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -81,7 +81,8 @@ public final class DataDirectory implements Disk, AutoCloseable {
     public List<String> list(String directory) {
         Path start = root.resolve(directory);
         if (!Files.isDirectory(start)) return List.of();
-        try (Stream<Path> found = Files.find(start, Integer.MAX_VALUE, (_, file) -> file.isRegularFile(), FileVisitOption.FOLLOW_LINKS)) {
+        try (Stream<Path> found =
+                Files.find(start, Integer.MAX_VALUE, (_, file) -> file.isRegularFile(), FileVisitOption.FOLLOW_LINKS)) {
             return found.map(path -> root.relativize(path).toString().replace(File.separatorChar, '/'))
                     .sorted()
                     .toList();
