@@ -18,14 +18,17 @@ final class Delivery {
     private final Nodes nodes;
     private final String query;
     private final Destination.Opener opener;
-    private long earliest;
+    private final long earliest;
+
+    /** Where to start while the destination has no window: fixed once read, so that a failed first write leaves no gap. */
+    private long first;
 
     /** No window before {@code from} is delivered. It may be {@link WindowReader#NEWEST}. */
     Delivery(Nodes nodes, String query, long from, Destination.Opener opener) {
         this.nodes = nodes;
         this.query = query;
         this.opener = opener;
-        earliest = from;
+        earliest = first = from;
     }
 
     void run() throws InterruptedException {
@@ -44,12 +47,12 @@ final class Delivery {
 
     private void copyTo(Destination destination) throws IOException, InterruptedException {
         OptionalLong last = destination.resume();
-        long from = last.isPresent() ? Math.max(earliest, last.getAsLong() + 1) : earliest;
+        long from = last.isPresent() ? Math.max(earliest, last.getAsLong() + 1) : first;
         LOG.info("Delivering {} from {}", query, from == WindowReader.NEWEST ? "its newest window" : from);
         try (var reader = new WindowReader(nodes, query, from)) {
             while (true) {
                 WindowReader.Window window = reader.take();
-                if (earliest == WindowReader.NEWEST) earliest = window.window();
+                first = first == WindowReader.NEWEST ? window.window() : Math.min(first, window.window());
                 destination.write(window);
             }
         }

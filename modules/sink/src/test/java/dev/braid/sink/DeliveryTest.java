@@ -1,0 +1,57 @@
+package dev.braid.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.braid.client.Nodes;
+import dev.braid.client.WindowReader;
+import dev.braid.wire.MalformedException;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class DeliveryTest {
+    @Test
+    void aDestinationThatComesBackWithLessGetsTheRestAgain() throws Exception {
+        assertThat(firstWrites(OptionalLong.of(1010), OptionalLong.of(1003))).containsExactly(1011L, 1004L);
+    }
+
+    @Test
+    void theFirstWindowIsNotSkippedIfItsWriteFails() throws Exception {
+        assertThat(firstWrites(OptionalLong.empty(), OptionalLong.empty())).containsExactly(1019L, 1019L);
+    }
+
+    /** Each connection finds this last window, and fails at its first write. Meanwhile more windows come. */
+    private static List<Long> firstWrites(OptionalLong... lasts) throws Exception {
+        var toCome = new ArrayDeque<>(List.of(lasts));
+        var written = new ArrayList<Long>();
+        try (var node = new ScriptedNode()) {
+            node.end = 1020;
+            var destination = new Destination() {
+                @Override
+                public OptionalLong resume() {
+                    return toCome.remove();
+                }
+
+                @Override
+                public void write(WindowReader.Window window) throws IOException {
+                    written.add(window.window());
+                    node.end = 1030;
+                    if (toCome.isEmpty()) throw new MalformedException("enough");
+                    throw new IOException("failing over");
+                }
+
+                @Override
+                public void close() {}
+            };
+            var delivery = new Delivery(Nodes.of("t", node.url()), "q", WindowReader.NEWEST, () -> destination);
+            assertThatThrownBy(delivery::run).hasMessage("enough");
+        }
+        return written;
+    }
+}
