@@ -7,6 +7,7 @@ import dev.braid.frame.JsonRows;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class RowPrinter implements Format.Sink {
     }
 
     @Override
-    public void row(List<@Nullable Object> values) {
+    public void row(List<@Nullable Object> values) throws IOException {
         long millis = values.getFirst() instanceof Long recorded ? recorded : System.currentTimeMillis();
         values.set(0, layout.key(values) instanceof Object key ? inOrder(key, millis) : millis);
         boolean sourced = layout.source(values) != null;
@@ -49,6 +50,7 @@ final class RowPrinter implements Format.Sink {
         RowValues.append(rows, sourced ? values : layout.columns(values));
         out.println(new String(JsonRows.object(rows, 0), StandardCharsets.UTF_8));
         rows.truncate(0);
+        if (out.checkError()) throw new IOException("the output is cut short");
     }
 
     private long inOrder(Object key, long millis) {

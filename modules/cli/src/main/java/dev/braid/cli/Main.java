@@ -4,7 +4,10 @@ import dev.braid.operators.plan.SqlException;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -25,6 +28,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        var output = new StandardOutput();
+        System.setOut(new PrintStream(output, true, System.out.charset()));
         var braid = new CommandLine(new Main());
         braid.getCommandSpec()
                 .version("Braid "
@@ -33,13 +38,21 @@ public final class Main {
         toolsFor(arguments.length == 0 ? "" : arguments[0]).forEach(tool -> braid.addSubcommand(tool.get()));
         // Only now, or every subcommand would inherit it.
         braid.getCommandSpec().usageMessage().footer("", "bin/braid also has: build, test, release");
+        braid.setOut(new PrintWriter(output, true, StandardCharsets.UTF_8));
         braid.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler((failure, command, _) -> {
             String cause = causeForUser(failure);
             if (cause == null) throw failure;
-            command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + cause);
+            if (output.failure() == null)
+                command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + cause);
             return 2;
         });
-        System.exit(braid.execute(arguments));
+        int status = braid.execute(arguments);
+        braid.getOut().flush();
+        if (output.failure() instanceof IOException cause) {
+            System.err.println("braid: the output is cut short: " + cause.getMessage());
+            status = 2;
+        }
+        System.exit(status);
     }
 
     /** Only the tool that was named, so that a node loads nothing of the others; or all of them, for help. */
