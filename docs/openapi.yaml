@@ -36,6 +36,7 @@ paths:
       parameters:
         - {name: Idempotency-Key, in: header, description: Makes a one-off request with no times safe to repeat for 5 minutes., schema: {type: string}}
         - {name: Braid-Failover-Ms, in: header, description: The source offers any batch that has no receipt to a second node of its trio within so many milliseconds., schema: {type: integer, minimum: 0, maximum: 5000}}
+        - {name: Braid-Nodes, in: header, description: "The sender's addresses, as host:port with commas. The node finds the site from them, and names it in the reply's Braid-Site.", schema: {type: string}}
         - {name: Braid-Columns, in: header, description: The columns that a binary batch assumes., schema: {type: string}}
       requestBody:
         required: true
@@ -51,6 +52,7 @@ paths:
       parameters:
         - {name: from, in: query, required: true, description: The first window., schema: {type: integer, format: int64}}
         - {name: to, in: query, required: true, description: The last window., schema: {type: integer, format: int64}}
+        - {name: sealed, in: query, description: Answers 503 while a window of the range is still open., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: One batch on each line

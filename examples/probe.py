@@ -5,6 +5,7 @@ As a program it reads one JSON row a line, without "ts", and sends each as it co
 
     BRAID_TOKEN=... probe.py SOURCE STREAM URL URL URL <rows.jsonl
 
+BRAID_SITE names the source's site, where the addresses don't show it.
 It keeps unsent batches in memory only, so a probe that is killed loses them.
 """
 import http.client
@@ -21,6 +22,8 @@ BATCH_MS = 250
 FAILOVER_MS = 500
 MOST_IN_FLIGHT = 4
 MOST_WAITING = 14_400  # an hour of batches
+TRIO_CHECK_SECONDS = 60
+COMPLAINT_SECONDS = 5
 
 
 def now_ms():
@@ -33,7 +36,7 @@ class Node:
         self.idle = queue.SimpleQueue()
         self.not_before = 0.0
 
-    def post(self, path, body, headers):
+    def request(self, method, path, body, headers):
         """Returns the status, or 0 for no reply, and the reply. After a failure the node is left alone for a while."""
         secure = self.url.scheme == "https"
         try:
@@ -42,12 +45,14 @@ class Node:
             connection = (http.client.HTTPSConnection if secure else http.client.HTTPConnection)(self.url.netloc, timeout=3)
         pause = 0.2
         try:
-            connection.request("POST", self.url.path.rstrip("/") + path, body, headers)
+            connection.request(method, self.url.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
             pause = float(response.getheader("Retry-After", pause))
             status, reply = response.status, json.load(response)
+            if status == 200:
+                reply["site"] = response.getheader("Braid-Site")
             self.idle.put(connection)
-        except (OSError, ValueError, http.client.HTTPException) as error:
+        except (OSError, ValueError, TypeError, http.client.HTTPException) as error:
             connection.close()
             status, reply = 0, {"error": str(error)}
         if status != 200:
@@ -56,10 +61,15 @@ class Node:
 
 
 class Probe:
-    def __init__(self, source, stream, urls, token):
-        self.source, self.path = source, f"/v1/streams/{urllib.parse.quote(stream)}/batches"
-        self.headers = {"Authorization": f"Bearer {token}", "Braid-Failover-Ms": str(FAILOVER_MS)}
-        self.nodes = [Node(url) for url in random.sample(urls, len(urls))]  # the preferred one first
+    def __init__(self, source, stream, urls, token, site=None):
+        self.source, self.site, self.path = source, site, f"/v1/streams/{urllib.parse.quote(stream)}/batches"
+        self.given = self.nodes = [Node(url) for url in random.sample(urls, len(urls))]  # the preferred one first
+        self.headers = {"Authorization": f"Bearer {token}"}
+        if len(urls) > 1:
+            self.headers["Braid-Failover-Ms"] = str(FAILOVER_MS)
+            # Some may be at a neighbouring site, and would otherwise take the rows for their own site's.
+            self.headers["Braid-Nodes"] = ",".join(node.url.netloc for node in self.given)
+        self.trio_check_at = self.complain_at = 0.0
         self.receipt_seconds = FAILOVER_MS / 1000
         self.failures = 0
         self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
@@ -109,7 +119,8 @@ class Probe:
 
     def deliver(self, body):
         """Asks one node, a second if that is slower than usual or fails, and never more than two at once."""
-        replies, asked, refusing, hedge_at = queue.SimpleQueue(), {}, set(), 0.0
+        replies, asked, failing, refusing, hedge_at = queue.SimpleQueue(), {}, set(), set(), 0.0
+        began = time.monotonic()
         while True:
             now = time.monotonic()
             free = [node for node in self.nodes if node not in asked and node.not_before <= now]
@@ -125,22 +136,39 @@ class Probe:
             if status == 200:
                 self.receipt_seconds += (took - self.receipt_seconds) / 4
                 self.nodes = sorted(self.nodes, key=lambda other: other is not node)
-                if reply.get("ingest") and all(url.startswith(node.url.scheme + ":") for url in reply["ingest"]):
-                    self.nodes = [Node(url) for url in random.sample(reply["ingest"], len(reply["ingest"]))]
+                self.site = self.site or reply["site"]
+                if reply.get("ingest") and now >= self.trio_check_at:
+                    self.trio_check_at = now + TRIO_CHECK_SECONDS
+                    threading.Thread(target=self.move_to, args=(reply["ingest"], node.url.scheme), daemon=True).start()
                 return status, reply
             if 400 <= status < 500 and status not in (408, 429):
                 refusing.add(node)
-                if status in (400, 409, 413, 422) or refusing.issuperset(self.nodes):
+                if status in (400, 409, 413, 422) or refusing.issuperset(self.given):
                     return status, reply
+            if status not in (429, 503):
+                failing.add(node)
+            if self.nodes[0] not in self.given and failing.issuperset(self.nodes):
+                self.nodes = self.given
+            if now >= max(self.complain_at, began + COMPLAINT_SECONDS):
+                self.complain_at = now + COMPLAINT_SECONDS
+                print(f"probe: still trying after: {status} {reply.get('error')}", file=sys.stderr)
+
+    def move_to(self, urls, scheme):
+        """Moves to the source's own trio if that can be reached from here, which it may not be from behind a proxy."""
+        named = [Node(url) for url in random.sample(urls, len(urls)) if url.startswith(scheme + ":")]
+        usable = [node for node in named if node.request("GET", "/ready", None, {})[0] in (200, 503)]
+        if len(usable) > 1:
+            self.nodes = usable
 
     def ask(self, node, body, replies):
-        replies.put((node, *node.post(self.path, body, self.headers)))
+        path = self.path + (f"?site={urllib.parse.quote(self.site)}" if self.site else "")
+        replies.put((node, *node.request("POST", path, body, self.headers)))
 
 
 def main():
     if len(sys.argv) < 4 or "BRAID_TOKEN" not in os.environ:
         sys.exit(__doc__)
-    probe = Probe(sys.argv[1], sys.argv[2], sys.argv[3:], os.environ["BRAID_TOKEN"].strip())
+    probe = Probe(sys.argv[1], sys.argv[2], sys.argv[3:], os.environ["BRAID_TOKEN"].strip(), os.environ.get("BRAID_SITE"))
     try:
         for line in filter(str.strip, sys.stdin):
             probe.add(json.loads(line))

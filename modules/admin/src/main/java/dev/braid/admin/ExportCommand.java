@@ -72,6 +72,8 @@ public final class ExportCommand implements Tool {
         if (first > last) throw new MalformedException("--from is after --to");
         if (last >= now)
             throw new MalformedException("--to must be a window that has ended; the present one is " + now);
+        // A site refuses windows that it hasn't sealed, and on an ordinary day it has by then.
+        Thread.sleep(Math.max(0, Windows.deadlineMillis(last) - System.currentTimeMillis()));
         var filter = new ExportFilter(cluster.get("streams/" + Connection.escape(stream)), only);
         List<SiteExport> sites = sites(filter);
         Path partial = Files.createTempFile(file.toAbsolutePath().getParent(), file.getFileName() + ".", ".partial");

@@ -55,7 +55,7 @@ final class SiteExport {
     }
 
     private long fetch(Job job, long first, long last, Path piece) throws IOException {
-        String path = "streams/%s/batches?site=%s&from=%d&to=%d"
+        String path = "streams/%s/batches?site=%s&from=%d&to=%d&sealed=true"
                 .formatted(Connection.escape(job.stream()), Connection.escape(name), first, last);
         try {
             return nodes.download(path, batches -> {

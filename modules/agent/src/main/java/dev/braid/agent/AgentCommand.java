@@ -68,7 +68,7 @@ public final class AgentCommand implements Tool {
     @Nullable
     String source;
 
-    @Option(names = "--site", description = "The source's site, if some of its ingest nodes are at another.")
+    @Option(names = "--site", description = "The source's site. Default: the one that the addresses in --to show.")
     @Nullable
     String site;
 

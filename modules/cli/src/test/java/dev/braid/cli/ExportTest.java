@@ -22,6 +22,8 @@ class ExportTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
+    private String token;
+
     @Test
     void aBacklogIsExportedOnceAndCountsOnlyIfLateRowsAreAskedFor() throws Exception {
         Files.writeString(directory.resolve("count.sql"), """
@@ -29,6 +31,7 @@ class ExportTest {
                 """);
         try (var site = new RealCluster(directory, "")) {
             site.startAll();
+            token = site.token("ingest");
             long first = System.currentTimeMillis() / 1000 - 100;
             String rows = LongStream.range(first, first + 70)
                     .mapToObj(window ->
@@ -64,14 +67,40 @@ class ExportTest {
         }
     }
 
+    @Test
+    void windowsThatASiteStillHoldsAreRefused() throws Exception {
+        try (var site = new RealCluster(directory, "")) {
+            site.startAll();
+            token = site.token("ingest");
+            // Ahead of the clock, so that the site awaits its only source before that window ends.
+            long held = System.currentTimeMillis() / 1000 + 4;
+            String batch = "{\"source\": \"p\", \"from\": %d000, \"until\": %d000, \"last\": %b, \"rows\": [%s]}";
+            post(site, batch.formatted(held - 1, held, false, ""));
+            Thread.sleep(Math.max(0, (held + 1) * 1000 - System.currentTimeMillis()));
+
+            String[] export = {"export", "measurements", "rows.jsonl", "--from=" + held, "--to=" + held};
+            Process refused = site.braid(export).start();
+            assertThat(refused.errorReader().readAllAsString()).contains("still open");
+            assertThat(refused.waitFor()).isEqualTo(2);
+            assertThat(directory.resolve("rows.jsonl")).doesNotExist();
+
+            post(
+                    site,
+                    batch.formatted(
+                            held, held + 1, true, "{\"ts\": %d000, \"target\": \"192.0.2.7\"}".formatted(held)));
+            while (site.braid(export).start().waitFor() != 0) site.assertAlive();
+            assertThat(directory.resolve("rows.jsonl")).content().contains("192.0.2.7");
+        }
+    }
+
     private static String run(RealCluster site, String file, String option) throws IOException, InterruptedException {
         String example = Installation.ROOT.resolve("examples/lanternet.sql").toString();
         return site.outputOf("run", example, "count.sql", "--query=counted", "--input=measurements=" + file, option);
     }
 
-    private static void post(RealCluster site, String batch) throws IOException, InterruptedException {
+    private void post(RealCluster site, String batch) throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.newBuilder(URI.create(site.url(1) + "v1/streams/measurements/batches"))
-                .header("Authorization", "Bearer " + site.token("ingest"))
+                .header("Authorization", "Bearer " + token)
                 .POST(HttpRequest.BodyPublishers.ofString(batch))
                 .build();
         try (HttpClient http = HttpClient.newHttpClient()) {

@@ -6,6 +6,8 @@ import dev.braid.frame.Schema;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +23,7 @@ public final class BatchSender {
     private final Map<String, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
     private final SourceQueue relayed;
 
-    /** The site is needed only when some of the nodes are at another. */
+    /** With no site, the nodes work it out from their addresses, and refuse if several sites fit. */
     public BatchSender(Nodes nodes, @Nullable String site, String stream, Schema schema) {
         this(nodes, site, stream, schema, DEFAULT_FAILOVER_MILLIS);
     }
@@ -34,9 +36,10 @@ public final class BatchSender {
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
             throw new IllegalArgumentException("the failover time must be from 1 to 5,000 ms");
         this.schema = schema;
-        endpoint = new IngestEndpoint(nodes, site, stream, schema, failoverMillis, false);
+        var siteName = new SiteName(nodes, site);
+        endpoint = new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, false);
         relayed = new SourceQueue(
-                new IngestEndpoint(nodes, site, stream, schema, failoverMillis, true), MOST_RELAYED_IN_FLIGHT);
+                new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, true), MOST_RELAYED_IN_FLIGHT);
     }
 
     /**
@@ -47,7 +50,14 @@ public final class BatchSender {
      * @param trouble hears of each failed attempt
      */
     public Receipt send(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
-        return queueOf(batch.source()).send(batch, trouble);
+        return Objects.requireNonNull(sendWhile(() -> true, batch, trouble)).receipt();
+    }
+
+    /** The same, but it gives up with null once the batch may no longer leave. */
+    @Nullable
+    Answer sendWhile(BooleanSupplier mayLeave, Batch batch, Consumer<IOException> trouble)
+            throws RefusedException, InterruptedException {
+        return queueOf(batch.source()).send(batch, mayLeave, trouble);
     }
 
     /** Asks whether the stream has this sender's columns, with an empty batch that is too old to be saved. */
@@ -64,7 +74,7 @@ public final class BatchSender {
 
     /** Sends a batch's rows as a one-off, which overlaps nothing and whose source is never awaited. All share one queue. */
     Receipt relay(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
-        return relayed.send(batch, trouble);
+        return Objects.requireNonNull(relayed.send(batch, () -> true, trouble)).receipt();
     }
 
     private synchronized SourceQueue queueOf(String source) {

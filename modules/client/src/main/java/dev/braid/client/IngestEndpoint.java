@@ -13,50 +13,60 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
 /** Single requests to one stream's ingest address. */
 final class IngestEndpoint {
     sealed interface Outcome {
         /** @param trio the source's own ingest nodes, if the node that answered is not one of them */
-        record Saved(Receipt receipt, List<String> trio) implements Outcome {}
+        record Saved(Answer answer, List<String> trio) implements Outcome {}
 
         record Failed(IOException cause, boolean overloaded, long retryAfterMillis) implements Outcome {}
+
+        /** Nothing was sent. */
+        record Withheld() implements Outcome {}
     }
 
     final Nodes nodes;
     final int failoverMillis;
     final boolean oneOffs;
     private final Schema schema;
+    private final SiteName site;
     private final String path;
     private final String columns;
 
-    IngestEndpoint(
-            Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis, boolean oneOffs) {
+    IngestEndpoint(Nodes nodes, SiteName site, String stream, Schema schema, int failoverMillis, boolean oneOffs) {
         this.nodes = nodes;
+        this.site = site;
         this.schema = schema;
         this.oneOffs = oneOffs;
         this.failoverMillis = failoverMillis;
-        path = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/batches"
-                + (site == null ? "" : "?site=" + URLEncoder.encode(site, StandardCharsets.UTF_8));
+        path = "/v1/streams/" + URLEncoder.encode(stream, StandardCharsets.UTF_8) + "/batches";
         columns = schema.describe();
     }
 
-    Outcome post(URI node, Batch batch, int declaredMillis) {
+    Outcome post(URI node, Batch batch, int declaredMillis, BooleanSupplier mayLeave) {
         boolean overloaded = false;
         long retryAfterMillis = 0;
         try {
-            HttpURLConnection connection = nodes.open(node, path);
+            HttpURLConnection connection = site.open(node, path);
             connection.setRequestProperty("Content-Type", oneOffs ? "application/json" : "application/vnd.braid.batch");
             connection.setRequestProperty("Braid-Columns", columns);
             // With one address there is no second node to promise.
             if (nodes.count() > 1) connection.setRequestProperty("Braid-Failover-Ms", String.valueOf(declaredMillis));
             connection.setDoOutput(true);
+            // Connecting can outlast an outage, so the question comes after it.
+            connection.connect();
+            if (!mayLeave.getAsBoolean()) {
+                connection.disconnect();
+                return new Outcome.Withheld();
+            }
             connection.getOutputStream().write(oneOffs ? asOneOff(batch) : batch.bytes());
             overloaded = connection.getResponseCode() == 429;
             retryAfterMillis = RetryAfter.millis(connection.getHeaderField("Retry-After"));
             try (InputStream body = Replies.bodyOf(connection)) {
-                return saved(Replies.JSON.readTree(body));
+                site.learnFrom(connection);
+                return saved(Replies.JSON.readTree(body), connection.getHeaderFieldInt("Braid-Batch-Format", 1) >= 3);
             }
         } catch (IOException failure) {
             return new Outcome.Failed(failure, overloaded, retryAfterMillis);
@@ -89,7 +99,7 @@ final class IngestEndpoint {
                 .putRawValue("rows", new RawValue(new String(JsonRows.array(rows), StandardCharsets.UTF_8))));
     }
 
-    private static Outcome saved(JsonNode reply) throws IOException {
+    private static Outcome saved(JsonNode reply, boolean takesRelays) throws IOException {
         if (!reply.path("saved").isNumber()) throw new IOException("the reply is not a receipt");
         var receipt = new Receipt(
                 reply.path("saved").asInt(),
@@ -99,8 +109,12 @@ final class IngestEndpoint {
                         .map(row -> row.path("error").asText())
                         .toList(),
                 reply.path("open_from").asLong());
+        List<Integer> rejectedRows = reply.path("rejected")
+                .valueStream()
+                .map(row -> row.path("row").asInt())
+                .toList();
         return new Outcome.Saved(
-                receipt,
+                new Answer(receipt, rejectedRows, takesRelays),
                 reply.path("ingest").valueStream().map(JsonNode::asText).toList());
     }
 }

@@ -53,7 +53,9 @@ final class OpenBatches {
     }
 
     boolean isFull() {
-        return bytes > MOST_BYTES || needed - present > MOST_KEY_LEAD_MILLIS;
+        return bytes > MOST_BYTES
+                || relayed.size() == Batch.MAX_RELAYED_SOURCES
+                || needed - present > MOST_KEY_LEAD_MILLIS;
     }
 
     /** Only while it is empty. */
@@ -80,7 +82,10 @@ final class OpenBatches {
         row.add(stamp);
         row.addAll(values);
         RowValues.append(rows, row);
-        if (known == null && rowSource != null) relayed.put(rowSource, rows);
+        if (known == null && rowSource != null) {
+            relayed.put(rowSource, rows);
+            bytes += 17 + 3L * rowSource.length();
+        }
         if (key != null) newestOfKey.put(key, stamp);
         needed = Math.max(needed, stamp + 1);
         if (!isOwn) bytes += jsonBytesPerRow;

@@ -105,6 +105,12 @@ public final class SendSchedule<N, B> {
         pending.removeIf(each -> each.batch.equals(batch));
     }
 
+    /** Takes back an offer that was never made, and forgets its batch. */
+    void withdraw(Offer<N, B> offer) {
+        close(offer);
+        remove(offer.batch());
+    }
+
     public boolean isEmpty() {
         return pending.isEmpty();
     }

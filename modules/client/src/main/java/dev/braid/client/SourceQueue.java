@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,18 +25,22 @@ final class SourceQueue {
 
     private final class Delivery {
         final Batch batch;
+        final BooleanSupplier mayLeave;
         final Condition changed = lock.newCondition();
         final Set<URI> refusing = new HashSet<>();
         final Set<URI> failing = new HashSet<>();
         final Queue<IOException> troubles = new ArrayDeque<>();
 
+        boolean withheld;
+
         @Nullable
-        Receipt receipt;
+        Answer answer;
 
         @Nullable
         RefusedException refusal;
 
-        Delivery(Batch batch) {
+        Delivery(Batch batch, BooleanSupplier mayLeave) {
+            this.mayLeave = mayLeave;
             this.batch = batch;
         }
     }
@@ -59,8 +64,11 @@ final class SourceQueue {
                 new SplittableRandom());
     }
 
-    Receipt send(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
-        var delivery = new Delivery(batch);
+    /** Each attempt asks {@code mayLeave}, and at the first no the answer is null. */
+    @Nullable
+    Answer send(Batch batch, BooleanSupplier mayLeave, Consumer<IOException> trouble)
+            throws RefusedException, InterruptedException {
+        var delivery = new Delivery(batch, mayLeave);
         lock.lock();
         try {
             waiting.add(delivery);
@@ -68,8 +76,9 @@ final class SourceQueue {
             startWhatIsDue();
             while (true) {
                 if (delivery.troubles.poll() instanceof IOException cause) tellUnlocked(trouble, cause);
-                else if (delivery.receipt instanceof Receipt receipt) return receipt;
+                else if (delivery.answer instanceof Answer answer) return answer;
                 else if (delivery.refusal instanceof RefusedException refusal) throw refusal;
+                else if (delivery.withheld) return null;
                 else if (!keepsTimer(delivery)) delivery.changed.await();
                 else if (!delivery.changed.await(schedule.wakeMillis() - nowMillis(), TimeUnit.MILLISECONDS))
                     startWhatIsDue();
@@ -103,18 +112,22 @@ final class SourceQueue {
 
     private void attempt(Offer<URI, Delivery> offer) {
         Delivery delivery = offer.batch();
-        Outcome outcome = endpoint.post(offer.node(), delivery.batch, offer.failoverMillis());
+        Outcome outcome = endpoint.post(offer.node(), delivery.batch, offer.failoverMillis(), delivery.mayLeave);
         locked(() -> {
             switch (outcome) {
-                case Outcome.Saved(Receipt receipt, List<String> trio) -> {
+                case Outcome.Saved(Answer answer, List<String> trio) -> {
                     schedule.saved(offer, nowMillis());
-                    if (delivery.receipt == null) delivery.receipt = receipt;
+                    if (delivery.answer == null) delivery.answer = answer;
                     if (!endpoint.oneOffs && !trio.isEmpty() && nowMillis() >= nextTrioCheckMillis) {
                         nextTrioCheckMillis = nowMillis() + TRIO_CHECK_MILLIS;
                         Thread.startVirtualThread(() -> moveTo(trio));
                     }
                 }
                 case Outcome.Failed failed -> failed(offer, failed);
+                case Outcome.Withheld _ -> {
+                    schedule.withdraw(offer);
+                    delivery.withheld = true;
+                }
             }
             delivery.changed.signal();
         });

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -25,8 +24,14 @@ import java.util.stream.Stream;
 final class Spool implements AutoCloseable {
     private static final String SINGLE = ".batch";
 
-    /** Relayed batches and then the writer's own, each after its length. */
-    private static final String SEVERAL = ".batches";
+    /** Relayed batches and then the writer's own, each after its length. They go in one request. */
+    private static final String JOINED = ".relay";
+
+    /** The same, but they go in a request each, as release 0.3 sends and takes them. Some may be saved already. */
+    private static final String APART = ".batches";
+
+    /** Exists from before the first joined request on. */
+    private static final String SITE_TAKES_RELAYS = "site-takes-relays";
 
     /** What even the smallest file takes up. */
     private static final long BLOCK_BYTES = 4096;
@@ -38,9 +43,11 @@ final class Spool implements AutoCloseable {
     /** Also holds the end of the newest batch and whether it was a last one, which outlive the batch's own file. */
     private final RandomAccessFile lock;
 
-    private final LinkedBlockingDeque<Path> unsent = new LinkedBlockingDeque<>();
+    final Backlog backlog = new Backlog();
+
     private final Set<Path> unsynced = ConcurrentHashMap.newKeySet();
     private final AtomicLong bytes = new AtomicLong();
+    private volatile boolean siteTakesRelays;
 
     Spool(Path directory, Schema schema) throws IOException {
         this.directory = Files.createDirectories(directory).toRealPath();
@@ -55,6 +62,7 @@ final class Spool implements AutoCloseable {
             if (lock.getChannel().tryLock() == null) throw inUse();
             enqueueLeftovers();
             recordColumns(schema);
+            if (Files.exists(directory.resolve(SITE_TAKES_RELAYS))) noteSiteTakesRelays();
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -67,8 +75,8 @@ final class Spool implements AutoCloseable {
 
     private void enqueueLeftovers() throws IOException {
         try (Stream<Path> files = Files.list(directory)) {
-            for (Path file : files.filter(file ->
-                            file.toString().endsWith(SINGLE) || file.toString().endsWith(SEVERAL))
+            for (Path file : files.filter(
+                            file -> Stream.of(SINGLE, JOINED, APART).anyMatch(file.toString()::endsWith))
                     .sorted()
                     .toList()) enqueue(file);
         }
@@ -81,7 +89,7 @@ final class Spool implements AutoCloseable {
         if (recorded.equals(schema.describe())) return;
         // A node takes a batch that lacks the last columns only if its stream has gained them since.
         boolean grew = schema.describe().startsWith(recorded + ", ");
-        if (!unsent.isEmpty() && !recorded.isEmpty() && !grew && !schema.encodesLike(recorded))
+        if (!backlog.isEmpty() && !recorded.isEmpty() && !grew && !schema.encodesLike(recorded))
             throw new IOException(directory + " holds unsent batches with the columns " + recorded
                     + "; send them with those columns, or move the directory away");
         try (var channel = FileChannel.open(
@@ -104,7 +112,7 @@ final class Spool implements AutoCloseable {
                 .array());
         Path file = Files.move(
                 draft,
-                directory.resolve("%016d-%016d%s".formatted(own.from(), own.until(), single ? SINGLE : SEVERAL)),
+                directory.resolve("%016d-%016d%s".formatted(own.from(), own.until(), single ? SINGLE : JOINED)),
                 StandardCopyOption.ATOMIC_MOVE);
         unsynced.add(file);
         enqueue(file);
@@ -145,8 +153,34 @@ final class Spool implements AutoCloseable {
         return lock.length() < Long.BYTES ? 0 : lock.readLong();
     }
 
-    Path take() throws InterruptedException {
-        return unsent.take();
+    void noteSiteTakesRelays() throws IOException {
+        if (siteTakesRelays) return;
+        try (var channel = FileChannel.open(
+                directory.resolve(SITE_TAKES_RELAYS), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        }
+        syncNames();
+        siteTakesRelays = true;
+    }
+
+    static boolean goesApart(Path file) {
+        return file.toString().endsWith(APART);
+    }
+
+    /**
+     * Decides for good how a file's relayed batches go, since rows that went both ways would count twice. Returns where
+     * the file is now.
+     */
+    Path fixForm(Backlog.Cut cut) throws IOException, InterruptedException {
+        if (!cut.file.toString().endsWith(JOINED)) return cut.file;
+        if (!siteTakesRelays) backlog.awaitFirstAnswer(cut);
+        if (siteTakesRelays) return cut.file;
+        String name = cut.file.toString();
+        Path apart = Path.of(name.substring(0, name.length() - JOINED.length()) + APART);
+        cut.file = Files.move(cut.file, apart, StandardCopyOption.ATOMIC_MOVE);
+        unsynced.add(apart);
+        sync();
+        return apart;
     }
 
     /** Syncs what is still waiting. Batches that are saved at once never pay for it. */
@@ -199,7 +233,7 @@ final class Spool implements AutoCloseable {
 
     private void enqueue(Path file) throws IOException {
         bytes.addAndGet(BLOCK_BYTES + Files.size(file));
-        unsent.add(file);
+        backlog.add(file);
     }
 
     private void forget(Path file) throws IOException {

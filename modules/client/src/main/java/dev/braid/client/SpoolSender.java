@@ -4,14 +4,16 @@ import dev.braid.frame.Batch;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a spool's files, the oldest first and a few at a time, and takes each out once it is saved or can never be. */
+/** Sends a spool's files, in the {@link Backlog}'s order and a few at a time, and takes each out once it is saved or can never be. */
 final class SpoolSender implements AutoCloseable {
     private final Spool spool;
     private final BatchSender sender;
@@ -58,7 +60,7 @@ final class SpoolSender implements AutoCloseable {
     private void deliverAll() {
         try {
             while (true) {
-                deliver(spool.take());
+                deliver(spool.backlog.take());
                 onChange.run();
             }
         } catch (IOException e) {
@@ -70,17 +72,17 @@ final class SpoolSender implements AutoCloseable {
         }
     }
 
-    /**
-     * The writer's own batch goes after those that it relays, which keeps their windows open until they are saved. A batch
-     * that can never be saved is reported, and doesn't hold up the others.
-     */
-    private void deliver(Path file) throws IOException, InterruptedException {
+    /** A batch that can never be saved is reported, and doesn't hold up the others. */
+    private void deliver(Backlog.Cut cut) throws IOException, InterruptedException {
+        Path file = spool.fixForm(cut);
         try {
             List<Batch> batches = Spool.read(file);
-            RefusedException refusal = relayAll(batches.subList(0, batches.size() - 1));
-            if (refusal != null && !refusal.blamesContent()) throw refusal;
-            sendOwn(batches.getLast());
-            if (refusal != null) throw refusal;
+            BooleanSupplier mayLeave = () -> !batches.getLast().last() || spool.backlog.mayEndRun(cut);
+            if (!mayLeave.getAsBoolean()
+                    || !(Spool.goesApart(file) ? sendApart(batches, mayLeave) : send(batches, mayLeave))) {
+                spool.backlog.putBack(cut);
+                return;
+            }
             spool.remove(file);
         } catch (MalformedException damaged) {
             failure = new IOException("a spooled batch is damaged, and is now " + spool.setAside(file));
@@ -88,21 +90,37 @@ final class SpoolSender implements AutoCloseable {
             if (!refusal.blamesContent()) throw refusal;
             failure = new IOException(refusal.getMessage() + "; the batch is now " + spool.setAside(file), refusal);
         }
+        spool.backlog.settle(cut);
     }
 
-    private void sendOwn(Batch batch) throws RefusedException, InterruptedException {
+    /** The writer's own batch goes after those that it relays, so that its trio's windows stay open for them. */
+    private boolean sendApart(List<Batch> batches, BooleanSupplier mayLeave) throws IOException, InterruptedException {
+        RefusedException refusal = relayAll(batches.subList(0, batches.size() - 1));
+        if (refusal != null && !refusal.blamesContent()) throw refusal;
+        if (!send(List.of(batches.getLast()), mayLeave)) return false;
+        if (refusal != null) throw refusal;
+        return true;
+    }
+
+    /** Sends batches as one, which is on time or late as a whole. False if it may no longer leave. */
+    private boolean send(List<Batch> parts, BooleanSupplier mayLeave) throws IOException, InterruptedException {
+        Batch batch = parts.size() == 1 ? parts.getFirst() : Batch.relaying(parts);
         try {
-            Receipt receipt = sender.send(batch, this::delayed);
+            Answer answer = sender.sendWhile(mayLeave, batch, this::delayed);
+            if (answer == null) return false;
+            if (answer.takesRelays()) spool.noteSiteTakesRelays();
             synchronized (this) {
-                if (receipt.openFrom() <= batch.until()) awaitedUntil = Math.max(awaitedUntil, batch.until());
+                if (answer.receipt().openFrom() <= batch.until()) awaitedUntil = Math.max(awaitedUntil, batch.until());
             }
-            tell(() -> listener.saved(batch, receipt));
+            Iterator<Receipt> receipts = answer.receiptsOf(parts).iterator();
+            for (Batch part : parts) tell(() -> listener.saved(part, receipts.next()));
         } catch (RefusedException refusal) {
             // An empty last batch only ends a wait, and there is none if its time is already covered or has expired.
             boolean needless =
                     batch.last() && batch.rowCount() == 0 && (refusal.status() == 409 || refusal.status() == 422);
             if (!needless) throw refusal;
         }
+        return true;
     }
 
     /** Returns the worst refusal, if any. */

@@ -75,9 +75,11 @@ public final class StreamWriter implements AutoCloseable {
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
             // Ending the run that was killed frees the windows since, without claiming that they had no rows.
             if (open.from() > 0 && spool.wasInterrupted()) cut(covered + 1, true);
+            // Before anything is sent, or the end of the last run could tell the site not to wait for this one.
+            long start = beginRun();
             spoolSender.start();
             cutter.execute(this::keepCutting);
-            resume();
+            awaitJoined(start);
         } catch (IOException e) {
             cutter.shutdownNow();
             spoolSender.close();
@@ -121,11 +123,18 @@ public final class StreamWriter implements AutoCloseable {
 
     /** Covers time again from now on. Like the constructor, it returns once the site waits for this source, or after 5 s. */
     public synchronized void resume() throws IOException {
-        if (!paused || closed) return;
+        if (paused && !closed) awaitJoined(beginRun());
+    }
+
+    private synchronized long beginRun() throws IOException {
         paused = false;
         long start = Math.max(clock.millis(), open.from() + 1);
         open.startAt(start - 1);
         cut(start, false);
+        return start;
+    }
+
+    private void awaitJoined(long start) throws InterruptedIOException {
         await(() -> spoolSender.awaitedUntil() >= start || failure() != null || closed, JOINING_PATIENCE);
     }
 

@@ -400,7 +400,7 @@ class ClientTest {
     void spooledBatchesSurviveAnAddedColumn() throws Exception {
         spoolEmptyBatches(1);
         try (var grown = new Spool(spool, Schema.parse(SCHEMA.describe() + ", peer VARCHAR"))) {
-            assertThat(Spool.read(grown.take())).singleElement().matches(batch -> batch.from() == 0);
+            assertThat(Spool.read(grown.backlog.take().file)).singleElement().matches(batch -> batch.from() == 0);
         }
     }
 

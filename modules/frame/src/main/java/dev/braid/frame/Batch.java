@@ -4,13 +4,21 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** All of a source's rows from {@code from} up to {@code until}, in the encoding that is sent, stored and digested. */
+/**
+ * All of a source's rows from {@code from} up to {@code until}, in the encoding that is sent, stored and digested. A
+ * relay's batch has other sources' rows too, so that whoever waits for the relay gets them.
+ */
 public final class Batch {
-    private static final int SPAN_FORMAT = 1, ONE_OFF_FORMAT = 2;
+    /** Bounds what a relay's batch expands to. */
+    public static final int MAX_RELAYED_SOURCES = 50_000;
+
+    private static final int SPAN_FORMAT = 1, ONE_OFF_FORMAT = 2, RELAY_FORMAT = 3;
     private static final OneOff.Timing[] TIMINGS = OneOff.Timing.values();
     private static final BitSet NONE = new BitSet(0);
 
@@ -46,6 +54,49 @@ public final class Batch {
                 .varint(rows.size());
         BatchColumns.write(rows, out);
         return new Batch(out.toBytes());
+    }
+
+    /** Joins the batches of the sources that a relay passes on to its own, which is the last and gives the span. */
+    public static Batch relaying(List<Batch> parts) {
+        Batch own = parts.getLast();
+        var out = new WireWriter()
+                .u8(RELAY_FORMAT)
+                .text(own.source)
+                .varint(own.from)
+                .varint(own.until - own.from)
+                .bool(own.last)
+                .varint(parts.stream().mapToInt(Batch::rowCount).sum())
+                .varint(parts.size() - 1);
+        for (Batch part : parts) {
+            int length = part.bytes.length - part.columnsAt;
+            out.text(part.source).varint(part.rowCount).varint(length).raw(part.bytes, part.columnsAt, length);
+        }
+        return new Batch(out.toBytes());
+    }
+
+    /** A batch for each source that has rows in this one: a one-off for each that is relayed, and then its own. */
+    public List<Batch> parts() {
+        if (!isRelay()) return List.of(this);
+        var in = new WireReader(bytes, columnsAt, bytes.length - columnsAt);
+        int relayed = in.bounded(Integer.MAX_VALUE);
+        if (relayed > MAX_RELAYED_SOURCES)
+            throw new MalformedException("a batch may relay at most " + MAX_RELAYED_SOURCES + " sources");
+        // The same rows from two relays count twice, so they must not pass for one batch.
+        var mark = new OneOff(OneOff.Timing.GIVEN, Digest.of(source));
+        var parts = new ArrayList<Batch>(relayed + 1);
+        for (int i = 0; i <= relayed; i++) {
+            boolean isOwn = i == relayed;
+            var out = new WireWriter();
+            if (isOwn) out.u8(SPAN_FORMAT);
+            else out.u8(ONE_OFF_FORMAT).u8(mark.timing().ordinal()).digest(mark.id());
+            out.text(in.text()).varint(from).varint(until - from).bool(last || !isOwn);
+            parts.add(new Batch(out.varint(in.varint()).raw(in.bytes()).toBytes()));
+        }
+        if (in.remaining() > 0
+                || !parts.getLast().source.equals(source)
+                || parts.stream().mapToLong(Batch::rowCount).sum() != rowCount)
+            throw new MalformedException("a relay's batch doesn't match its parts");
+        return parts;
     }
 
     /** The same rows as a one-off. */
@@ -90,7 +141,7 @@ public final class Batch {
 
     private static @Nullable OneOff readOneOff(WireReader in) {
         int version = in.u8();
-        if (version != SPAN_FORMAT && version != ONE_OFF_FORMAT)
+        if (version < SPAN_FORMAT || version > RELAY_FORMAT)
             throw new MalformedException("unknown batch format " + version);
         return version == ONE_OFF_FORMAT ? new OneOff(in.oneOf(TIMINGS), in.digest()) : null;
     }
@@ -111,7 +162,8 @@ public final class Batch {
 
     /** The same, but the columns to skip get rows of no particular value. */
     public void appendTo(Rows rows, BitSet skipped) {
-        BatchColumns.read(new WireReader(bytes, columnsAt, bytes.length - columnsAt), rowCount, rows, skipped);
+        if (isRelay()) parts().forEach(part -> part.appendTo(rows, skipped));
+        else BatchColumns.read(new WireReader(bytes, columnsAt, bytes.length - columnsAt), rowCount, rows, skipped);
     }
 
     public byte[] bytes() {
@@ -127,6 +179,11 @@ public final class Batch {
 
     public @Nullable OneOff oneOff() {
         return oneOff;
+    }
+
+    /** Whether it has several {@link #parts()}. Release 0.3 can't read such a batch. */
+    public boolean isRelay() {
+        return bytes[0] == RELAY_FORMAT;
     }
 
     /** Whether its rows came with no time, and get theirs from the trio. */

@@ -96,13 +96,21 @@ public final class BatchParser {
         if (batch.oneOff() != null) throw new MalformedException("a one-off must be sent as JSON");
         RowSieve.checkHeader(batch.source(), batch.from(), batch.until());
         checkRowCount(batch.rowCount());
-        rows.truncate(0);
-        batch.appendChecked(rows);
         var sieve = new RowSieve();
-        Rows good = sieve.keepGood(rows, batch.from(), batch.until());
-        if (good.size() < rows.size())
-            batch = Batch.of(batch.source(), batch.from(), batch.until(), batch.last(), good);
+        var good = new ArrayList<Batch>();
+        for (Batch part : batch.parts()) good.add(goodRowsOf(part, sieve));
+        if (!sieve.rejections().isEmpty()) batch = batch.isRelay() ? Batch.relaying(good) : good.getFirst();
         return new ParsedBatch(batch, null, null, null, sieve.rejections(), List.of());
+    }
+
+    private Batch goodRowsOf(Batch part, RowSieve sieve) {
+        RowSieve.checkHeader(part.source(), part.from(), part.until());
+        rows.truncate(0);
+        part.appendChecked(rows);
+        Rows good = sieve.keepGood(rows, part.from(), part.until());
+        return good.size() == rows.size()
+                ? part
+                : Batch.of(part.source(), part.from(), part.until(), part.last(), good);
     }
 
     private BatchHeader read(byte[] body, RowSieve sieve) {

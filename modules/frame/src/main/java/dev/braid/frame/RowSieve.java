@@ -15,6 +15,7 @@ final class RowSieve {
 
     private final TreeMap<Integer, String> problems = new TreeMap<>();
     private final BitSet unread = new BitSet(0);
+    private int sifted;
 
     static void checkHeader(String source, long from, long until) {
         if (source.isEmpty() || source.length() > MAX_SOURCE_LENGTH)
@@ -30,7 +31,7 @@ final class RowSieve {
         list(position, problem);
     }
 
-    /** The rows that obey the rules: the same object if all do. */
+    /** The rows that obey the rules: the same object if all do. A further call takes the request's next rows. */
     Rows keepGood(Rows rows, long from, long until) {
         var bad = new BitSet(0);
         int[] positions = unread.isEmpty()
@@ -40,8 +41,9 @@ final class RowSieve {
                         .toArray();
         RowRules.check(rows, from, until, (row, problem) -> {
             bad.set(row);
-            list(positions == null ? row : positions[row], problem);
+            list(sifted + (positions == null ? row : positions[row]), problem);
         });
+        sifted += rows.size();
         if (bad.isEmpty()) return rows;
         var good = new Rows(rows.schema());
         for (int row = bad.nextClearBit(0); row < rows.size(); row = bad.nextClearBit(row + 1)) good.addFrom(rows, row);

@@ -189,14 +189,29 @@ final class BatchIntake {
 
         private void save(ParsedBatch parsed) {
             try {
-                IngestTarget target =
-                        IngestTarget.find(backend, pass, stream, parsed.site() == null ? siteInAddress : parsed.site());
-                List<String> ownTrio =
-                        target.otherTrioOf(backend, parsed.batch().source(), exchange.secure());
+                String named = parsed.site() == null ? siteInAddress : parsed.site();
+                IngestTarget target = IngestTarget.find(backend, pass, stream, named == null ? inferSite() : named);
+                List<String> ownTrio = target.otherTrioOf(
+                        backend.catalog().topology(),
+                        backend.self(),
+                        parsed.batch().source(),
+                        named != null,
+                        exchange.secure());
+                if (binary && backend.catalog().isUpgraded()) exchange.header("braid-batch-format", "3");
+                else if (parsed.batch().isRelay())
+                    throw new Refusal(503, "a relay's batch is taken once every node has been upgraded");
                 saveParts(target, parsed, failoverMillis, answerer(exchange, parsed, ownTrio, startNanos));
             } catch (Refusal refusal) {
                 exchange.refuse(refusal);
             }
+        }
+
+        private @Nullable String inferSite() {
+            String addresses = exchange.request().header("braid-nodes");
+            if (addresses == null) return null;
+            String site = IngestTarget.siteOfNodes(backend, pass, stream, addresses);
+            exchange.header("braid-site", site);
+            return site;
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Schema;
 import dev.braid.gateway.http.Exchange;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/streams/STREAM/batches}: saved batches, a line each, read only as fast as the client takes them. */
@@ -43,9 +45,20 @@ final class ExportEndpoint {
         long first = WindowNumbers.parse("from", parameters.get("from"));
         long last = WindowNumbers.parse("to", parameters.get("to"));
         if (last < first) throw new Refusal(400, "to must not be before from");
+        String sealed = parameters.getOrDefault("sealed", "false");
+        if (!sealed.equals("true") && !sealed.equals("false")) throw new Refusal(400, "sealed must be true or false");
         if (running == MOST_AT_ONCE) throw new Refusal(429, "this node is running " + running + " exports already");
         var export = new Export(exchange, target.stream().schema());
-        loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, export::begin));
+        Consumer<ExportOutcome> begin =
+                outcome -> export.begin(sealed.equals("true") ? ifSealed(outcome, last) : outcome);
+        loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, begin));
+    }
+
+    private static ExportOutcome ifSealed(ExportOutcome outcome, long last) {
+        return outcome instanceof ExportOutcome.Pages pages && pages.sealedBefore() <= last
+                ? new ExportOutcome.NotYet("the windows from " + pages.sealedBefore()
+                        + " on are still open at this site, and may gain rows; `braid why-stale` says why")
+                : outcome;
     }
 
     private static long guessJsonBytes(ExportOutcome.SavedBatch saved) {
@@ -111,7 +124,9 @@ final class ExportEndpoint {
         private void onPage(List<ExportOutcome.SavedBatch> batches) {
             // A late try at stamping a one-off got no receipt, and another took its place.
             for (ExportOutcome.SavedBatch saved : batches)
-                if (!saved.batch().isStamped() || saved.lateWindows().isEmpty()) page.add(saved);
+                if (!saved.batch().isStamped() || saved.lateWindows().isEmpty())
+                    for (Batch part : saved.batch().parts())
+                        page.add(new ExportOutcome.SavedBatch(part, saved.lateWindows()));
             if (batches.isEmpty()) reply.end();
             carryOn();
         }

@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -7,8 +8,10 @@ import dev.braid.cluster.Trio;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.ingest.Ingest;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A stream at a site whose batches this node takes. */
@@ -38,15 +41,51 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
         throw backend.onceReady(new Refusal(421, "the batches of " + site.name() + " are taken by " + members));
     }
 
-    /** The addresses of a source's trio, or none if this node is in it. */
-    List<String> otherTrioOf(Backend backend, String source, boolean secure) {
-        List<NodeId> members = Ingest.trioOf(trios, source).members();
-        if (members.contains(backend.self())) return List.of();
+    /**
+     * The site of a sender that names none, from the addresses that it was given. A node that sits in a neighbour's trio
+     * can't take it for its own, and refuses unless only one site fits. So no two nodes choose different sites.
+     */
+    static String siteOfNodes(Backend backend, Doorkeeper.Pass pass, StreamDefinition stream, String addresses) {
         Topology topology = backend.catalog().topology();
-        var addresses = new ArrayList<String>(members.size());
-        for (NodeId member : members)
-            addresses.add(
-                    (secure ? "https://" : "http://") + topology.node(member).http());
-        return addresses;
+        Set<String> given =
+                Set.copyOf(Arrays.asList(addresses.toLowerCase(Locale.ROOT).split(" *, *", -1)));
+        List<Node> known = topology.nodes().stream()
+                .filter(node -> given.contains(node.http().toLowerCase(Locale.ROOT)))
+                .toList();
+        String own = backend.site().name();
+        if (known.size() == given.size()
+                && known.stream().allMatch(node -> node.site().equals(own))) return own;
+        List<Site> fitting = topology.sites().stream()
+                .filter(site -> serves(topology, backend.self(), site))
+                .filter(site -> known.stream().allMatch(node -> serves(topology, node.id(), site)))
+                .toList();
+        if (fitting.size() > 1)
+            fitting = fitting.stream()
+                    .filter(site -> pass.token().covers(site.name()))
+                    .filter(site -> site.streams().contains(stream.name())
+                            || site.gainedStreams().containsKey(stream.name()))
+                    .toList();
+        if (fitting.size() == 1) return fitting.getFirst().name();
+        throw backend.onceReady(new Refusal(
+                421, "the sender's addresses don't show which site it is at; name the site, as with --site"));
+    }
+
+    private static boolean serves(Topology topology, NodeId node, Site site) {
+        return site.trios().stream().anyMatch(trio -> trio.members().contains(node))
+                || topology.node(node).site().equals(site.name());
+    }
+
+    /**
+     * The addresses of a source's trio, or none if this node is in it. A node of another site would take a batch that
+     * names no site for its own, so only a sender that named the site hears of it.
+     */
+    List<String> otherTrioOf(Topology topology, NodeId self, String source, boolean namedSite, boolean secure) {
+        List<NodeId> members = Ingest.trioOf(trios, source).members();
+        if (members.contains(self)) return List.of();
+        return members.stream()
+                .map(topology::node)
+                .filter(node -> namedSite || node.site().equals(site))
+                .map(node -> (secure ? "https://" : "http://") + node.http())
+                .toList();
     }
 }

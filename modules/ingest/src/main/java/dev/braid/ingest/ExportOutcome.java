@@ -13,6 +13,11 @@ public sealed interface ExportOutcome {
     non-sealed interface Pages extends ExportOutcome {
         /** An empty page is the end. If {@code failed} is called instead, the export is incomplete. */
         void next(Consumer<List<SavedBatch>> page, Consumer<String> failed);
+
+        /** The windows below this had all their rows when the export began. Release 0.3 doesn't say. */
+        default long sealedBefore() {
+            return Long.MAX_VALUE;
+        }
     }
 
     /** This node can't yet vouch for the whole range. */

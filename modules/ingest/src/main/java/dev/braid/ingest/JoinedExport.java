@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 final class JoinedExport implements ExportOutcome.Pages {
     private final ArrayDeque<ExportOutcome.Pages> parts = new ArrayDeque<>();
 
+    private long sealedBefore = Long.MAX_VALUE;
+
     private JoinedExport() {}
 
     /** Opens every part before it replies, so that one that can't vouch refuses the whole. */
@@ -35,6 +37,11 @@ final class JoinedExport implements ExportOutcome.Pages {
                         failed);
     }
 
+    @Override
+    public long sealedBefore() {
+        return sealedBefore;
+    }
+
     private void openRest(Iterator<Consumer<Consumer<ExportOutcome>>> openers, Consumer<ExportOutcome> reply) {
         openers.next().accept(outcome -> {
             if (!(outcome instanceof ExportOutcome.Pages pages)) {
@@ -42,6 +49,7 @@ final class JoinedExport implements ExportOutcome.Pages {
                 return;
             }
             parts.add(pages);
+            sealedBefore = Math.min(sealedBefore, pages.sealedBefore());
             if (openers.hasNext()) openRest(openers, reply);
             else reply.accept(this);
         });

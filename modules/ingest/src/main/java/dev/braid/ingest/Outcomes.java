@@ -3,10 +3,19 @@ package dev.braid.ingest;
 import dev.braid.frame.Batch;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /** The wire forms of answers to forwarded requests. */
 final class Outcomes {
+    private record RemotePages(ExportOutcome.Pages pages, long sealedBefore) implements ExportOutcome.Pages {
+        @Override
+        public void next(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed) {
+            pages.next(page, failed);
+        }
+    }
+
     private Outcomes() {}
 
     static WireWriter write(SaveOutcome outcome) {
@@ -36,7 +45,7 @@ final class Outcomes {
     static WireWriter write(ExportOutcome outcome, long id) {
         var out = new WireWriter(32);
         return switch (outcome) {
-            case ExportOutcome.Pages _ -> out.u8(0).i64(id);
+            case ExportOutcome.Pages pages -> out.u8(0).i64(id).i64(pages.sealedBefore());
             case ExportOutcome.NotYet(var reason) -> out.u8(1).text(reason);
             case ExportOutcome.Gone(long oldest) -> out.u8(2).varint(oldest);
         };
@@ -44,7 +53,7 @@ final class Outcomes {
 
     static ExportOutcome readExport(WireReader in, LongFunction<ExportOutcome.Pages> pages) {
         return switch (in.bounded(2)) {
-            case 0 -> pages.apply(in.i64());
+            case 0 -> new RemotePages(pages.apply(in.i64()), in.remaining() > 0 ? in.i64() : Long.MAX_VALUE);
             case 1 -> new ExportOutcome.NotYet(in.text());
             default -> new ExportOutcome.Gone(in.varint());
         };

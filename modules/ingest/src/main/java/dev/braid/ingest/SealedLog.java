@@ -8,7 +8,7 @@ import java.util.function.LongUnaryOperator;
 /** A trio's decided windows, which are the same at every member for ever. */
 public interface SealedLog {
     /**
-     * One stream's part of a sealed window. Batches may reach into other windows.
+     * One stream's part of a sealed window. Each batch has one source's rows, and may reach into other windows.
      *
      * @param missingSources how many sources were given up on in this window
      */

@@ -1,6 +1,7 @@
 package dev.braid.node;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Level;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
@@ -72,6 +73,23 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
                 Query.of(1, "slow", "", new QueryPlan(1, PINGS.schema(), List.of()), firstWindow, catalog.topology());
         if (stoppedBecause != null) query = query.endingAt(nextWindow(), stoppedBecause);
         catalog = Catalog.first(catalog.topology(), catalog.streams(), List.of(query), List.of(), firstWindow);
+    }
+
+    /** As while some node still runs release 0.3. */
+    void beforeUpgrade() {
+        catalog = new Catalog(
+                2,
+                catalog.topology(),
+                List.of(),
+                catalog.streams(),
+                List.of(),
+                List.of(),
+                List.of(),
+                1,
+                0,
+                List.of(),
+                List.of(),
+                Level.OLDEST);
     }
 
     void revoke(String idOrName) {

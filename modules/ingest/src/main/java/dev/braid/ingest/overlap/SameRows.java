@@ -15,9 +15,11 @@ import java.util.Arrays;
 public final class SameRows {
     private SameRows() {}
 
-    /** Whether all but the rows is equal, which is cheap to tell. */
+    /** Whether all but the rows is equal, which is cheap to tell. A relay's rows have no one source to compare by. */
     public static boolean isPossible(Batch one, Batch other) {
-        return one.from() == other.from()
+        return !one.isRelay()
+                && !other.isRelay()
+                && one.from() == other.from()
                 && one.until() == other.until()
                 && one.last() == other.last()
                 && one.rowCount() == other.rowCount();

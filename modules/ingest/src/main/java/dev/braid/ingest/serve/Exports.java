@@ -63,8 +63,10 @@ public final class Exports {
         }
         long end = Math.min(last, CopyReconciler.ALL_LATER);
         long shrunkPages = store.shrunkPages();
+        // A window that is sealed after the comparison may have a batch that this member still lacks.
+        long wholeBefore = ledger.sealedBefore();
         history.vouch(Math.min(first, end), end, vouched -> {
-            if (vouched) new Export(stream, first, end, shrunkPages).confirmUnsealed(reply);
+            if (vouched) new Export(stream, first, end, shrunkPages, wholeBefore).confirmUnsealed(reply);
             else reply.accept(new ExportOutcome.NotYet("this node has not yet compared the range with its peers"));
         });
     }
@@ -74,13 +76,15 @@ public final class Exports {
         private final long first;
         private final long last;
         private final long shrunkPages;
+        private final long wholeBefore;
         private final long sealedBefore = ledger.sealedBefore();
         private final Map<Digest, List<Long>> unsealedLateness = new HashMap<>();
         private final ArrayDeque<Label> queued = new ArrayDeque<>();
         private long nextPage;
         private int unconfirmed;
 
-        Export(String stream, long first, long last, long shrunkPages) {
+        Export(String stream, long first, long last, long shrunkPages, long wholeBefore) {
+            this.wholeBefore = wholeBefore;
             this.shrunkPages = shrunkPages;
             this.stream = stream;
             this.first = first;
@@ -121,6 +125,11 @@ public final class Exports {
                 else receipts.await(entry.label(), bytes, confirmed);
             }
             pulse.wake();
+        }
+
+        @Override
+        public long sealedBefore() {
+            return wholeBefore;
         }
 
         @Override

@@ -133,7 +133,7 @@ public final class SealedWindows implements SealedLog {
             if (!label.source().stream().equals(read.stream)) continue;
             byte[] bytes = store.read(entry);
             if (bytes == null) return null;
-            batches.add(Batch.decode(bytes));
+            batches.addAll(Batch.decode(bytes).parts());
         }
         return found == sealed.size() ? batches : null;
     }

@@ -1,0 +1,111 @@
+package dev.braid.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Where the reference probe sends, among mock nodes. */
+@Timeout(60)
+class PythonProbeTest {
+    private final List<HttpServer> servers = new ArrayList<>();
+    private final List<String> requests = new CopyOnWriteArrayList<>();
+    private Process probe;
+
+    @BeforeEach
+    void needPython() throws Exception {
+        assumeTrue(new ProcessBuilder("sh", "-c", "command -v python3").start().waitFor() == 0);
+    }
+
+    @AfterEach
+    void stop() {
+        if (probe != null) probe.destroyForcibly();
+        servers.forEach(server -> server.stop(0));
+    }
+
+    /** The trio that receipts name either never answers, or answers the probe's check and then no batch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itDoesNotLoseItsProxyToATrioThatItCannotUse(boolean passesCheck) throws Exception {
+        var asked = new CountDownLatch(1);
+        HttpHandler member = exchange -> {
+            if (passesCheck && exchange.getRequestMethod().equals("GET")) reply(exchange, "{}");
+            else {
+                exchange.close();
+                asked.countDown();
+            }
+        };
+        String trio = ", \"ingest\": [\"http://%s\", \"http://%s\"]".formatted(node(member), node(member));
+        start(node(exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+            requests.add(exchange.getRequestHeaders().getFirst("Braid-Failover-Ms") + " " + body);
+            reply(exchange, "{\"saved\": 0, \"open_from\": 0" + trio + "}");
+        }));
+        asked.await();
+        sendOneRow();
+        assertThat(requests)
+                .anyMatch(request -> request.contains("18250"))
+                .allMatch(request -> request.startsWith("null"));
+    }
+
+    @Test
+    void itListsItsNodesUntilOneNamesTheSite() throws Exception {
+        HttpHandler naming = exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            String nodes = exchange.getRequestHeaders().getFirst("Braid-Nodes");
+            requests.add(exchange.getRequestURI().getQuery() + " " + nodes);
+            exchange.getResponseHeaders().add("Braid-Site", "rtm");
+            reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+        };
+        String[] nodes = {node(naming), node(naming)};
+        start(nodes);
+        sendOneRow();
+        assertThat(requests.getFirst()).contains(nodes);
+        assertThat(requests).anyMatch(request -> request.startsWith("site=rtm"));
+    }
+
+    private void start(String... nodes) throws IOException {
+        var command = new ArrayList<>(List.of(
+                "python3", Installation.ROOT.resolve("examples/probe.py").toString(), "p", "s"));
+        for (String node : nodes) command.add("http://" + node);
+        var builder = new ProcessBuilder(command);
+        builder.environment().put("BRAID_TOKEN", "t");
+        probe = builder.start();
+    }
+
+    private void sendOneRow() throws Exception {
+        try (var input = probe.outputWriter()) {
+            input.write("{\"rtt_us\": 18250}\n");
+        }
+        assertThat(probe.waitFor()).isZero();
+    }
+
+    private String node(HttpHandler handler) throws IOException {
+        var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        server.start();
+        servers.add(server);
+        return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private static void reply(HttpExchange exchange, String body) throws IOException {
+        exchange.sendResponseHeaders(200, 0);
+        exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+        exchange.close();
+    }
+}

@@ -1,0 +1,101 @@
+package dev.braid.client;
+
+import static dev.braid.client.MockSite.SCHEMA;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.frame.Batch;
+import dev.braid.frame.Rows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The end of one run must not tell a site to stop waiting for the next. */
+@Timeout(60)
+class BacklogTest {
+    @TempDir
+    Path spool;
+
+    private MockSite site;
+
+    @BeforeEach
+    void start() throws IOException {
+        site = new MockSite();
+    }
+
+    @AfterEach
+    void stop() {
+        site.close();
+    }
+
+    /** Of six ended runs, more than there are threads, the newest was killed or closed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theEndsOfEarlierRunsGoAfterTheStartsOfTheNext(boolean killed) throws Exception {
+        try (var earlier = new Spool(spool, SCHEMA)) {
+            for (int run = 0; run < 6; run++) {
+                earlier.add(List.of(Batch.of("probe", run * 10, run * 10 + 1, false, new Rows(SCHEMA))));
+                if (run < 5 || !killed)
+                    earlier.add(List.of(Batch.of("probe", run * 10 + 1, run * 10 + 2, true, new Rows(SCHEMA))));
+            }
+        }
+        site.saves = batch -> batch.last() || site.refused.stream().anyMatch(tried -> tried.from() == batch.from());
+        site.writer(spool).close();
+
+        assertThat(site.saved.stream().filter(Batch::last).map(Batch::from).distinct())
+                .hasSize(7);
+        for (Batch end : site.saved)
+            if (end.last() && end.from() < 100)
+                assertThat(site.saved.subList(0, site.saved.indexOf(end)))
+                        .anyMatch(start -> !start.last() && start.from() > end.from());
+    }
+
+    @Test
+    void anEndThatIsBeingRetriedMakesWayForTheNextRun() throws Exception {
+        try (var writer = site.writer(spool);
+                var helper = Executors.newVirtualThreadPerTaskExecutor()) {
+            site.saves = batch -> !batch.last();
+            writer.pause();
+            site.await(() -> !site.refused.isEmpty());
+            long endedAt = site.refused.getFirst().until();
+
+            site.saves = _ -> false;
+            var resumed = helper.submit(() -> {
+                writer.resume();
+                return true;
+            });
+            // One attempt may have been on its way. The site takes any later one, well before the next run's start.
+            site.await(() -> refusalsFrom(endedAt) >= 2);
+            site.saves = batch -> batch.last() || refusalsFrom(endedAt) >= 8;
+            resumed.get();
+            site.await(() -> site.saved.stream().anyMatch(Batch::last));
+            assertThat(site.saved.stream().takeWhile(batch -> !batch.last()))
+                    .anyMatch(batch -> batch.from() >= endedAt);
+            site.saves = _ -> true;
+        }
+    }
+
+    @Test
+    void anEndDoesNotLeaveDuringAnOutage() throws Exception {
+        try (var writer = site.writer(spool)) {
+            site.saves = _ -> false;
+            site.await(() -> !site.refused.isEmpty());
+            writer.pause();
+            site.await(() -> site.refused.size() >= 6);
+            site.saves = _ -> true;
+        }
+        assertThat(site.refused).noneMatch(Batch::last);
+        assertThat(site.saved).anyMatch(Batch::last);
+    }
+
+    private long refusalsFrom(long from) {
+        return site.refused.stream().filter(batch -> batch.from() >= from).count();
+    }
+}

@@ -1,0 +1,100 @@
+package dev.braid.client;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.braid.frame.Batch;
+import dev.braid.frame.BatchParser;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.wire.Digest;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** One node that notes what it is sent. */
+final class MockSite implements AutoCloseable {
+    static final Schema SCHEMA = Schema.parse("ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT");
+
+    final List<Batch> saved = new CopyOnWriteArrayList<>();
+    final List<Batch> refused = new CopyOnWriteArrayList<>();
+    final List<String> requests = new CopyOnWriteArrayList<>();
+    volatile Predicate<Batch> saves = _ -> true;
+    volatile boolean upgraded = true;
+
+    private final HttpServer server;
+
+    MockSite() throws IOException {
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", this::serve);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.start();
+    }
+
+    String address() {
+        return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    StreamWriter writer(Path spool, StreamWriter.Listener listener) throws IOException {
+        var sender = new BatchSender(Nodes.of("t", "http://" + address()), null, "m", SCHEMA);
+        return new StreamWriter(sender, "probe", SCHEMA, spool, listener);
+    }
+
+    StreamWriter writer(Path spool) throws IOException {
+        return writer(spool, (_, _) -> {});
+    }
+
+    synchronized void await(BooleanSupplier enough) throws InterruptedException {
+        while (!enough.getAsBoolean()) wait();
+    }
+
+    /** Each saved row's source and round trip. As at a real site, the same batch counts once. */
+    List<String> rows() {
+        var found = new ArrayList<String>();
+        var seen = new HashSet<Digest>();
+        for (Batch batch : saved)
+            if (seen.add(batch.digest()))
+                for (Batch part : batch.parts()) {
+                    var rows = new Rows(SCHEMA);
+                    part.appendTo(rows);
+                    for (int row = 0; row < rows.size(); row++)
+                        found.add(part.source() + " " + rows.longs(2).get(row));
+                }
+        return found;
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        byte[] body = exchange.getRequestBody().readAllBytes();
+        var parser = new BatchParser(SCHEMA);
+        Batch batch = (body[0] == '{' ? parser.json(body, 0, body.length, -1) : parser.binary(body)).batch();
+        String nodes = exchange.getRequestHeaders().getFirst("Braid-Nodes");
+        boolean saving;
+        synchronized (this) {
+            requests.add(
+                    nodes != null
+                            ? nodes
+                            : String.valueOf(exchange.getRequestURI().getQuery()));
+            saving = saves.test(batch);
+            (saving ? saved : refused).add(batch);
+            notifyAll();
+        }
+        if (nodes != null) exchange.getResponseHeaders().add("Braid-Site", "rtm");
+        if (upgraded) exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
+        exchange.sendResponseHeaders(saving ? 200 : 503, 0);
+        exchange.getResponseBody().write(("{\"saved\": " + batch.rowCount() + "}").getBytes(StandardCharsets.UTF_8));
+        exchange.close();
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+}
