@@ -13,6 +13,7 @@ import dev.braid.ingest.Ingest;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Metrics;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.HashMap;
@@ -158,9 +159,9 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            long fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? 0 : BodyPreview.fingerprint(body);
+            Digest fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? null : body.digest();
             String site = siteInAddress != null ? siteInAddress : ownSite;
-            Batch known = fingerprint == 0 ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);
+            Batch known = fingerprint == null ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);
             if (known != null) {
                 repeatedBodies.add(1);
                 body.release();
@@ -172,7 +173,7 @@ final class BatchIntake {
             decoder.decode(stream, body.take(), binary, key, offLoop, outcome -> {
                 switch (outcome) {
                     case BatchDecoder.Outcome.Good(var parsed) -> {
-                        if (fingerprint != 0 && parsed.isJustItsBatch())
+                        if (fingerprint != null && parsed.isJustItsBatch())
                             backend.ingest().noteParsed(site, stream.name(), fingerprint, parsed.batch());
                         save(parsed);
                     }

@@ -1,13 +1,10 @@
 package dev.braid.gateway;
 
 import dev.braid.frame.Batch;
-import dev.braid.gateway.http.Body;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 
 /** What can be learnt of a batch's body for much less than a parse. */
 final class BodyPreview {
@@ -36,14 +33,5 @@ final class BodyPreview {
             return Windows.of(millis);
         }
         return UNKNOWN_WINDOW;
-    }
-
-    /** Two checksums with different polynomials, which processors compute some hundred times as fast as JSON is parsed. */
-    static long fingerprint(Body body) {
-        var first = new CRC32C();
-        var second = new CRC32();
-        body.addTo(first);
-        body.addTo(second);
-        return (first.getValue() << 32 | second.getValue()) + body.size();
     }
 }

@@ -33,10 +33,10 @@ public interface Ingest {
     }
 
     /** Says which batch a request body with this fingerprint is, so that no member of its trio need parse it again. */
-    default void noteParsed(String site, String stream, long fingerprint, Batch batch) {}
+    default void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {}
 
     /** The batch that a body with this fingerprint was lately found to be, if this node has it. */
-    default @Nullable Batch findParsed(String site, String stream, long fingerprint) {
+    default @Nullable Batch findParsed(String site, String stream, Digest fingerprint) {
         return null;
     }
 

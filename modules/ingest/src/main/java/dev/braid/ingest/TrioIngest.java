@@ -107,16 +107,16 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
-    public void noteParsed(String site, String stream, long fingerprint, Batch batch) {
+    public void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {
         List<Trio> trios = trios(site);
         TrioMember member = trios.isEmpty()
                 ? null
                 : members.get(Ingest.trioOf(trios, batch.source()).name());
-        if (member != null) member.parsedBodies.note(fingerprint, Label.of(stream, Digest.of(stream), batch));
+        if (member != null) member.noteParsed(fingerprint, Label.of(stream, Digest.of(stream), batch));
     }
 
     @Override
-    public @Nullable Batch findParsed(String site, String stream, long fingerprint) {
+    public @Nullable Batch findParsed(String site, String stream, Digest fingerprint) {
         for (TrioMember member : members.values()) {
             Batch batch = member.trio().site().equals(site) ? member.parsedBodies.find(stream, fingerprint) : null;
             if (batch != null) return batch;

@@ -236,6 +236,10 @@ final class TrioMember implements Peer.Handler {
         if (!passIsComing || grace.isRunning()) pulse.wake();
     }
 
+    void noteParsed(Digest fingerprint, Label batch) {
+        parsedBodies.note(fingerprint, batch, catalog.isUpgraded());
+    }
+
     void export(String stream, long first, long last, Consumer<ExportOutcome> reply) {
         if (!recovery.isReady()) {
             reply.accept(new ExportOutcome.NotYet(merging()));
@@ -332,6 +336,7 @@ final class TrioMember implements Peer.Handler {
             case ASK -> copies[peer.slot()].receiveAsk(in.varint());
             case REPEAT -> copies[peer.slot()].receiveRepeat(in, recovery.mayStore());
             case LACKING -> receipts.receiveLacking(peer, in);
+            case CHECKSUMMED -> ParsedBodies.skipChecksummed(in);
             case PARSED -> parsedBodies.receive(in);
             case STORED -> receipts.receiveStored(peer, in);
             case ACCEPTOR_STATE -> agreement.receiveAcceptorState(peer, in);

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.wire.Digest;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
@@ -24,14 +25,14 @@ class SavingTest {
     @Test
     void aHedgeIsRecognisedAtAnotherMemberAndIsNotCopiedAgain() {
         Batch batch = TestSite.batch("a", now - 100, now + 900, false, 50_000);
-        site.ingest(0).noteParsed(TestSite.SITE, TestSite.STREAM, 77, batch);
+        site.ingest(0).noteParsed(TestSite.SITE, TestSite.STREAM, Digest.of("body"), batch);
         SaveOutcome first = site.save(0, batch);
         assertThat(site.run(10)
                         .ingest(1)
-                        .findParsed(TestSite.SITE, TestSite.STREAM, 77)
+                        .findParsed(TestSite.SITE, TestSite.STREAM, Digest.of("body"))
                         .digest())
                 .isEqualTo(batch.digest());
-        assertThat(site.ingest(1).findParsed(TestSite.SITE, "other", 77)).isNull();
+        assertThat(site.ingest(1).findParsed(TestSite.SITE, "other", Digest.of("body"))).isNull();
         long before = site.wires.bytes;
         assertThat(site.save(1, batch)).isEqualTo(first);
         assertThat(site.wires.bytes - before).isLessThan(batch.bytes().length / 20);

@@ -1,5 +1,8 @@
 package dev.braid.node;
 
+import dev.braid.wire.Digest;
+import java.util.HashMap;
+import java.util.Map;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Level;
 import dev.braid.catalog.Query;
@@ -36,6 +39,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
 
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<String> savedAtSites = new CopyOnWriteArrayList<>();
+    private final Map<Digest, Batch> parsed = new HashMap<>();
     final List<Consumer<SaveOutcome>> unanswered = new CopyOnWriteArrayList<>();
     final List<Warning> warnings = new CopyOnWriteArrayList<>();
     final long firstWindow = Windows.of(System.currentTimeMillis()) - 100;
@@ -116,6 +120,16 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
         savedAtSites.add(site);
         if (saveOutcome == null) unanswered.add(reply);
         else reply.accept(saveOutcome);
+    }
+
+    @Override
+    public void noteParsed(String site, String stream, Digest fingerprint, Batch batch) {
+        parsed.put(fingerprint, batch);
+    }
+
+    @Override
+    public Batch findParsed(String site, String stream, Digest fingerprint) {
+        return parsed.get(fingerprint);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.braid.wire;
 
+import java.util.function.Consumer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -16,6 +17,13 @@ public record Digest(long high, long low) implements Comparable<Digest> {
     public static Digest of(byte[] bytes, int offset, int length) {
         MessageDigest sha = SHA.get();
         sha.update(bytes, offset, length);
+        return new WireReader(sha.digest()).digest();
+    }
+
+    /** Of content that lies in several pieces. */
+    public static Digest of(Consumer<MessageDigest> pieces) {
+        MessageDigest sha = SHA.get();
+        pieces.accept(sha);
         return new WireReader(sha.digest()).digest();
     }
 

@@ -1,10 +1,10 @@
 package dev.braid.gateway.http;
 
+import dev.braid.wire.Digest;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.Checksum;
 
 /**
  * A request's body. It grows as bytes arrive, so a slow sender holds only about what it has sent.
@@ -44,13 +44,15 @@ public final class Body {
         return size < head.length ? Arrays.copyOf(head, size) : head;
     }
 
-    public void addTo(Checksum checksum) {
-        checksum.update(head, 0, Math.min(size, head.length));
-        int at = head.length;
-        for (byte[] block : blocks) {
-            checksum.update(block, 0, Math.min(size - at, block.length));
-            at += block.length;
-        }
+    public Digest digest() {
+        return Digest.of(sha -> {
+            sha.update(head, 0, Math.min(size, head.length));
+            int at = head.length;
+            for (byte[] block : blocks) {
+                sha.update(block, 0, Math.min(size - at, block.length));
+                at += block.length;
+            }
+        });
     }
 
     /** All its bytes, which it then no longer holds. The budget stays charged until the reply, for what is made of them. */

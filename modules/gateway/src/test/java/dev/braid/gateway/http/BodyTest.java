@@ -2,10 +2,10 @@ package dev.braid.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.wire.Digest;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.Random;
-import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 
 class BodyTest {
@@ -28,11 +28,7 @@ class BodyTest {
                         assertThat(body.append(Unpooled.wrappedBuffer(sent, at, length)))
                                 .isTrue();
                     }
-                    var expected = new CRC32();
-                    var actual = new CRC32();
-                    expected.update(sent);
-                    body.addTo(actual);
-                    assertThat(actual.getValue()).isEqualTo(expected.getValue());
+                    assertThat(body.digest()).isEqualTo(Digest.of(sent));
                     assertThat(body.head())
                             .hasSizeGreaterThanOrEqualTo(Math.min(size, 1000))
                             .isEqualTo(Arrays.copyOf(sent, body.head().length));

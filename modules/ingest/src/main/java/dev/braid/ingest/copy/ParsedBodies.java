@@ -17,36 +17,47 @@ public final class ParsedBodies {
     /** Some seconds' worth, since only large bodies are noted. */
     private static final int MOST_REMEMBERED = 16_384;
 
-    private record Place(long window, Digest key) {}
+    private record Place(long window, Digest key) {
+        static Place read(WireReader in) {
+            return new Place(in.varint(), in.digest());
+        }
+    }
 
     private final Store store;
     private final Peers peers;
-    private final LinkedHashMap<Long, Place> places = new LinkedHashMap<>();
+    private final LinkedHashMap<Digest, Place> places = new LinkedHashMap<>();
 
     public ParsedBodies(Store store, Peers peers) {
         this.store = store;
         this.peers = peers;
     }
 
-    public void note(long fingerprint, Label batch) {
+    public void note(Digest fingerprint, Label batch, boolean tellPeers) {
         remember(fingerprint, new Place(batch.firstWindow(), batch.key()));
+        if (!tellPeers) return;
         for (Peer peer : peers)
-            peer.send(Item.PARSED).i64(fingerprint).varint(batch.firstWindow()).digest(batch.key());
+            peer.send(Item.PARSED).digest(fingerprint).varint(batch.firstWindow()).digest(batch.key());
     }
 
     public void receive(WireReader in) {
-        remember(in.i64(), new Place(in.varint(), in.digest()));
+        remember(in.digest(), Place.read(in));
+    }
+
+    /** Two different bodies can be made to have the same checksums. */
+    public static void skipChecksummed(WireReader in) {
+        in.i64();
+        Place.read(in);
     }
 
     /** Null unless the body is known and its batch is here. */
-    public @Nullable Batch find(String stream, long fingerprint) {
+    public @Nullable Batch find(String stream, Digest fingerprint) {
         Place place = places.get(fingerprint);
         Entry entry = place == null ? null : store.find(place.window(), place.key());
         byte[] bytes = entry == null || !entry.label().source().stream().equals(stream) ? null : store.read(entry);
         return bytes == null ? null : Batch.decode(bytes);
     }
 
-    private void remember(long fingerprint, Place place) {
+    private void remember(Digest fingerprint, Place place) {
         places.put(fingerprint, place);
         if (places.size() > MOST_REMEMBERED) places.pollFirstEntry();
     }

@@ -36,14 +36,16 @@ public enum Item {
     REPEAT(false),
     /** The sender lacks the bytes of such a copy. */
     LACKING(false),
-    /** The fingerprint of the request body that a batch came from. */
-    PARSED(false),
+    /** What release 0.3 sends for {@link #PARSED}. It is ignored. */
+    CHECKSUMMED(false),
     /** How far the sender has come in shutting a dead member out. */
     FENCE(false),
     /** An endorsement of batches that a peer has confirmed. */
     ENDORSE(true),
     /** The endorsement of these batches is on the sender's disk. */
-    ENDORSED(false);
+    ENDORSED(false),
+    /** The digest of the request body that a batch came from. */
+    PARSED(false);
 
     private static final Item[] ALL = values();
 
