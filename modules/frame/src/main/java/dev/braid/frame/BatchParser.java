@@ -1,5 +1,7 @@
 package dev.braid.frame;
 
+import java.util.function.LongPredicate;
+import dev.braid.wire.Windows;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -62,11 +64,17 @@ public final class BatchParser {
      *
      * @param key the request's idempotency key, if it has one
      * @param nonce differs from that of every other request
+     * @param sortedFromWindow a one-off whose times begin before this window keeps the order of its rows, and so the
+     *     identity that release 0.3 may have saved it under
      */
-    public ParsedBatch request(byte[] body, @Nullable String key, Digest nonce) {
+    public ParsedBatch request(byte[] body, @Nullable String key, Digest nonce, long sortedFromWindow) {
         var sieve = new RowSieve();
         BatchHeader header = read(body, sieve);
-        if (!header.isOneOff()) return parsed(header, batchOf(header, goodRows(header, sieve)), null, sieve);
+        if (!header.isOneOff()) {
+            Rows good = goodRows(header, sieve);
+            boolean sorts = header.oneOffId != null && Windows.of(header.from) >= sortedFromWindow;
+            return parsed(header, batchOf(header, sorts ? RowOrder.sorted(good) : good), null, sieve);
+        }
 
         long placeholder = 0;
         for (int row = 0; row < rows.size(); row++)
@@ -74,20 +82,33 @@ public final class BatchParser {
                 placeholder = Math.max(placeholder, rows.longs(0).get(row) + 1);
         cover(header, placeholder);
         Rows good = goodRows(header, sieve);
-        var timed = new Rows(rows.schema());
-        var untimed = new Rows(rows.schema());
-        for (int row = 0; row < good.size(); row++)
-            (good.longs(0).get(row) == placeholder ? untimed : timed).addFrom(good, row);
+        Rows sorted = RowOrder.sorted(good);
+        boolean sorts = Windows.of(header.from) >= sortedFromWindow;
+        long noTime = placeholder;
+        Rows timed = select(sorts ? sorted : good, time -> time != noTime);
+        Rows untimed = select(sorted, time -> time == noTime);
 
         // Rows that all have their times are their own identity, so such a request can be repeated with no key.
         Digest id = untimed.size() == 0 ? new Digest(0, 0) : nonce;
-        if (key != null) id = Digest.of(batchOf(header, good).digest() + key);
-        var stamping = new OneOff(key == null ? OneOff.Timing.STAMPED : OneOff.Timing.STAMPED_ONCE, id);
+        var stamping = new OneOff(OneOff.Timing.STAMPED, id);
+        if (key != null) {
+            Digest asSent = Digest.of(batchOf(header, good).digest() + key);
+            Digest inAnyOrder = Digest.of(batchOf(header, sorted).digest() + key);
+            id = sorts ? inAnyOrder : asSent;
+            stamping = OneOff.keyed(asSent, inAnyOrder);
+        }
         Batch toStamp = batchOf(header, untimed).asOneOff(stamping);
         if (timed.size() == 0) return parsed(header, toStamp, null, sieve);
         header.until = Math.min(header.until, placeholder);
         Batch given = batchOf(header, timed).asOneOff(new OneOff(OneOff.Timing.GIVEN, id));
         return parsed(header, given, untimed.size() == 0 ? null : toStamp, sieve);
+    }
+
+    private static Rows select(Rows from, LongPredicate byTime) {
+        var selected = new Rows(from.schema());
+        for (int row = 0; row < from.size(); row++)
+            if (byTime.test(from.longs(0).get(row))) selected.addFrom(from, row);
+        return selected;
     }
 
     /** Reads the binary form, which is {@link Batch#bytes()}, and keeps the array. */

@@ -104,11 +104,11 @@ class BatchParserTest {
     void aRequestsRowsWithNoTimeAreStampedApartAndExportedWithTheirIdentity() {
         byte[] body = "{\"source\":\"a\",\"rows\":[{\"target\":\"::1\"},{},{\"ts\":4990,\"target\":\"::2\"}]}"
                 .getBytes(StandardCharsets.UTF_8);
-        ParsedBatch parsed = parser.request(body, null, new Digest(1, 2));
+        ParsedBatch parsed = parser.request(body, null, new Digest(1, 2), 0);
         assertThat(parsed.rejected()).extracting(ParsedBatch.Rejection::row).containsExactly(1);
         assertThat(List.of(parsed.batch().from(), parsed.batch().until())).containsExactly(4990L, 4991L);
         var lines = new ArrayList<Digest>();
-        for (ParsedBatch each : List.of(parsed, parser.request(body, null, new Digest(1, 3)))) {
+        for (ParsedBatch each : List.of(parsed, parser.request(body, null, new Digest(1, 3), 0))) {
             byte[] line = JsonRows.exportLine(each.untimed().stampedAt(7000), SCHEMA, List.of());
             assertThat(new String(line, StandardCharsets.UTF_8)).contains("[{\"ts\":7000,\"target\":\"::1\"");
             lines.add(parser.json(line, 0, line.length, -1).batch().digest());

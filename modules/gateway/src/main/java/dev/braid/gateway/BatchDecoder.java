@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import java.util.function.Supplier;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.StreamDefinition;
@@ -25,6 +26,7 @@ final class BatchDecoder {
 
     private static final int MOST_KEPT_ROWS = 4096;
 
+    private final Backend backend;
     private final Loop loop;
     private final long startNonce;
     private long requests;
@@ -38,6 +40,7 @@ final class BatchDecoder {
     }
 
     BatchDecoder(Backend backend) {
+        this.backend = backend;
         loop = backend.loop();
         startNonce = loop.random().nextLong();
         backend.control().watch(_ -> idleParsers.clear());
@@ -57,8 +60,10 @@ final class BatchDecoder {
             if (idle.size() < MOST_IDLE_PARSERS && isSmall(outcome)) idle.push(parser);
             done.accept(outcome);
         };
-        if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(parser, body, binary, key, nonce), finish);
-        else finish.accept(parse(parser, body, binary, key, nonce));
+        long sortedFromWindow = backend.catalog().level().fromWindow();
+        Supplier<ParsedBatch> read = () -> binary ? parser.binary(body) : parser.request(body, key, nonce, sortedFromWindow);
+        if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(read), finish);
+        else finish.accept(parse(read));
     }
 
     private static boolean isSmall(Outcome outcome) {
@@ -67,9 +72,9 @@ final class BatchDecoder {
     }
 
     /** A body that trips the parser must not stop the node, or its sender would go on to stop the other two. */
-    private static Outcome parse(BatchParser parser, byte[] body, boolean binary, @Nullable String key, Digest nonce) {
+    private static Outcome parse(Supplier<ParsedBatch> read) {
         try {
-            ParsedBatch parsed = binary ? parser.binary(body) : parser.request(body, key, nonce);
+            ParsedBatch parsed = read.get();
             // The batch remembers it, which spares the loop.
             Objects.requireNonNull(parsed.batch().digest());
             return new Outcome.Good(parsed);

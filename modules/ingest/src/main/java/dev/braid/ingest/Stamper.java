@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import java.util.Objects;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.link.Peers;
@@ -20,6 +21,7 @@ import java.util.function.Consumer;
  *
  * <p>A request with an idempotency key may be under way at several members. Each stamps it only for the first unsealed
  * window, and only if no earlier seal holds it, so one window at most counts it. Within a window all make the same batch.
+ * Such a request has two ids, one for its rows as they were sent and one for any order, and either may be in a seal.
  */
 final class Stamper {
     /** How long a key is remembered. The seals of so many windows are always kept. */
@@ -43,12 +45,18 @@ final class Stamper {
     private final LinkedHashMap<Long, Long> countedIn = new LinkedHashMap<>();
 
     private long indexedBefore;
+    private long anyOrderFromWindow = Long.MAX_VALUE;
 
     Stamper(Loop loop, Peers peers, Ledger ledger, Fetcher fetcher) {
         this.loop = loop;
         this.peers = peers;
         this.ledger = ledger;
         this.fetcher = fetcher;
+    }
+
+    /** Before this window a member of release 0.3 may be stamping the same request, and knows only its first id. */
+    void configure(long upgradedFromWindow) {
+        anyOrderFromWindow = upgradedFromWindow;
     }
 
     void save(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
@@ -93,26 +101,30 @@ final class Stamper {
     }
 
     private final class Keyed {
-        private final Batch batch;
+        private final Batch asSent;
+        private final Batch inAnyOrder;
         private final Saver saver;
         private final Consumer<SaveOutcome> reply;
-        private final long id;
+        private final long asSentId;
+        private final long anyOrderId;
         private final long arrivalWindow = Windows.of(peers.siteMillis());
         private final long deadlineNanos = loop.nanos() + TIMEOUT_NANOS;
         private long triedWindow;
         private boolean answered;
 
         Keyed(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
-            this.batch = batch;
+            asSent = batch;
+            inAnyOrder = batch.asOneOff(Objects.requireNonNull(batch.oneOff()).inAnyOrder());
             this.saver = saver;
             this.reply = reply;
-            id = Label.of(stream, Digest.of(stream), batch).key().high();
+            asSentId = Label.of(stream, Digest.of(stream), asSent).key().high();
+            anyOrderId = Label.of(stream, Digest.of(stream), inAnyOrder).key().high();
         }
 
         void step() {
             if (answered) return;
             if (indexSeals()) {
-                Long window = countedIn.get(id);
+                Long window = countedIn.getOrDefault(anyOrderId, countedIn.get(asSentId));
                 if (window != null) {
                     answer(new SaveOutcome.Saved(List.of(), Windows.endMillis(window)));
                     return;
@@ -127,6 +139,7 @@ final class Stamper {
             long window = ledger.sealedBefore();
             if (window < arrivalWindow || window < ledger.closedBefore() || window == triedWindow) return;
             triedWindow = window;
+            Batch batch = window < anyOrderFromWindow ? asSent : inAnyOrder;
             saver.save(batch.stampedAt(Windows.endMillis(window) - 1), outcome -> {
                 if (!(outcome instanceof SaveOutcome.Saved)) answer(outcome);
             });

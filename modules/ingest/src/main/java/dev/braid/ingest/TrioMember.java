@@ -194,6 +194,7 @@ final class TrioMember implements Peer.Handler {
         catalog = newCatalog;
         roster.configure(catalog::findStream);
         intake.configure(catalog::findStream);
+        stamper.configure(catalog.level().fromWindow());
         agreement.configure(trio.members());
         recovery.configure(trio.members());
         if (!changed) return;

@@ -2,6 +2,13 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.OneOff;
+import dev.braid.frame.Rows;
+import dev.braid.catalog.Level;
+import dev.braid.frame.Type;
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
+import java.util.Arrays;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
 import dev.braid.wire.Digest;
@@ -15,6 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OneOffTest {
+    private static final Schema SCHEMA =
+            Schema.of(new Field("ts", Type.BIGINT, false), new Field("n", Type.BIGINT, true));
+
     private TestSite site = new TestSite(1).start().run(5000);
     private final List<SaveOutcome> outcomes = new ArrayList<>();
     private long requests;
@@ -38,6 +48,49 @@ class OneOffTest {
             assertThat(SavingTest.late(site.save(0, oneOff(rows, null)))).isEmpty();
         site.run(3000);
         assertThat(counted()).isEqualTo(2);
+    }
+
+    @Test
+    void aRepeatWithItsRowsInAnotherOrderCountsOnce() {
+        long ts = site.world.millis() + 5100;
+        String one = "{\"ts\":" + ts + "}", two = "{\"ts\":" + (ts + 1) + "}";
+        for (String key : Arrays.asList(null, "a")) {
+            SavingTest.late(site.save(0, oneOff(one + "," + two, key)));
+            SavingTest.late(site.save(1, oneOff(two + "," + one, key)));
+        }
+        SavingTest.late(site.save(0, oneOff("{\"n\":1},{\"n\":2}", "b")));
+        SavingTest.late(site.save(1, oneOff("{\"n\":2},{\"n\":1}", "b")));
+        SavingTest.late(site.save(2, oneOff("{\"n\":2},{\"n\":2}", "b")));
+        site.run(8000);
+        assertThat(counted()).isEqualTo(4);
+    }
+
+    @Test
+    void aRequestThatTheReleaseBeforeSavedCountsOnceIfItIsSentAgainAfterTheUpgrade() {
+        site.level = Level.OLDEST;
+        site.publish();
+        long ts = site.world.millis() + 5100;
+        var timed = new Rows(SCHEMA);
+        var untimed = new Rows(SCHEMA);
+        for (int n = 2; n > 0; n--) {
+            timed.longs(0).add(ts);
+            untimed.longs(0).add(0);
+            timed.longs(1).add(n);
+            untimed.longs(1).add(n);
+        }
+        Batch toStamp = Batch.of("me", 0, 1, true, untimed);
+        var given = new OneOff(OneOff.Timing.GIVEN, new Digest(0, 0));
+        var keyed = new OneOff(OneOff.Timing.STAMPED_ONCE, Digest.of(toStamp.digest() + "a"));
+        SavingTest.late(site.save(0, Batch.of("me", ts, ts + 1, true, timed).asOneOff(given)));
+        SaveOutcome receipt = site.save(0, toStamp.asOneOff(keyed));
+        site.level = new Level(Level.NEWEST, site.window() + 30);
+        site.publish();
+        for (long waitMillis : new long[] {1000, 40_000}) {
+            String rows = "{\"ts\":%d,\"n\":2},{\"ts\":%<d,\"n\":1}".formatted(ts);
+            assertThat(SavingTest.late(site.run(waitMillis).save(1, oneOff(rows, null)))).isEmpty();
+            assertThat(site.save(2, oneOff("{\"n\":2},{\"n\":1}", "a"))).isEqualTo(receipt);
+        }
+        assertThat(site.run(3000).export(0, TestSite.FIRST_WINDOW, site.window())).hasSize(2);
     }
 
     @Test
@@ -98,8 +151,8 @@ class OneOffTest {
 
     private Batch oneOff(String rows, String key) {
         byte[] body = ("{\"source\":\"me\",\"rows\":[" + rows + "]}").getBytes(StandardCharsets.UTF_8);
-        return new BatchParser(TestSite.SCHEMA)
-                .request(body, key, new Digest(1, ++requests))
+        return new BatchParser(SCHEMA)
+                .request(body, key, new Digest(1, ++requests), site.level.fromWindow())
                 .batch();
     }
 

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Level;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.cluster.Node;
@@ -60,6 +61,7 @@ final class TestSite {
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
     long safeBeforeWindow = Long.MAX_VALUE;
     long version = 1;
+    Level level = Level.OF_NEW_CLUSTER;
     OptionalLong retentionBytes = OptionalLong.empty();
     /** Which node has been sent which batch. */
     final Set<Map.Entry<Integer, Digest>> handovers = new HashSet<>();
@@ -156,7 +158,8 @@ final class TestSite {
                         feeds,
                         List.of(),
                         keepWindows,
-                        safeBeforeWindow));
+                        safeBeforeWindow,
+ List.of(), List.of(), level));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
             if (log != null && reading.get(node).add(trio.name())) follow(trio.name(), log);

@@ -30,6 +30,7 @@ final class InputReader {
     private static final Pattern JSON = Pattern.compile("\\s*(\\{|\\[|$)");
 
     private final InputFile file;
+    private final Schema schema;
     private final Timeline timeline;
     private final TextValues values;
     private final BatchParser batches;
@@ -37,6 +38,7 @@ final class InputReader {
 
     InputReader(InputFile file, Schema schema, TextValues values, Timeline timeline) {
         this.file = file;
+        this.schema = schema;
         this.timeline = timeline;
         this.values = values;
         batches = new BatchParser(schema);
@@ -107,6 +109,6 @@ final class InputReader {
             ParsedBatch.Rejection first = parsed.rejected().getFirst();
             throw new MalformedException("row " + first.row() + " of the batch: " + first.error());
         }
-        timeline.addOnce(file.feed(parsed.region(), parsed.site()), parsed.batch(), parsed.lateWindows());
+        timeline.addOnce(file.feed(parsed.region(), parsed.site()), schema, parsed.batch(), parsed.lateWindows());
     }
 }

@@ -1,5 +1,7 @@
 package dev.braid.runner;
 
+import dev.braid.frame.Schema;
+import dev.braid.frame.RowOrder;
 import dev.braid.frame.Batch;
 import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.Digest;
@@ -42,9 +44,9 @@ final class Timeline {
         this.to = to;
     }
 
-    /** A batch as a source sent it, which counts once however often it comes. */
-    void addOnce(Feed feed, Batch batch, List<Long> lateWindows) {
-        if (overlaps(batch) && seen.add(new Seen(feed, batch.digest()))) add(feed, batch, lateWindows);
+    /** A batch as a source sent it, which counts once however often it comes, with its rows in any order. */
+    void addOnce(Feed feed, Schema schema, Batch batch, List<Long> lateWindows) {
+        if (overlaps(batch) && seen.add(new Seen(feed, RowOrder.digest(batch, schema)))) add(feed, batch, lateWindows);
     }
 
     void add(Feed feed, Batch batch, List<Long> lateWindows) {

@@ -74,6 +74,14 @@ class RunCommandTest {
     }
 
     @Test
+    void aBatchThatComesAgainWithItsRowsInAnotherOrderCountsOnce() throws IOException {
+        String batch = "{\"source\":\"a\",\"from\":1800000000000,\"until\":1800000001000,\"rows\":[%s,%s]}\n";
+        String one = "{\"ts\":1800000000600,\"n\":1}", two = "{\"ts\":1800000000600,\"n\":2}";
+        assertThat(run("--input", "s=" + file("sent.jsonl", batch.formatted(one, two) + batch.formatted(two, one))))
+                .contains("\"total\":3}");
+    }
+
+    @Test
     void aSiteIsInOneRegion() throws IOException {
         String rows = file("rows.csv", "ts,n,region\n1800000000,1,asia\n1800000000,2,europe\n");
         assertThat(run("--input", "s=" + rows))

@@ -1,0 +1,48 @@
+package dev.braid.frame;
+
+import dev.braid.wire.Digest;
+import java.util.stream.IntStream;
+
+/** One order for any rows, so that the same rows have the same bytes. Stored identities rest on it, so it never changes. */
+public final class RowOrder {
+    private RowOrder() {}
+
+    /** Equal for two batches that differ at most in the order of their rows. It decodes the batch. */
+    public static Digest digest(Batch batch, Schema schema) {
+        var rows = new Rows(schema);
+        batch.appendTo(rows);
+        Batch sorted = Batch.of(batch.source(), batch.from(), batch.until(), batch.last(), sorted(rows));
+        OneOff mark = batch.oneOff();
+        return (mark == null ? sorted : sorted.asOneOff(mark)).digest();
+    }
+
+    static Rows sorted(Rows rows) {
+        var sorted = new Rows(rows.schema());
+        IntStream.range(0, rows.size())
+                .boxed()
+                .sorted((one, other) -> compare(rows, one, other))
+                .forEachOrdered(row -> sorted.addFrom(rows, row));
+        return sorted;
+    }
+
+    private static int compare(Rows rows, int one, int other) {
+        int order = 0;
+        for (int index = 0; order == 0 && index < rows.schema().size(); index++)
+            order = compare(rows.column(index), one, other);
+        return order;
+    }
+
+    private static int compare(Column column, int one, int other) {
+        if (column.isNull(one) || column.isNull(other))
+            return Boolean.compare(column.isNull(one), column.isNull(other));
+        return switch (column) {
+            case LongColumn longs -> Long.compare(longs.get(one), longs.get(other));
+            case TextColumn texts -> texts.get(one).compareTo(texts.get(other));
+            case NetColumn nets -> {
+                int order = Long.compare(nets.highs()[one], nets.highs()[other]);
+                if (order == 0) order = Long.compare(nets.lows()[one], nets.lows()[other]);
+                yield order != 0 ? order : Short.compare(nets.shapes()[one], nets.shapes()[other]);
+            }
+        };
+    }
+}
