@@ -1,6 +1,5 @@
 package dev.braid.gateway;
 
-import java.util.function.Supplier;
 import dev.braid.frame.BatchParser;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.StreamDefinition;
@@ -13,6 +12,7 @@ import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +61,8 @@ final class BatchDecoder {
             done.accept(outcome);
         };
         long sortedFromWindow = backend.catalog().level().fromWindow();
-        Supplier<ParsedBatch> read = () -> binary ? parser.binary(body) : parser.request(body, key, nonce, sortedFromWindow);
+        Supplier<ParsedBatch> read =
+                () -> binary ? parser.binary(body) : parser.request(body, key, nonce, sortedFromWindow);
         if (offLoop) loop.offload(Loop.Priority.INGEST, () -> parse(read), finish);
         else finish.accept(parse(read));
     }

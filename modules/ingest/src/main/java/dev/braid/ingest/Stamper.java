@@ -1,6 +1,5 @@
 package dev.braid.ingest;
 
-import java.util.Objects;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.link.Peers;
@@ -13,6 +12,7 @@ import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**

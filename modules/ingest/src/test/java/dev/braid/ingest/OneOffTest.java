@@ -2,19 +2,19 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.frame.OneOff;
-import dev.braid.frame.Rows;
 import dev.braid.catalog.Level;
-import dev.braid.frame.Type;
-import dev.braid.frame.Field;
-import dev.braid.frame.Schema;
-import java.util.Arrays;
 import dev.braid.frame.Batch;
 import dev.braid.frame.BatchParser;
+import dev.braid.frame.Field;
+import dev.braid.frame.OneOff;
+import dev.braid.frame.Rows;
+import dev.braid.frame.Schema;
+import dev.braid.frame.Type;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -87,10 +87,12 @@ class OneOffTest {
         site.publish();
         for (long waitMillis : new long[] {1000, 40_000}) {
             String rows = "{\"ts\":%d,\"n\":2},{\"ts\":%<d,\"n\":1}".formatted(ts);
-            assertThat(SavingTest.late(site.run(waitMillis).save(1, oneOff(rows, null)))).isEmpty();
+            assertThat(SavingTest.late(site.run(waitMillis).save(1, oneOff(rows, null))))
+                    .isEmpty();
             assertThat(site.save(2, oneOff("{\"n\":2},{\"n\":1}", "a"))).isEqualTo(receipt);
         }
-        assertThat(site.run(3000).export(0, TestSite.FIRST_WINDOW, site.window())).hasSize(2);
+        assertThat(site.run(3000).export(0, TestSite.FIRST_WINDOW, site.window()))
+                .hasSize(2);
     }
 
     @Test

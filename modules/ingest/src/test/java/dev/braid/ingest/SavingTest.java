@@ -2,10 +2,10 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.wire.Digest;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Rows;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +32,8 @@ class SavingTest {
                         .findParsed(TestSite.SITE, TestSite.STREAM, Digest.of("body"))
                         .digest())
                 .isEqualTo(batch.digest());
-        assertThat(site.ingest(1).findParsed(TestSite.SITE, "other", Digest.of("body"))).isNull();
+        assertThat(site.ingest(1).findParsed(TestSite.SITE, "other", Digest.of("body")))
+                .isNull();
         long before = site.wires.bytes;
         assertThat(site.save(1, batch)).isEqualTo(first);
         assertThat(site.wires.bytes - before).isLessThan(batch.bytes().length / 20);

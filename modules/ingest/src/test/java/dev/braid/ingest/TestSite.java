@@ -2,9 +2,9 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.catalog.Level;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
+import dev.braid.catalog.Level;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -159,7 +159,9 @@ final class TestSite {
                         List.of(),
                         keepWindows,
                         safeBeforeWindow,
- List.of(), List.of(), level));
+                        List.of(),
+                        List.of(),
+                        level));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
             if (log != null && reading.get(node).add(trio.name())) follow(trio.name(), log);

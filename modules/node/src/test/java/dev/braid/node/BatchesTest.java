@@ -91,8 +91,7 @@ class BatchesTest {
         for (int i = 0; i <= 32; i++)
             for (int j = 0; j <= 32; j++) twin[64 - i - j] ^= (char) (0x104C11DB7L >> i & 0x11EDC6F41L >> j & 1);
         List<String> sources = List.of("b".repeat(65), new String(twin), new String(twin));
-        for (String source : sources)
-            post(batch(500).replaceFirst("\"source\":\"[^\"]*", "\"source\":\"" + source));
+        for (String source : sources) post(batch(500).replaceFirst("\"source\":\"[^\"]*", "\"source\":\"" + source));
         assertThat(node.member.saved).map(Batch::source).isEqualTo(sources);
         assertThat(node.metric("braid_http_repeated_bodies_total")).isEqualTo(1);
     }

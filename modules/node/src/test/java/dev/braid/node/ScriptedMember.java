@@ -1,8 +1,5 @@
 package dev.braid.node;
 
-import dev.braid.wire.Digest;
-import java.util.HashMap;
-import java.util.Map;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Level;
 import dev.braid.catalog.Query;
@@ -25,10 +22,13 @@ import dev.braid.replica.Replicas;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
 import dev.braid.results.Results;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 

@@ -1,8 +1,8 @@
 package dev.braid.runner;
 
-import dev.braid.frame.Schema;
-import dev.braid.frame.RowOrder;
 import dev.braid.frame.Batch;
+import dev.braid.frame.RowOrder;
+import dev.braid.frame.Schema;
 import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;

@@ -1,10 +1,10 @@
 package dev.braid.wire;
 
-import java.util.function.Consumer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.function.Consumer;
 
 /** The first 128 bits of a SHA-256. */
 public record Digest(long high, long low) implements Comparable<Digest> {

@@ -36,7 +36,10 @@ public final class ParsedBodies {
         remember(fingerprint, new Place(batch.firstWindow(), batch.key()));
         if (!tellPeers) return;
         for (Peer peer : peers)
-            peer.send(Item.PARSED).digest(fingerprint).varint(batch.firstWindow()).digest(batch.key());
+            peer.send(Item.PARSED)
+                    .digest(fingerprint)
+                    .varint(batch.firstWindow())
+                    .digest(batch.key());
     }
 
     public void receive(WireReader in) {

@@ -1,7 +1,7 @@
 package dev.braid.ingest.overlap;
 
-import dev.braid.frame.RowOrder;
 import dev.braid.frame.Batch;
+import dev.braid.frame.RowOrder;
 import dev.braid.frame.Schema;
 
 /** Recognises a batch that was sent again with its rows in another order. Only batches that overlap are ever compared. */
