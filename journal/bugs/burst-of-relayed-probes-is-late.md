@@ -9,3 +9,5 @@
 **Test.** `RelayTest` relays 4,000 probes, and fails if any goes in a request of its own.
 
 **Cost.** A cut holds at most 50,000 probes. Further rows wait for the next.
+
+**Rerun.** The tester's script counted all 20,000 rows.

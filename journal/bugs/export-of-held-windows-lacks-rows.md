@@ -12,3 +12,5 @@ since a window sealed later may have a batch that it still lacks. The command fi
 **Tests.** `ExportTest` and `SeveralTriosTest`, which fail without the fix.
 
 **Cost.** A wait of up to 2 s, and a refusal while a site holds a window of the span.
+
+**Rerun.** In the tester's script, the export was refused.

@@ -9,3 +9,5 @@
 **Test.** `IngestTargetTest`, which fails without the filter.
 
 **Cost.** Such a sender uses two members of its trio. If only one is at its site, it stays with the nodes that forward.
+
+**Rerun.** In the tester's script, all rows were saved at their own site.

@@ -9,3 +9,5 @@
 **Test.** `OutputTest`, with `keygen` as a third command. All three cases fail without the fix.
 
 **Cost.** A command whose reader leaves early, as `head` does, now also says so and exits with 2.
+
+**Rerun.** In the tester's script, neither command reported success.

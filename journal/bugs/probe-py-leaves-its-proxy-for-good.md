@@ -10,3 +10,5 @@ has had no receipt for 5 s, and declares no failover time when it has one addres
 **Test.** `PythonProbeTest`, where the old probe hangs.
 
 **Cost.** None.
+
+**Rerun.** The tester's script saved 50 of 50 rows.

@@ -14,3 +14,6 @@ first proposal, but a first run that began in an outage would then send its whol
 **Tests.** `RelayTest` and `SeveralTriosTest` fail without the fix. `RelayTest` also sends spools that the writers of 0.2 and 0.3 made. `RelayBatchTest` pins the bytes, and `SendersTest` covers the upgrade and the export.
 
 **Cost.** A new stored format. All of an agent's probes load one trio. At a site that isn't upgraded, the old fault remains, and each cut with relayed rows costs a sync at the agent.
+
+**Rerun.** The tester's script counted all 8,000 rows. In another run of real processes, an agent of 0.3 was killed in an outage, and the new one sent its spool to nodes of 0.3. It relayed
+on through their upgrade, and a second outage and kill. All 540 rows counted once, in the cluster and in `braid run` over the export.

@@ -16,3 +16,5 @@ retries. Waiting for the earlier files keeps it at home. Each attempt asks again
 **Test.** The client's `BacklogTest`; all four cases fail with the old client.
 
 **Cost.** A closing writer's last batch waits for the receipts before it, usually none.
+
+**Rerun.** The tester's script lost no row in four outages with a restart, and four with a reconnection.

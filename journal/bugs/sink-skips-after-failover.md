@@ -9,3 +9,5 @@
 **Test.** `DeliveryTest`, which fails without the fix.
 
 **Cost.** None. If the lost windows are no longer kept, the sink now exits and says so.
+
+**Rerun.** The tester's script, with a real PostgreSQL failover, found no gap.

@@ -16,3 +16,5 @@ would also have put the logic in every client, and refused a setup that can simp
 **Tests.** `SendersTest`, `SiteNameTest` and `PythonProbeTest`, which fail without the fix.
 
 **Cost.** A sender is refused, and must name its site, if its addresses are not those in the cluster file and each of its nodes also serves another site.
+
+**Rerun.** In the tester's script, all six senders had their 200 rows counted at the small site, once.
