@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Records a small cluster of a release, and what it answered, for ReleasedDataTest.
 
-Usage: record.py CHECKOUT OUT.zip [FIRST_PORT]
+Usage: record.py CHECKOUT OUT.zip [FIRST_PORT [MORE.sql]]
 """
 import json
 import os
@@ -15,6 +15,7 @@ import urllib.request
 
 checkout, out = pathlib.Path(sys.argv[1]).resolve(), pathlib.Path(sys.argv[2]).resolve()
 port = int(sys.argv[3]) if len(sys.argv) > 3 else 8001
+more = pathlib.Path(sys.argv[4]).read_text() if len(sys.argv) > 4 else ""
 work = pathlib.Path(tempfile.mkdtemp())
 SECONDS = 100
 QUERIES = ["anomalies", "region_health", "worst_prefixes", "loss_by_origin"]
@@ -46,7 +47,7 @@ def routes(window):
     return [{"ts": 1000 * window, "prefix": f"198.18.{window % 8}.0/24", "kind": "announce", "origin_as": window % 5}]
 
 
-(work / "queries.sql").write_text("".join((checkout / "examples" / name).read_text() for name in ["lanternet.sql", "loss-by-origin.sql"]))
+(work / "queries.sql").write_text("".join((checkout / "examples" / name).read_text() for name in ["lanternet.sql", "loss-by-origin.sql"]) + more)
 (work / "cluster.key").touch(0o600)
 (work / "cluster.key").write_text(braid("keygen") + "\n")
 (work / "cluster.yaml").write_text(

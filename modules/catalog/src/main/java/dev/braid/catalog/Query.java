@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputFromWindow earlier input counts as empty; a version that only changes the sites inherits it
  * @param trios those whose rows count, sorted
  * @param leftOutSites the suspended or silent sites whose rows would otherwise count, sorted
- * @param inheritedTables the first window of each table that an earlier version began, by {@link LatestTable#id}
+ * @param inheritedTables the first window of each table, by {@link #fileIdOf}. One that is missing began with this version's input.
  * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
  * @param tableOrigin where its stages with unbounded history find the rows of their tables, unless those start empty
  * @param savedTables the same for the version that will mend it, once it has stopped
@@ -134,18 +134,33 @@ public record Query(
     /** This version with the priority of the one that it follows, and with the trios' tables that both read, unless those were lost. */
     public Query following(Query earlier) {
         if (StopReasons.isStateLost(earlier.stoppedBecause)) return with(earlier.priority);
-        var known = new TreeMap<String, Long>();
-        for (LatestTable table : LatestTable.of(earlier.plan)) known.put(table.id(), earlier.firstWindowOf(table));
+        var known = new TreeMap<String, LatestTable>();
+        for (LatestTable table : LatestTable.of(earlier.plan)) known.put(table.id(), table);
 
         var tables = new TreeMap<String, Long>();
         for (LatestTable table : LatestTable.of(plan))
-            tables.put(table.id(), Math.min(inputFromWindow, known.getOrDefault(table.id(), OPEN)));
+            if (known.get(table.id()) instanceof LatestTable same)
+                tables.put(earlier.fileIdOf(same), Math.min(inputFromWindow, earlier.firstWindowOf(same)));
+            else tables.put(fileIdOf(table), inputFromWindow);
         return with(earlier.priority, tables);
+    }
+
+    /** This version with these tables stored under their exact ids, which nodes of 0.3 don't know. */
+    public Query namingExactly(List<LatestTable> renamed) {
+        var tables = new TreeMap<>(inheritedTables);
+        for (LatestTable table : renamed)
+            if (!table.id().equals(table.formerId())) tables.put(table.id(), firstWindowOf(table));
+        return with(priority, tables);
+    }
+
+    /** The id in the names of a table's files. One that began under 0.3 keeps what it had. */
+    public String fileIdOf(LatestTable table) {
+        return inheritedTables.containsKey(table.id()) ? table.id() : table.formerId();
     }
 
     /** The table holds the changes from this window on. */
     public long firstWindowOf(LatestTable table) {
-        return inheritedTables.getOrDefault(table.id(), inputFromWindow);
+        return inheritedTables.getOrDefault(fileIdOf(table), inputFromWindow);
     }
 
     public boolean hasUnboundedHistory() {

@@ -40,31 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** LATEST tables through changes of their queries, after the input that filled them has expired. */
-class TableTest {
-    private static final String STREAMS = """
-CREATE STREAM measurements (ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT);
-CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR);
-CREATE VIEW seen AS SELECT ts, target FROM measurements;
-CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY target;
-            CREATE VIEW regional AS SELECT MAX(ts) AS ts, region, target FROM measurements GROUP BY region, target;
-            CREATE VIEW either AS SELECT ts, target FROM measurements WHERE rtt_us > 5 UNION ALL SELECT ts, target FROM measurements WHERE rtt_us IS NULL;
-            CREATE VIEW paired AS SELECT c.ts, c.target FROM counted c JOIN regional r ON c.target = r.target;
-            CREATE VIEW repeated AS SELECT c.ts, c.target FROM counted c LEFT JOIN LATEST(TABLE counted, DESCRIPTOR(ts), DESCRIPTOR(target)) l ON c.target = l.target WHERE l.ts IS NULL OR l.ts < c.ts;
-""";
-    private static final String TABLE = "LATEST(TABLE seen, DESCRIPTOR(ts), DESCRIPTOR(target))";
-    private static final String DERIVED_TABLE = "LATEST(TABLE counted, DESCRIPTOR(ts), DESCRIPTOR(target))";
-    private static final String REGIONAL_TABLE = "LATEST(TABLE regional, DESCRIPTOR(ts), DESCRIPTOR(region, target))";
-    private static final String UNION_TABLE = "LATEST(TABLE either, DESCRIPTOR(ts), DESCRIPTOR(target))";
-    private static final String JOIN_TABLE = "LATEST(TABLE paired, DESCRIPTOR(ts), DESCRIPTOR(target))";
-    private static final String NESTED_TABLE = "LATEST(TABLE repeated, DESCRIPTOR(ts), DESCRIPTOR(target))";
-    private static final Planner PLANNER = new RememberingPlanner();
-
-    private final World world = new World(1);
-    private final Deliveries deliveries = new Deliveries();
-    private final List<SimulatedSource> sources = new ArrayList<>();
-    private SimulatedCluster cluster;
-    private Console console;
-
+class TableTest extends TableScenario {
     @ParameterizedTest
     @ValueSource(strings = {TABLE, DERIVED_TABLE, REGIONAL_TABLE, UNION_TABLE, JOIN_TABLE, NESTED_TABLE})
     void aTableOutlivesItsQuerysVersionsItsInputAndEachDisk(String table) {
@@ -207,15 +183,7 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         assertThat(cluster.catalog().replicas())
                 .anyMatch(replica -> replica.serving() && replica.partition().slices() == 3);
 
-        Query running = cluster.catalog().queries().getLast();
-        Machine crashed = cluster.machine(new NodeId("s0-1"));
-        crashed.losePower();
-        Map<String, byte[]> files = crashed.disk().copy();
-        files.put(CrashNote.FILE, new CrashNote(Dataflow.fileName(running), "it ran a node out of memory").encode());
-        crashed.disk().restore(files);
-        crashed.start();
-        assertThat(world.runUntil(() -> cluster.catalog().replicas().isEmpty(), Duration.ofSeconds(60)))
-                .isTrue();
+        stopQuery();
         world.runFor(Duration.ofSeconds(10));
         assertThat(send("POST queries", query("m", REGIONAL_TABLE))).isEqualTo(200);
         follow();
@@ -317,110 +285,5 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
         long from = Windows.of(world.millis());
         keysAfter(12);
         assertThat(deliveries.lateFrom(from)).isEmpty();
-    }
-
-    private static String query(String column, String table) {
-        return "CREATE OR REPLACE QUERY q AS SELECT COUNT(*) AS " + column + " FROM " + table;
-    }
-
-    private void start(String table) {
-        Topology topology = DrawnGeography.draw(3, world.forkRandom());
-        var file = ClusterFile.of(topology, new byte[32], STREAMS + query("n", table));
-        cluster = new SimulatedCluster(world, file, PLANNER, 150);
-        world.machines().forEach(Machine::start);
-        world.runFor(Duration.ofSeconds(10));
-        follow();
-    }
-
-    private void follow() {
-        Query query = cluster.catalog().queries().getLast();
-        Site site = cluster.topology.sites().stream()
-                .filter(Site::consoles)
-                .findFirst()
-                .orElseThrow();
-        console = new Console(cluster, site, 0, "q", query.firstWindow(), deliveries);
-    }
-
-    private Site site(String name) {
-        return cluster.topology.site(name);
-    }
-
-    private void feed(String site) {
-        var stream = cluster.catalog().findStream(DrawnGeography.MEASUREMENTS);
-        sources.add(new SimulatedSource(cluster, site(site), stream, 0, SimulatedSource.Manner.HEDGING));
-        sources.getLast().start();
-    }
-
-    private void loseTables() {
-        world.machines().forEach(Machine::losePower);
-        for (Machine machine : world.machines()) {
-            Map<String, byte[]> files = machine.disk().copy();
-            files.keySet().removeIf(name -> name.startsWith("tables/") || name.startsWith("replica/"));
-            machine.disk().restore(files);
-            machine.start();
-        }
-    }
-
-    private long fillAndExpire() {
-        feed("s0");
-        world.runFor(Duration.ofSeconds(8));
-        sources.forEach(SimulatedSource::stop);
-        long keys = keysAfter(3);
-        assertThat(keys).isGreaterThan(50);
-        expire();
-        return keys;
-    }
-
-    private void expire() {
-        long now = Windows.of(world.millis());
-        assertThat(send("PUT retention", "{\"retention_s\": 60}")).isEqualTo(200);
-        assertThat(world.runUntil(() -> oldestKept() > now, Duration.ofSeconds(200)))
-                .isTrue();
-    }
-
-    /** What the query gives now if it has run without a break over every batch. */
-    private long keysFromAllInput() {
-        Query query = cluster.catalog().queries().getLast();
-        var inputs = new TreeMap<Long, List<ReferenceRun.Input>>();
-        for (SimulatedSource source : sources)
-            for (SentBatch sent : source.batches)
-                for (long window = sent.firstWindow(); window <= sent.lastWindow(); window++)
-                    if (sent.receipt != null && !sent.receipt.lateWindows().contains(window))
-                        inputs.computeIfAbsent(window, _ -> new ArrayList<>())
-                                .add(new ReferenceRun.Input(
-                                        sent.site.name(), sent.site.region(), sent.stream, List.of(sent.batch)));
-        var reference = new ReferenceRun(query.plan(), cluster.topology.regions(), inputs.firstKey());
-        while (reference.window() <= inputs.lastKey())
-            reference.next(inputs.getOrDefault(reference.window(), List.of()));
-        return reference.next(List.of()).longs(0).get(0);
-    }
-
-    private long oldestKept() {
-        return cluster.running(new NodeId("s0-1"))
-                .member()
-                .ingest()
-                .sealedLog("s0")
-                .oldestKept();
-    }
-
-    private long keysAfter(int seconds) {
-        world.runFor(Duration.ofSeconds(seconds));
-        assertThat(console.nextWindow()).as("%s", console).isGreaterThan(Windows.of(world.millis()) - 2);
-        String rows = new String(deliveries.of("q").lastEntry().getValue().rowsJson(), StandardCharsets.UTF_8);
-        return Long.parseLong(rows.replaceAll("[^0-9]", ""));
-    }
-
-    private int send(String line, String body) {
-        String[] words = line.split("[ =]", -1);
-        var request = new Control.Request(
-                words[0],
-                List.of(words[1].split("/")),
-                words.length > 2 ? Map.of(words[2], words[3]) : Map.of(),
-                body.getBytes(StandardCharsets.UTF_8));
-        var responses = new ArrayList<Control.Response>();
-        SimulatedCluster.Running node = cluster.running(new NodeId("s1-1"));
-        node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
-        world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
-        return responses.getFirst().status();
     }
 }

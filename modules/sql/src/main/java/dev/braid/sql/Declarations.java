@@ -95,8 +95,12 @@ final class Declarations {
                 return declareStream(statement, widened(statement, field));
             }
             case Statement.Query(var options, RankingMode rankingMode, var select) -> {
-                return new Planner.DeclaredQuery(
-                        name, statement.sql(), plan(select, rankingMode).with(options), statement.replace());
+                Relation query = bind(select);
+                QueryPlan plan = plan(query, Optimizer.optimize(query.rel()), select, rankingMode).with(options);
+                QueryPlan formerPlan = Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel
+                        ? plan(query, rel, select, rankingMode).with(options)
+                        : plan;
+                return new Planner.DeclaredQuery(name, statement.sql(), plan, formerPlan, statement.replace());
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();
@@ -147,9 +151,7 @@ final class Declarations {
         return new Relation(relation.rel(), columns, relation.order());
     }
 
-    private QueryPlan plan(Statement.Select select, RankingMode rankingMode) {
-        Relation query = bind(select);
-        Rel rel = Optimizer.optimize(query.rel());
+    private static QueryPlan plan(Relation query, Rel rel, Statement.Select select, RankingMode rankingMode) {
         if (RelLineage.streams(rel).isEmpty()) throw select.at().refuse("a query must read a stream");
         Costs.check(rel);
         TimeBounds.check(query.rel(), select.at());

@@ -31,6 +31,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Creates, replaces and drops queries, and declares what they build on. A script takes effect whole or not at all. */
 final class QueryChanges {
@@ -162,18 +163,19 @@ final class QueryChanges {
                     409,
                     "the windows of " + name
                             + " have been read, so it can't start in the past; drop it first, or use a new name");
+        QueryPlan plan = old != null && exists ? new TableSuccession(context.view(), state, old).planOf(declared) : declared.plan();
         if (old != null && old.isOpen()) {
-            context.placer().handovers().replace(state, draft, old, declared.sql(), declared.plan());
+            context.placer().handovers().replace(state, draft, old, declared.sql(), plan);
             return;
         }
         long first = from.orElse(context.window());
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (old != null && exists && old.endWindow() >= oldestStart()) first = old.endWindow();
         else if (old != null && from.isEmpty()) first = Math.max(first, old.endWindow() + 1);
-        var start = new TableSuccession.Start(declared.plan(), first, null);
+        var start = new TableSuccession.Start(plan, first, null);
         if (old != null && exists)
             start = switch (new TableSuccession(context.view(), state, old)
-                    .to(declared.plan(), draft.triosFor(declared.plan()), first)) {
+                    .to(plan, draft.triosFor(plan), first)) {
                 case TableSuccession.Start possible -> possible;
                 case TableSuccession.Obstacle(String reason) -> throw new Refusal(409, reason);
             };
@@ -202,7 +204,7 @@ final class QueryChanges {
 
     private static boolean isSame(Query query, Planner.DeclaredQuery declared) {
         return query.sql().equals(declared.sql())
-                && QueryCodec.isSamePlan(unbounded(query.plan()), unbounded(declared.plan()));
+                && Stream.of(declared.plan(), declared.formerPlan()).anyMatch(plan -> QueryCodec.isSamePlan(unbounded(query.plan()), unbounded(plan)));
     }
 
     /** A stage that has taken over a checkpointed table has a longer history than was planned. */

@@ -11,6 +11,7 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import java.util.ArrayList;
@@ -114,7 +115,7 @@ public final class Draft {
         for (String trio : Zones.trios(topology, plan))
             leftOut.add(topology.trio(trio).site());
         leftOut.removeIf(site -> !suspendedSites.contains(site) && !silentSites.contains(site));
-        return new Query(
+        var version = new Query(
                 takeQueryId(),
                 name,
                 sql,
@@ -126,6 +127,7 @@ public final class Draft {
                 inputFromWindow,
                 triosFor(plan, silentSites),
                 List.copyOf(leftOut));
+        return level.number() > Level.OLDEST.number() ? version.namingExactly(LatestTable.of(plan)) : version;
     }
 
     /** Adds a stream, view, table or function, unless it stands so already. A later text shadows an earlier one. */

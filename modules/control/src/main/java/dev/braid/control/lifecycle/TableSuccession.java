@@ -10,6 +10,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Horizons;
@@ -74,6 +75,10 @@ public final class TableSuccession {
     }
 
     private Outcome to(QueryPlan plan, List<String> trios, long firstWindow, boolean canWait) {
+        if (wouldEmptyATable(plan))
+            return new Obstacle("a LATEST table of " + earlier.name()
+                    + " would start empty, since the new text changes which rows reach it, as a filter inside it or on its site or region does;"
+                    + " keep the table as it was, or drop the query first and send its rows again");
         List<StageTable> carried = carried(plan);
         if (carried.isEmpty()) return new Start(plan, Query.OPEN, null);
         long first = firstWindowOfTables();
@@ -111,6 +116,26 @@ public final class TableSuccession {
         if (pairs.isEmpty()) return firstWindow;
         TableOrigin origin = goingOn(pairs, regionsOf(earlier.trios()), firstWindow);
         return origin == null ? earlier.inputFromWindow() : origin.inputFromWindow();
+    }
+
+    /** Of a text's two plans, the one that keeps more of the earlier version's tables. */
+    public QueryPlan planOf(Planner.DeclaredQuery declared) {
+        return ending(declared.formerPlan()).size() < ending(declared.plan()).size() ? declared.formerPlan() : declared.plan();
+    }
+
+    /** Whether a table ends, and one that users would take for the same begins. A feed has no choice but to follow its query. */
+    private boolean wouldEmptyATable(QueryPlan plan) {
+        Set<String> outlines = ending(plan).stream().map(former -> former.outline(earlier.plan())).collect(Collectors.toSet());
+        return !outlines.isEmpty() && !earlier.isRegionalFeed()
+                && notAmong(StageTable.all(plan), formers).stream().anyMatch(table -> outlines.contains(table.outline(plan)));
+    }
+
+    private List<StageTable> ending(QueryPlan plan) {
+        return formers.isEmpty() ? formers : notAmong(formers, StageTable.all(plan));
+    }
+
+    private static List<StageTable> notAmong(List<StageTable> tables, List<StageTable> others) {
+        return tables.stream().filter(table -> others.stream().noneMatch(other -> other.id().equals(table.id()))).toList();
     }
 
     /** The plan's tables that the earlier version has too, unless the trios keep them for both. */

@@ -4,6 +4,7 @@ import dev.braid.wire.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * seeded from those, so the stage needs no unbounded history.
  *
  * @param id names the rows, the key and the order, whatever query reads them
+ * @param formerId what 0.3 called it, which other tables may share
  * @param stage the stage that reads it
  * @param operator the index of the {@link Operator.Latest} in that stage's program
  * @param edge the input of that stage that brings its changes
  * @param siteStage the stage that makes those
  */
 public record LatestTable(
-        String id, int stage, int operator, int edge, int siteStage, List<Integer> keys, List<SortKey> order) {
+        String id, String formerId, int stage, int operator, int edge, int siteStage, List<Integer> keys, List<SortKey> order) {
     /** A stage with unbounded history has none: it keeps checkpoints of its whole state instead. */
     public static List<LatestTable> of(QueryPlan plan) {
         var tables = new ArrayList<LatestTable>();
@@ -45,9 +47,9 @@ public record LatestTable(
         Stage source = plan.stages().get(siteStage);
 
         List<Integer> order = latest.order().stream().map(SortKey::column).toList();
-        String id = Digest.of(
-                        source.stream() + " " + Lineage.ofOutput(plan, siteStage) + " " + latest.keys() + " " + order)
+        Function<Lineage.Detail, String> id = detail -> Digest.of(
+                        source.stream() + " " + Lineage.ofOutput(plan, siteStage, detail) + " " + latest.keys() + " " + order)
                 .toString();
-        return new LatestTable(id, stage, operator, edge, siteStage, latest.keys(), latest.order());
+        return new LatestTable(id.apply(Lineage.Detail.EXACT), id.apply(Lineage.Detail.FORMER), stage, operator, edge, siteStage, latest.keys(), latest.order());
     }
 }

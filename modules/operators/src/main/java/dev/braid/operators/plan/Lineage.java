@@ -9,17 +9,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator's rows are, in terms of the names of its streams' columns and with the stages left out. So a table keeps its
- * id when a stream gains a column, or the plan is cut elsewhere. Ids name files, so this text must stay the same in later releases.
+ * id when a stream gains a column, or the plan is cut elsewhere. Ids name files, so their text must stay the same in later releases.
  *
  * @param lag by how many windows an edge has delayed the rows, which counts as part of the next slide
  * @param tableDepth the most LATESTs that its rows have passed through
  */
-record Lineage(List<String> steps, List<String> columns, int lag, int tableDepth) {
-    static Lineage ofOutput(QueryPlan plan, int stage) {
-        return ofEach(plan, stage).getLast();
+record Lineage(Detail detail, List<String> steps, List<String> columns, int lag, int tableDepth) {
+    enum Detail {
+        /** Equal texts mean equal rows. It is the former text for rows that are only filtered and computed on. */
+        EXACT,
+        /** As 0.3 named its files. It doesn't say from which side or step a column comes, so different rows can share it. */
+        FORMER,
+        /** Columns by their streams and formulas alone, which no filter and no choice of the planner changes. */
+        OUTLINE
     }
 
-    static List<Lineage> ofEach(QueryPlan plan, int stage) {
+    static Lineage ofOutput(QueryPlan plan, int stage, Detail detail) {
+        return ofEach(plan, stage, detail).getLast();
+    }
+
+    static List<Lineage> ofEach(QueryPlan plan, int stage, Detail detail) {
         var all = new ArrayList<Lineage>();
         for (Operator operator :
                 Program.decode(plan.stages().get(stage).program()).operators())
@@ -30,33 +39,33 @@ record Lineage(List<String> steps, List<String> columns, int lag, int tableDepth
                                     .map(Field::name)
                                     .toList());
                             names.addAll(List.of("source", "site", "region"));
-                            yield new Lineage(List.of(), names, 0, 0);
+                            String stream = plan.stages().get(stage).stream();
+ if (detail == Detail.OUTLINE) names.replaceAll(name -> stream + "." + name);
+ yield new Lineage(detail, List.of(), names, 0, 0);
                         }
                         case Operator.Input(int edge) ->
-                            ofEdge(plan, plan.stages().get(stage).inputs().get(edge));
+                            ofEdge(plan, plan.stages().get(stage).inputs().get(edge), detail);
                         case Operator.Values values ->
-                            new Lineage(
+                            new Lineage(detail,
                                     List.of(values.rows().toString()),
                                     numbered("value", values.types().size()),
                                     0,
                                     0);
                         case Operator.Filter filter -> {
-                            Lineage input = all.get(filter.input());
+                            Lineage input = all.get(filter.input()).settled();
                             yield input.then(input.text(filter.condition()));
                         }
                         case Operator.Project project -> {
-                            Lineage input = all.get(project.input());
+                            Lineage input = all.get(project.input()).settled();
                             yield input.with(input.texts(project.columns()));
                         }
                         case Operator.Aggregate aggregate -> {
-                            Lineage input = all.get(aggregate.input());
+                            Lineage input = all.get(aggregate.input()).settled();
                             List<String> keys = input.texts(aggregate.keys());
                             yield input.then("group " + keys)
                                     .with(concat(
                                             keys,
-                                            aggregate.calls().stream()
-                                                    .map(input::text)
-                                                    .toList()));
+                                            input.madeHere(aggregate.calls())));
                         }
                         // The planner merges by all keys, wherever rows meet.
                         case Operator.Merge merge -> all.get(merge.input());
@@ -68,26 +77,23 @@ record Lineage(List<String> steps, List<String> columns, int lag, int tableDepth
                             boolean leftOnly =
                                     join.kind() == Operator.JoinKind.SEMI || join.kind() == Operator.JoinKind.ANTI;
                             yield pairs.then(join.kind() + " " + pairs.text(join.match(), left.columns.size()))
-                                    .with(leftOnly ? left.columns : pairs.columns);
+                                    .with(leftOnly ? pairs.columns.subList(0, left.columns.size()) : pairs.columns);
                         }
                         case Operator.JoinAggregate join -> {
                             Lineage left = all.get(join.left());
                             Lineage pairs = left.beside(all.get(join.right()));
                             yield pairs.then(pairs.text(join.match(), left.columns.size()))
                                     .with(concat(
-                                            left.columns,
-                                            join.calls().stream()
-                                                    .map(pairs::text)
-                                                    .toList()));
+pairs.columns.subList(0, left.columns.size()), pairs.madeHere(join.calls())));
                         }
                         case Operator.Latest latest -> {
-                            Lineage input = all.get(latest.input());
+                            Lineage input = all.get(latest.input()).settled();
                             String step = "latest " + latest.keys() + " " + latest.order() + " "
-                                    + input.text(latest.deleted());
-                            yield new Lineage(input.then(step).steps, input.columns, 0, input.tableDepth + 1);
+                                    + input.text(latest.deleted()) + (detail == Detail.EXACT ? input.columns : "");
+                            yield new Lineage(detail, input.then(step).steps, input.columns, 0, input.tableDepth + 1);
                         }
                         case Operator.TopN top ->
-                            all.get(top.input()).then(top.withInputs(_ -> 0).toString());
+                            all.get(top.input()).settled().ranked(top);
                         case Operator.Union(List<Integer> inputs) -> {
                             Lineage each = inputs.stream()
                                     .map(all::get)
@@ -95,7 +101,7 @@ record Lineage(List<String> steps, List<String> columns, int lag, int tableDepth
                                     .orElseThrow();
                             yield each.then("union " + each.columns)
                                     .with(numbered(
-                                            "union",
+                                            detail == Detail.OUTLINE ? "union" + each.columns : "union",
                                             all.get(inputs.getFirst()).columns.size()));
                         }
                         case Operator.Narrow narrow -> {
@@ -109,39 +115,57 @@ record Lineage(List<String> steps, List<String> columns, int lag, int tableDepth
         return all;
     }
 
-    private static Lineage ofEdge(QueryPlan plan, Stage.Edge edge) {
-        Lineage rows = ofOutput(plan, edge.from());
+    private static Lineage ofEdge(QueryPlan plan, Stage.Edge edge, Detail detail) {
+        Lineage rows = ofOutput(plan, edge.from(), detail);
         if (plan.stages().get(edge.from()).stream() instanceof String stream) rows = rows.then("of " + stream);
-        return new Lineage(rows.steps, rows.columns, rows.lag + edge.lagWindows(), rows.tableDepth);
+        return new Lineage(detail, rows.steps, rows.columns, rows.lag + edge.lagWindows(), rows.tableDepth);
     }
 
     private Lineage slid(int oldest, int newest) {
         String step = "slide " + (oldest + lag) + " " + (newest + lag);
-        return new Lineage(concat(steps, List.of(step)), columns, 0, tableDepth);
+        return new Lineage(detail, concat(steps, List.of(step)), marked("past", columns), 0, tableDepth);
     }
 
-    private Lineage settled() {
+    /** The step names its order by position, and ties go by all columns, so it depends on what those are. */
+    private Lineage ranked(Operator.TopN top) {
+        String step = top.withInputs(_ -> 0).toString();
+        if (detail == Detail.FORMER) return then(step);
+        List<String> rank = top.ranking() == Operator.Ranking.NONE ? List.of() : List.of("rank");
+        return then(step + columns).with(concat(columns, marked("step" + steps.size(), rank)));
+    }
+
+    private List<String> madeHere(List<AggregateCall> calls) {
+        return marked("step" + steps.size(), calls.stream().map(this::text).toList());
+    }
+
+    /** Tells them from columns with the same formula that come from elsewhere. */
+    private List<String> marked(String source, List<String> names) {
+        return detail == Detail.EXACT ? names.stream().map(name -> source + "(" + name + ")").toList() : names;
+    }
+
+    Lineage settled() {
         return lag == 0 ? this : slid(0, 0);
     }
 
     private Lineage beside(Lineage other) {
-        return new Lineage(
+        return new Lineage(detail,
                 List.of(settled().steps.toString(), other.settled().steps.toString()),
-                concat(columns, other.columns),
+                concat(marked("left", settled().columns), marked("right", other.settled().columns)),
                 0,
                 Math.max(tableDepth, other.tableDepth));
     }
 
     private Lineage then(String step) {
-        return new Lineage(concat(settled().steps, List.of(step)), columns, 0, tableDepth);
+        return new Lineage(detail, concat(settled().steps, List.of(step)), settled().columns, 0, tableDepth);
     }
 
     private Lineage with(List<String> changed) {
-        return new Lineage(settled().steps, changed, 0, tableDepth);
+        return new Lineage(detail, settled().steps, changed, 0, tableDepth);
     }
 
     String text(@Nullable Expr expr) {
         if (expr == null) return "";
+        if (detail == Detail.OUTLINE && expr instanceof Expr.Ref ref) return column(ref.column());
         return switch (expr) {
                     case Expr.Ref ref -> column(ref.column());
                     case Expr.Literal literal ->
@@ -184,6 +208,6 @@ record Lineage(List<String> steps, List<String> columns, int lag, int tableDepth
 
     @Override
     public String toString() {
-        return settled().steps + " " + columns;
+        return settled().steps + " " + settled().columns;
     }
 }

@@ -18,8 +18,16 @@ public interface Planner {
     /** A view, table or function: something that only later SQL uses. */
     record DeclaredName(String name, String sql) implements Declaration {}
 
-    /** A query. If {@code replace}, it may take the place of one with its name. */
-    record DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) implements Declaration {}
+    /**
+     * A query. If {@code replace}, it may take the place of one with its name.
+     *
+     * @param formerPlan gives the same results, with its tables as 0.3 planned them, so that those can go on
+     */
+    record DeclaredQuery(String name, String sql, QueryPlan plan, QueryPlan formerPlan, boolean replace) implements Declaration {
+        public DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) {
+            this(name, sql, plan, plan, replace);
+        }
+    }
 
     /**
      * Plans a script, or throws {@link SqlException}.

@@ -3,6 +3,7 @@ package dev.braid.operators.plan;
 import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * A LATEST as its stage holds it. If the stage has unbounded history, its replicas' checkpoints are the table's only copies, and
@@ -22,10 +23,10 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
             if (!LatestTable.mentionsLatest(stage)) continue;
             List<Operator> operators = Program.decode(stage.program()).operators();
             if (operators.stream().noneMatch(Operator.Latest.class::isInstance)) continue;
-            List<Lineage> lineages = Lineage.ofEach(plan, index);
+            List<Lineage> lineages = Lineage.ofEach(plan, index, Lineage.Detail.EXACT);
             for (int operator = 0; operator < operators.size(); operator++) {
                 if (!(operators.get(operator) instanceof Operator.Latest latest)) continue;
-                Lineage rows = lineages.get(latest.input());
+                Lineage rows = lineages.get(latest.input()).settled();
                 String id = Digest.of(rows + " " + latest.keys() + " " + latest.order())
                         .toString();
                 boolean regional = stage.scope() == Stage.Scope.REGION && readsOwnRegion(stage, operators, operator);
@@ -39,6 +40,12 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
     /** Whether only checkpoints have it. */
     public boolean isCheckpointed(QueryPlan plan) {
         return plan.stages().get(stage).historyWindows() == Stage.UNBOUNDED;
+    }
+
+    /** Its columns and key. Tables that share these differ at most in which rows reach them. */
+    public String outline(QueryPlan plan) {
+        var latest = (Operator.Latest) Program.decode(plan.stages().get(stage).program()).operators().get(operator);
+        return Lineage.ofEach(plan, stage, Lineage.Detail.OUTLINE).get(operator).columns() + " " + new TreeSet<>(latest.keys()) + " " + latest.order();
     }
 
     /** Whether it holds every row that the other would. */

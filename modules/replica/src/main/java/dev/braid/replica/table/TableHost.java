@@ -2,6 +2,7 @@ package dev.braid.replica.table;
 
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * keeps its own up to date as well, so that they are whole when it is resumed.
  */
 public final class TableHost {
+    private record Reader(Query query, LatestTable table) {}
+
     private final Platform platform;
     private final NodeId self;
     private final FrameStreams streams;
@@ -39,6 +42,7 @@ public final class TableHost {
     private final Runnable lost;
     private final Map<TableName, TrioTable> tables = new LinkedHashMap<>();
     private final Map<String, SealedLog> logs = new HashMap<>();
+    private final Set<Long> misled = new HashSet<>();
     private boolean swept;
 
     /** {@code lost} runs when some table has a new {@link #failure}. */
@@ -54,7 +58,7 @@ public final class TableHost {
 
     public void follow(Dataflow flow, Function<Query, QueryCode> code) {
         Catalog catalog = flow.catalog();
-        var wanted = new HashSet<TableName>();
+        var wanted = new HashMap<TableName, List<Reader>>();
         for (Trio trio : catalog.topology().trios()) {
             SealedLog log = trio.members().contains(self) ? ingest.sealedLog(trio.name()) : null;
             if (log == null) continue;
@@ -74,14 +78,27 @@ public final class TableHost {
                     var source = new TableSource(
                             table, code.apply(query), Objects.requireNonNull(stage.stream()), site, first);
                     tableFor(name, source, log).follow(mates, catalog.keepWindows());
-                    wanted.add(name);
+                    wanted.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Reader(query, table));
                 }
         }
-        keepOnly(wanted);
+        keepOnly(wanted.keySet());
+        misled.clear();
+        wanted.forEach(this::noteMisled);
+    }
+
+    /** 0.3 gave some different tables one name, and filled it by the oldest version. Once one has been replaced, that may have been either. */
+    private void noteMisled(TableName name, List<Reader> readers) {
+        String oldest = readers.getFirst().table().id();
+        List<Reader> others = readers.stream().filter(reader -> !reader.table().id().equals(oldest)).toList();
+        if (others.isEmpty()) return;
+        boolean replaced = readers.stream().anyMatch(reader -> reader.query().firstWindow() > name.firstWindow());
+        for (Reader reader : replaced ? readers : others) misled.add(reader.query().id());
     }
 
     /** Why a version can't go on, if a trio that it counts has lost a table that it reads. */
     public @Nullable String failure(Query query, List<LatestTable> read) {
+        if (misled.contains(query.id()))
+            return StopReasons.stateLost("an earlier release stored its table and another under one name, so their rows may be mixed");
         for (LatestTable table : read)
             for (String trio : query.trios())
                 if (tables.get(TableName.of(query, table, trio)) instanceof TrioTable kept && kept.failure() != null)

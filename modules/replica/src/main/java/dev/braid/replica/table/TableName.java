@@ -12,7 +12,7 @@ public record TableName(String id, long firstWindow, String trio) {
     private static final String KEY_PREFIX = "table/";
 
     public static TableName of(Query query, LatestTable table, String trio) {
-        return new TableName(table.id(), query.firstWindowOf(table), trio);
+        return new TableName(query.fileIdOf(table), query.firstWindowOf(table), trio);
     }
 
     public static boolean isTable(StreamKey key) {

@@ -7,19 +7,37 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
 import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.sql.algebra.Rel.Calc;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Moves filters towards the streams and drops what nothing reads, in one pass from the result down. */
 public final class Optimizer {
     private final AggregateRewrite aggregates = new AggregateRewrite(this);
 
-    private Optimizer() {}
+    private final Map<Rel, Optimizer> ofTables = new IdentityHashMap<>();
+    private final boolean isolatesTables;
+
+    private Optimizer(boolean isolatesTables) {
+        this.isolatesTables = isolatesTables;
+    }
 
     public static Rel optimize(Rel rel) {
-        var optimizer = new Optimizer();
+        return new Optimizer(true).run(rel);
+    }
+
+    /** As 0.3 did, whose stored tables depend on the query around them. Null if there is no table. */
+    public static @Nullable Rel optimizeAsFormerly(Rel rel) {
+        var optimizer = new Optimizer(false);
+        Rel optimized = optimizer.run(rel);
+        return optimizer.ofTables.isEmpty() ? null : optimized;
+    }
+
+    private Rel run(Rel rel) {
         // The first pass finds every call on each grouping, and the second lets them share one aggregate.
-        optimizer.rewrite(rel, List.of(), rel.columnRefs());
-        return optimizer.rewrite(rel, List.of(), rel.columnRefs()).orInput();
+        whole(rel, List.of());
+        return whole(rel, List.of());
     }
 
     /** The given columns of the rows that pass the filters. The result's input is never itself a {@link Calc}. */
@@ -78,16 +96,38 @@ public final class Optimizer {
                 Lists.map(columns, column -> Exprs.narrow(column, kept)));
     }
 
-    /** A newest row that fails a filter stays hidden until a newer one comes, so it need not be kept. */
+    /**
+     * A newest row that fails a filter stays hidden until a newer one comes, so it need not be kept. A table is known by the plan of its input,
+     * so the query around it leaves that alone. Only filters on sites and regions go down, or the query would wait for sites that it excludes.
+     */
     private Calc latest(Rel.Latest latest, List<Expr> filters, List<Expr> columns) {
         List<Expr> timeless = Lists.filter(filters, Exprs::isTimeless);
-        List<Expr> onKeys = Lists.filter(timeless, filter -> Exprs.readsOnly(filter, latest.keys()::contains));
+        List<Expr> onKeys = Lists.filter(timeless, filter -> Exprs.readsOnly(filter, latest.keys()::contains)
+ && (!isolatesTables || !Exprs.readsOnly(filter, column -> !isPlace(latest.input(), column))));
+        Optimizer own = ofTables.computeIfAbsent(latest.input(), _ -> isolatesTables ? new Optimizer(true) : this);
+        List<Integer> keys = isolatesTables ? latest.keys().stream().sorted().toList() : latest.keys();
         Expr wanted = Exprs.and(Lists.filter(timeless, filter -> !onKeys.contains(filter)));
         Expr deleted = wanted == null ? null : Exprs.not(Exprs.test(Op.IS_TRUE, wanted));
         return new Calc(
-                new Rel.Latest(whole(latest.input(), onKeys), latest.keys(), latest.timeColumn(), deleted),
+                new Rel.Latest(own.whole(latest.input(), onKeys), keys, latest.timeColumn(), deleted),
                 Lists.filter(filters, filter -> !timeless.contains(filter)),
                 columns);
+    }
+
+    /** Whether a column is a copy of some stream's site or region. */
+    private static boolean isPlace(Rel rel, int column) {
+        return switch (rel) {
+            case Rel.Scan scan -> column >= scan.siteColumn();
+            case Calc calc -> calc.columns().get(column) instanceof Expr.Ref ref && isPlace(calc.input(), ref.column());
+            case Rel.Aggregate(Rel input, List<Expr> keys, var _, var _, var _) ->
+                column < keys.size() && keys.get(column) instanceof Expr.Ref ref && isPlace(input, ref.column());
+            case Rel.Join join ->
+                column < join.left().width()
+                        ? isPlace(join.left(), column)
+                        : join.givesRightColumns() && isPlace(join.right(), column - join.left().width());
+            case Rel.Values _, Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Union _ ->
+                rel.inputs().stream().anyMatch(input -> column < input.width() && isPlace(input, column));
+        };
     }
 
     private Calc topN(Rel.TopN top, List<Expr> filters, List<Expr> columns) {

@@ -1,0 +1,90 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.world.Machine;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A table goes on for as long as its own definition stays, is never emptied in silence, and never has another's rows. */
+class TableIdentityTest extends TableScenario {
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE})
+    void aFilterOnTheKeyKeepsTheTable(String table) {
+        start(table);
+        long keys = fill();
+        assertThat(send("POST queries", query("n", table + " WHERE FAMILY(target) > 6")))
+                .isEqualTo(200);
+        assertThat(keysAfter(8)).isZero();
+        assertThat(send("POST queries", query("n", table))).isEqualTo(200);
+        assertThat(keysAfter(8)).isEqualTo(keys);
+    }
+
+    @Test
+    void theKeysOrderAndAnotherAggregateOfTheSameRowsKeepTheTable() {
+        start(REGIONAL_TABLE);
+        long keys = fillAndExpire();
+        String beside = REGIONAL_TABLE.replace("(region, target)", "(target, region)")
+                + " t LEFT JOIN (SELECT region, target, COUNT(*) AS c FROM measurements GROUP BY region, target) m"
+                + " ON m.region = t.region AND m.target = t.target WHERE m.c IS NULL AND FAMILY(t.target) < 7";
+        assertThat(send("POST queries", query("n", beside))).isEqualTo(200);
+        assertThat(keysAfter(8)).isEqualTo(keys);
+    }
+
+    @Test
+    void aFilterThatChangesWhichRowsReachTheTableIsRefusedUntilTheQueryIsDropped() {
+        start(REGIONAL_TABLE);
+        long keys = fill();
+        String region = site("s0").region();
+        assertThat(send("POST queries", query("n", REGIONAL_TABLE + " WHERE region = '" + region + "'")))
+                .isEqualTo(409);
+        String within = query("n", REGIONAL_TABLE.replace("regional", "t"))
+                .replace("AS SELECT", "AS WITH t AS (SELECT * FROM regional WHERE FAMILY(target) = 4) SELECT");
+        assertThat(send("POST queries", within)).isEqualTo(409);
+        assertThat(keysAfter(8)).isEqualTo(keys);
+        assertThat(send("DELETE queries/q", "")).isEqualTo(200);
+        assertThat(send("POST queries", within)).isEqualTo(200);
+    }
+
+    @Test
+    void aTableWithOtherColumnsStartsEmpty() {
+        start(TABLE);
+        fill();
+        assertThat(send("POST queries", query("n", DERIVED_TABLE))).isEqualTo(200);
+        assertThat(keysAfter(8)).isZero();
+    }
+
+    @Test
+    void tablesThatTakeColumnsFromDifferentFixedTablesKeepTheirOwnRows() {
+        startScript(CUSTOMERS_AND_CITIES, PLANNER);
+        assertThat(fill()).isEqualTo(1);
+        world.machines().forEach(Machine::losePower);
+        world.machines().forEach(Machine::start);
+        keysAfter(30);
+        assertThat(new String(deliveries.of("q").lastEntry().getValue().rowsJson(), StandardCharsets.UTF_8))
+                .contains("Oslo");
+    }
+
+    private static final String CUSTOMERS_AND_CITIES = """
+            CREATE TABLE customers (ip BIGINT, customer VARCHAR) AS VALUES (4, 'Aurora');
+            CREATE TABLE pops (ip BIGINT, city VARCHAR, country VARCHAR) AS VALUES (4, 'Oslo', 'NO');
+            CREATE VIEW families AS SELECT ts, FAMILY(target) AS a, FAMILY(target) + 0 AS b FROM measurements;
+            CREATE VIEW named AS SELECT ts, customer, city FROM families f JOIN customers c ON c.ip = f.a JOIN pops p ON p.ip = f.b;
+            CREATE QUERY by_customer AS WITH t AS (SELECT ts, customer, city FROM named)
+            SELECT customer FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(customer));
+            CREATE QUERY q AS WITH t AS (SELECT ts, city, customer FROM named)
+            SELECT MAX(city) AS city, COUNT(*) AS n FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(city));
+            """;
+
+    private long fill() {
+        feed("s0");
+        world.runFor(Duration.ofSeconds(8));
+        sources.forEach(source -> source.stop());
+        long keys = keysAfter(3);
+        assertThat(keys).isPositive();
+        return keys;
+    }
+}
