@@ -94,7 +94,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
         return catalog.queries().stream()
                 .filter(query -> nextWindows.containsKey(query.id()))
                 .map(query ->
-                        new Standing(query.id(), nextWindows.get(query.id()), query.holdWindow() != Query.OPEN, null))
+                        new Standing(query.id(), nextWindows.get(query.id()), safeBeforeWindow(), query.holdWindow() != Query.OPEN, null))
                 .toList();
     }
 

@@ -176,12 +176,7 @@ public final class ReplicaHost implements Replicas {
     public List<Report> reports() {
         var reports = new ArrayList<Report>();
         for (StageReplica replica : replicas.values()) reports.add(replica.report());
-        failures.addReports(
-                retired,
-                partition -> checkpointsOf(partition) instanceof Checkpoints files
-                        ? List.copyOf(files.windows())
-                        : List.of(),
-                reports);
+        failures.addReports(retired, this::checkpointWindows, reports);
 
         return reports;
     }
@@ -373,8 +368,10 @@ public final class ReplicaHost implements Replicas {
         else if (message instanceof ReplicaMessage.StandIn) standIn(message.partition());
         else if (message instanceof ReplicaMessage.Ask ask
                 && failures.of(ask.partition()) instanceof Failure failure
-                && failure.isPause()) {
-            // Silence would have a stand-in called, which would only bring the same work to another node.
+                && failure.isPause()
+                && checkpointWindows(ask.partition()).isEmpty()) {
+            // Silence would have a stand-in called, which would only bring the same work to another node. A table gets
+            // none, and this answer would have its twin take it for lost.
             var status = new ReplicaMessage.Status(
                     ask.partition(), 0, false, ReplicaMessage.Status.NO_SNAPSHOT, false, List.of());
             context.messenger().send(from, ask.replyOn(), Messenger.Priority.CONTROL, status.encode());
@@ -390,6 +387,10 @@ public final class ReplicaHost implements Replicas {
                 entry.fill(ask.name().window(), state);
             else entry.refuse();
         });
+    }
+
+    private List<Long> checkpointWindows(Partition partition) {
+        return checkpointsOf(partition) instanceof Checkpoints files ? List.copyOf(files.windows()) : List.of();
     }
 
     private @Nullable Checkpoints checkpointsOf(Partition partition) {

@@ -10,12 +10,14 @@ public interface Results {
      * Where this node stands with one version of a query.
      *
      * @param nextWindow it has handed out no window from this one on
+     * @param safeBeforeWindow the version's results below it are synced on this node
      * @param held whether it knows that the version is ending, and so will pass neither its hold nor {@code nextWindow}
      * @param failure why the query must stop, if it must
      */
     record Standing(
             long query,
             long nextWindow,
+            long safeBeforeWindow,
             boolean held,
             @Nullable String failure) {}
 

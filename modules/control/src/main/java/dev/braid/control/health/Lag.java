@@ -1,6 +1,7 @@
 package dev.braid.control.health;
 
 import dev.braid.catalog.Query;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -92,5 +93,19 @@ public final class Lag {
         return reporting.stream()
                 .filter(node -> view.reportAgeNanos(node) <= least + TOGETHER_NANOS)
                 .toList();
+    }
+
+    /** Two console nodes have had a version's results before this window on disk. Without consoles, it is the present. */
+    public static long resultsSafeBefore(ClusterView view, Topology topology, Query version) {
+        long[] safe = topology.sites().stream()
+                .filter(Site::consoles)
+                .flatMap(site -> site.nodes().stream())
+                .mapToLong(node -> view.lastReport(node.id()) instanceof NodeReport report
+                                && report.standing(version.id()) instanceof Results.Standing standing
+                        ? standing.safeBeforeWindow()
+                        : 0)
+                .sorted()
+                .toArray();
+        return safe.length == 0 ? Windows.of(view.millis()) : safe[Math.max(0, safe.length - 2)];
     }
 }

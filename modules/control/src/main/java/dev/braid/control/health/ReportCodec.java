@@ -1,6 +1,7 @@
 package dev.braid.control.health;
 
 import dev.braid.catalog.Level;
+import dev.braid.catalog.Partition;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.Fields;
 import dev.braid.control.witness.Testimony;
@@ -11,6 +12,7 @@ import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -42,39 +44,46 @@ final class ReportCodec {
             Fields.writeOptional(out, standing.failure(), WireWriter::text);
         });
         Fields.writeOptional(out, report.details(), ReportCodec::writeDetails);
-        return out.varint(report.stallMillis())
+        out.varint(report.stallMillis())
                 .varint(report.heapBytes())
                 .varint(report.upMillis())
                 .list(report.testimonies(), Testimony::write)
                 .varint(report.roomForSiteStages())
-                .varint(report.level())
-                .toBytes();
+                .varint(report.level());
+        for (Results.Standing standing : report.standings()) out.varint(standing.safeBeforeWindow());
+        return out.toBytes();
     }
 
     static NodeReport read(byte[] bytes) {
         var in = new WireReader(bytes);
-        return new NodeReport(
-                in.varint(),
-                in.varint(),
-                Fields.readInt(in),
-                in.bool(),
-                in.bool(),
-                in.list(name -> new NodeId(name.text())),
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                readMap(in, WireReader::text, WireReader::varint),
-                in.list(ReportCodec::readReplica),
-                in.list(Fields::readPartition),
-                in.list(_ -> new Results.Standing(
-                        in.varint(), in.varint(), in.bool(), Fields.readOptional(in, WireReader::text))),
-                Fields.readOptional(in, ReportCodec::readDetails),
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                in.list(Testimony::read),
-                Fields.readInt(in),
-                in.remaining() > 0 ? Fields.readInt(in) : Level.OLDEST.number());
+        long version = in.varint();
+        long wallMillis = in.varint();
+        int loadPercent = Fields.readInt(in);
+        boolean ready = in.bool();
+        boolean settled = in.bool();
+        List<NodeId> fenced = in.list(name -> new NodeId(name.text()));
+        long logFitsFrom = in.varint();
+        long freeDiskBytes = in.varint();
+        long resultsSafeBefore = in.varint();
+        SortedMap<String, Long> sealedBefore = readMap(in, WireReader::text, WireReader::varint);
+        List<Replicas.Report> replicas = in.list(ReportCodec::readReplica);
+        List<Partition> keptCheckpoints = in.list(Fields::readPartition);
+        List<Results.Standing> standings = in.list(_ -> new Results.Standing(
+                in.varint(), in.varint(), resultsSafeBefore, in.bool(), Fields.readOptional(in, WireReader::text)));
+        NodeReport.Details details = Fields.readOptional(in, ReportCodec::readDetails);
+        long stallMillis = in.varint();
+        long heapBytes = in.varint();
+        long upMillis = in.varint();
+        List<Testimony> testimonies = in.list(Testimony::read);
+        int room = Fields.readInt(in);
+        // 0.3 ends here.
+        int level = in.remaining() > 0 ? Fields.readInt(in) : Level.OLDEST.number();
+        if (in.remaining() > 0)
+            standings = standings.stream()
+                    .map(standing -> new Results.Standing(standing.query(), standing.nextWindow(), in.varint(), standing.held(), standing.failure()))
+                    .toList();
+        return new NodeReport(version, wallMillis, loadPercent, ready, settled, fenced, logFitsFrom, freeDiskBytes, resultsSafeBefore,
+                sealedBefore, replicas, keptCheckpoints, standings, details, stallMillis, heapBytes, upMillis, testimonies, room, level);
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Picks, from what replicas report, the checkpoints of one version from which a later one can take its tables. */
 final class CheckpointChooser {
@@ -28,55 +29,68 @@ final class CheckpointChooser {
     private final ClusterState state;
     private final Query version;
     private final Set<String> regions;
+    private final @Nullable Replica only;
 
     /** The regions are those that the later version reads. Another's checkpoints are noted too, for the time when it is back. */
     CheckpointChooser(ClusterView view, ClusterState state, Query version, Set<String> regions) {
+        this(view, state, version, regions, null);
+    }
+
+    /** For the tables in the stage of {@code only}, it takes that replica's keys from that replica alone. */
+    CheckpointChooser(ClusterView view, ClusterState state, Query version, Set<String> regions, @Nullable Replica only) {
+        this.only = only;
         this.view = view;
         this.state = state;
         this.version = version;
         this.regions = regions;
     }
 
-    /** Together they have the table's rows, as of windows up to {@code newest}. Empty if some that are needed can't be had. */
-    List<TableOrigin.Checkpoint> of(StageTable table, long newest) {
+    /** Together they have the table's rows, as of windows up to {@code newest}. Null if some that are needed can't be had, and empty if no site feeds the table. */
+    @Nullable List<TableOrigin.Checkpoint> of(StageTable table, long newest) {
+        if (only != null && only.partition().stage() == table.stage())
+            return best(table, only.partition(), List.of(only), newest, true) instanceof TableOrigin.Checkpoint own ? List.of(own) : null;
         var chosen = new ArrayList<TableOrigin.Checkpoint>();
-        for (String zone : Zones.of(state.topology(), version, table.stage())) {
+        List<String> zones = Zones.of(state.topology(), version, table.stage());
+        for (String zone : zones) {
             boolean needed = !table.regional() || regions.contains(zone);
             List<TableOrigin.Checkpoint> slices = ofZone(table, zone, newest, needed);
             if (!table.regional() && !slices.isEmpty()) return slices;
-            if (table.regional() && needed && slices.isEmpty()) return List.of();
+            if (table.regional() && needed && slices.isEmpty()) return null;
             chosen.addAll(slices);
+        }
+        return table.regional() || zones.isEmpty() ? chosen : null;
+    }
+
+    /** One for each slice, or none. */
+    private List<TableOrigin.Checkpoint> ofZone(StageTable table, String zone, long newest, boolean needed) {
+        List<Replica> serving = state.catalog().placement().ofZone(version.id(), table.stage(), zone).stream().filter(Replica::serving).toList();
+        int slices = serving.isEmpty() ? 0 : serving.getFirst().partition().slices();
+        var chosen = new ArrayList<TableOrigin.Checkpoint>();
+        for (int slice = 0; slice < slices; slice++) {
+            var partition = new Partition(version.id(), table.stage(), zone, slice, slices);
+            TableOrigin.Checkpoint best = best(table, partition, serving, newest, needed);
+            if (best == null) return List.of();
+            chosen.add(best);
         }
         return chosen;
     }
 
-    private List<TableOrigin.Checkpoint> ofZone(StageTable table, String zone, long newest, boolean needed) {
-        var holders = new TreeMap<Integer, TreeMap<Long, List<NodeId>>>();
-        int slices = 0;
-        for (Replica replica : state.catalog().placement().ofZone(version.id(), table.stage(), zone)) {
+    private TableOrigin.@Nullable Checkpoint best(StageTable table, Partition partition, List<Replica> replicas, long newest, boolean needed) {
+        var holders = new TreeMap<Long, List<NodeId>>();
+        for (Replica replica : replicas) {
             NodeReport node = needed ? view.report(replica.node()) : view.lastReport(replica.node());
-            if (!replica.serving() || node == null) continue;
-            slices = replica.partition().slices();
+            if (!replica.partition().equals(partition) || node == null) continue;
             node.replicas().stream()
-                    .filter(report -> report.partition().equals(replica.partition()))
+                    .filter(report -> report.partition().equals(partition))
                     .limit(1)
                     .flatMap(report -> report.checkpoints().stream())
-                    .filter(window -> window >= wholeFrom(table) && window <= newest)
-                    .forEach(window -> holders.computeIfAbsent(
-                                    replica.partition().slice(), _ -> new TreeMap<>())
-                            .computeIfAbsent(window, _ -> new ArrayList<>())
-                            .add(replica.node()));
+                    .forEach(window -> holders.computeIfAbsent(window, _ -> new ArrayList<>()).add(replica.node()));
         }
-        var chosen = new ArrayList<TableOrigin.Checkpoint>();
-        for (int slice = 0; slice < slices && holders.size() == slices; slice++) {
-            Map.Entry<Long, List<NodeId>> best = Collections.max(
-                    Objects.requireNonNull(holders.get(slice)).entrySet(),
-                    Comparator.comparingLong(
-                            held -> held.getKey() + (held.getValue().size() > 1 ? SECOND_COPY_WINDOWS : 0)));
-            var partition = new Partition(version.id(), table.stage(), zone, slice, slices);
-            chosen.add(new TableOrigin.Checkpoint(partition, best.getKey(), List.copyOf(best.getValue())));
-        }
-        return chosen;
+        return holders.entrySet().stream()
+                .filter(held -> held.getKey() >= wholeFrom(table) && held.getKey() <= newest)
+                .max(Comparator.comparingLong(held -> held.getKey() + (held.getValue().size() > 1 ? SECOND_COPY_WINDOWS : 0)))
+                .map(held -> new TableOrigin.Checkpoint(partition, held.getKey(), List.copyOf(held.getValue())))
+                .orElse(null);
     }
 
     /** Until a version has passed the checkpoints that it began with, its table is a mixture of several windows. */

@@ -1,6 +1,8 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
@@ -47,6 +49,8 @@ public final class TableSuccession {
     /** A table of the new plan, and the one that has its rows. */
     private record Pair(StageTable table, StageTable former) {}
 
+    private static final Comparator<Pair> READERS_FIRST = Comparator.comparingInt(pair -> -pair.table().depth());
+
     private final ClusterView view;
     private final ClusterState state;
     private final Query earlier;
@@ -92,7 +96,7 @@ public final class TableSuccession {
                     + " keep the table as it was, or drop the query first and send its rows again");
         Set<String> regions = regionsOf(trios);
         Start again = start(keeping, beginningAgain(pairs, regions));
-        Start onward = start(keeping, goingOn(pairs, regions, firstWindow));
+        Start onward = earlier.stoppedBecause() == null ? start(keeping, goingOn(pairs, chooser(regions), firstWindow)) : null;
         if (canWait && onward != null && lacksASecondCopy(onward)) {
             if (again == null || lacksASecondCopy(again))
                 return new Obstacle("the replicas of the LATEST tables of " + earlier.name()
@@ -112,10 +116,40 @@ public final class TableSuccession {
 
     /** The input that a version with the same plan would need, in order to begin at a window. */
     public long inputNeededFor(long firstWindow) {
-        List<Pair> pairs = pairs(carried(earlier.plan()));
-        if (pairs.isEmpty()) return firstWindow;
-        TableOrigin origin = goingOn(pairs, regionsOf(earlier.trios()), firstWindow);
+        if (carried(earlier.plan()).isEmpty()) return firstWindow;
+        TableOrigin origin = earlier.stoppedBecause() == null ? checkpointsFor(firstWindow) : earlier.savedTables();
         return origin == null ? earlier.inputFromWindow() : origin.inputFromWindow();
+    }
+
+    /** The earlier version's own checkpoints from which one with the same plan could begin at a window, if they can be had. */
+    public @Nullable TableOrigin checkpointsFor(long firstWindow) {
+        List<Pair> pairs = pairs(carried(earlier.plan()));
+        return pairs.isEmpty() ? null : goingOn(pairs, chooser(regionsOf(earlier.trios())), firstWindow);
+    }
+
+    /** Whether the earlier version's tables depend on none of its own checkpoints, since it could run again from its start. */
+    public boolean canRunAgain() {
+        return earlier.inputFromWindow() >= state.catalog().safeBeforeWindow()
+                && (!(earlier.tableOrigin() instanceof TableOrigin origin)
+                        || origin.checkpoints().stream().allMatch(this::canBeFetched));
+    }
+
+    /** Whether a replica could compute, from its own checkpoints, whatever the results from a window on read of its partition. */
+    public boolean couldGoOnWith(Replica replica, long firstWindow) {
+        Partition zone = replica.partition();
+        int depth = formers.stream().filter(table -> table.stage() == zone.stage()).mapToInt(StageTable::depth).min().orElse(Integer.MAX_VALUE);
+        List<Pair> pairs = carried(earlier.plan()).stream()
+                .filter(table -> table.stage() == zone.stage() || table.depth() > depth)
+                .map(table -> new Pair(table, table))
+                .sorted(READERS_FIRST)
+                .toList();
+        Set<String> regions = zone.zone().isEmpty() ? regionsOf(earlier.trios()) : Set.of(zone.zone());
+        var chooser = new CheckpointChooser(view, state, earlier, regions, replica);
+        return start(earlier.plan(), goingOn(pairs, chooser, firstWindow)) != null;
+    }
+
+    private CheckpointChooser chooser(Set<String> regions) {
+        return new CheckpointChooser(view, state, earlier, regions);
     }
 
     /** Of a text's two plans, the one that keeps more of the earlier version's tables. */
@@ -162,7 +196,7 @@ public final class TableSuccession {
                         .filter(former -> former.isCheckpointed(earlier.plan()) && former.canFill(table))
                         .limit(1)
                         .map(former -> new Pair(table, former)))
-                .sorted(Comparator.comparingInt(pair -> -pair.table().depth()))
+                .sorted(READERS_FIRST)
                 .toList();
         return pairs.size() == tables.size() ? pairs : List.of();
     }
@@ -222,9 +256,7 @@ public final class TableSuccession {
     }
 
     /** From the earlier version's own checkpoints. Whatever reads a table needs it right for as long as it looks back. */
-    private @Nullable TableOrigin goingOn(List<Pair> pairs, Set<String> regions, long firstWindow) {
-        if (earlier.stoppedBecause() != null) return null;
-        var chooser = new CheckpointChooser(view, state, earlier, regions);
+    private @Nullable TableOrigin goingOn(List<Pair> pairs, CheckpointChooser chooser, long firstWindow) {
         long warmUp = Horizons.warmUp(earlier.plan());
         var tables = new ArrayList<TableOrigin.Table>();
         var lacking = new TreeSet<>(earlier.leftOutSites());
@@ -237,11 +269,12 @@ public final class TableSuccession {
             if (table.depth() < depth) readFrom = oldest;
             depth = table.depth();
             List<TableOrigin.Checkpoint> checkpoints = chooser.of(pair.former(), readFrom - warmUp);
-            if (checkpoints.isEmpty()) return null;
+            if (checkpoints == null) return null;
+            if (table.regional()) lacking.addAll(sitesWithout(pair.former(), checkpoints));
+            if (checkpoints.isEmpty()) continue;
             tables.add(new TableOrigin.Table(
                     table.stage(), table.operator(), pair.former().operator(), table.regional(), checkpoints));
             oldest = Math.min(oldest, tables.getLast().startWindow());
-            if (table.regional()) lacking.addAll(sitesWithout(pair.former(), checkpoints));
         }
         long inputFrom = Math.max(earlier.inputFromWindow(), oldest - warmUp);
         return new TableOrigin(earlier.id(), firstWindowOfTables(), inputFrom, tables, List.copyOf(lacking));

@@ -2,6 +2,9 @@ package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.TableOrigin;
+import dev.braid.control.health.Lag;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -23,59 +26,25 @@ import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Slow tasks: trios' seats, versions that have ended, and how much input must be kept. */
 final class Maintenance {
 
-    private final Loop loop;
     private final ClusterView view;
     private final NodeFitness fitness;
-    private final Map<Long, Long> endedNanos = new HashMap<>();
+    private final Retirement retirement;
 
     Maintenance(Loop loop, ClusterView view, NodeFitness fitness) {
-        this.loop = loop;
+        retirement = new Retirement(loop, view);
         this.view = view;
         this.fitness = fitness;
     }
 
     void advance(ClusterState state, Draft draft) {
         TrioRepairs.advance(state, draft, view, fitness);
-        retireVersions(state, draft);
+        retirement.advance(state, draft);
         advanceSafeWindow(state, draft);
-    }
-
-    private void retireVersions(ClusterState state, Draft draft) {
-        long now = Windows.of(view.millis());
-        List<Query> running = state.running();
-        endedNanos.keySet().removeIf(id -> running.stream().noneMatch(query -> query.id() == id));
-        for (Query query : state.catalog().queries()) {
-            if (query.isOpen() || state.findHandover(query.name()) != null || !draft.queries.contains(query)) continue;
-            if (!running.contains(query)) {
-                if (query.endWindow() < now - draft.keepWindows
-                        && state.catalog().tableOrigins().stream().noneMatch(origin -> origin.version() == query.id()))
-                    draft.queries.remove(query);
-            } else if (query.holdWindow() == Query.OPEN && draft.handovers.isEmpty() && isDelivered(state, query))
-                draft.removeReplicas(query.id());
-        }
-    }
-
-    /** Whether the gateways need its replicas no more. One that is away fetches the rest from the others. */
-    private boolean isDelivered(ClusterState state, Query query) {
-        boolean droppedWhilePaused = query.pausedBecause() != null && query.equals(state.newest(query.name()));
-        if (query.stoppedBecause() != null || droppedWhilePaused)
-            return loop.nanos() - endedNanos.computeIfAbsent(query.id(), _ -> loop.nanos()) > Seconds.nanos(5);
-        int gateways = 0;
-        int safe = 0;
-        for (Node node : gateways(state)) {
-            gateways++;
-            NodeReport report = view.report(node.id());
-            if (report == null && (view.isUp(node.id()) || view.health(node.id()) == Health.UNKNOWN)) return false;
-            if (report == null) continue;
-            Results.Standing standing = report.standing(query.id());
-            if (standing == null || standing.nextWindow() < query.endWindow()) return false;
-            if (report.resultsSafeBefore() >= query.endWindow() || query.endWindow() == query.firstWindow()) safe++;
-        }
-        return gateways == 0 ? Windows.of(view.millis()) > query.endWindow() : safe >= Math.min(2, gateways);
     }
 
     /** Only as often as retention calls for, since every version is written on every node. */
@@ -92,22 +61,18 @@ final class Maintenance {
         // more.
         if (fitsFrom > draft.expiredBeforeWindow) draft.expiredBeforeWindow = fitsFrom + keepWindows / 8;
         if (draft.safeBeforeWindow > now - keepWindows * 3 / 4) return;
+        // What follows counts on the checkpoints of the replicas that there were.
+        if (!draft.replicas.equals(state.catalog().replicas()) || !draft.queries.equals(state.catalog().queries())) return;
+        List<Query> running = state.running().stream().filter(query -> !Retirement.isBrokenOff(state, query)).toList();
         long safe = now;
-        List<Query> running = state.running();
-        long[] results = gateways(state).stream()
-                .map(node -> view.lastReport(node.id()))
-                .mapToLong(
-                        report -> report == null || !knowsEveryQuery(report, running) ? 0 : report.resultsSafeBefore())
-                .sorted()
-                .toArray();
-        if (results.length > 0) safe = Math.min(safe, results[Math.max(0, results.length - 2)]);
+        for (Query query : running) safe = Math.min(safe, Lag.resultsSafeBefore(view, state.topology(), query));
         long resultsSafe = safe;
         for (Replica replica : state.catalog().replicas()) {
+            if (!(state.findQuery(replica.partition().query()) instanceof Query query)
+                    || (!query.isOpen() && !running.contains(query))) continue;
             Replicas.Report report = view.report(ReplicaId.of(replica));
             // Any other replica needs only what the results that are not yet safe look back on.
-            if (report == null
-                    && state.findQuery(replica.partition().query()) instanceof Query query
-                    && query.hasUnboundedHistory()) return;
+            if (report == null && query.hasUnboundedHistory()) return;
             if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
         }
 
@@ -118,18 +83,12 @@ final class Maintenance {
         for (Query query : running)
             if (query.hasUnboundedHistory() && query.endWindow() >= resultsSafe)
                 safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(resultsSafe));
+        // A query that nobody mends must not fill the disks.
+        for (Query query : state.catalog().queries())
+            if (Retirement.hasTablesToMend(state, query)) {
+                long needed = new TableSuccession(view, state, query).inputNeededFor(query.endWindow());
+                if (needed >= fitsFrom && needed >= draft.safeBeforeWindow) safe = Math.min(safe, needed);
+            }
         if (safe >= draft.safeBeforeWindow + keepWindows / 4) draft.safeBeforeWindow = safe;
-    }
-
-    /** A report from before a query was created says nothing of its results, which may start in the past. */
-    private static boolean knowsEveryQuery(NodeReport report, List<Query> running) {
-        return running.stream().allMatch(query -> report.standing(query.id()) != null);
-    }
-
-    private static List<Node> gateways(ClusterState state) {
-        return state.topology().sites().stream()
-                .filter(Site::consoles)
-                .flatMap(site -> site.nodes().stream())
-                .toList();
     }
 }

@@ -1,5 +1,7 @@
 package dev.braid.control.placer;
 
+import static dev.braid.control.placer.TableCustody.hasUnboundedHistory;
+
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -46,6 +48,7 @@ final class Migrations {
     private final Sizing sizing;
     private final Reconciler reconciler;
     private final Handovers handovers;
+    private final TableCustody custody;
     private final Map<ReplicaId, Long> caughtUpSince = new HashMap<>();
 
     Migrations(
@@ -65,6 +68,7 @@ final class Migrations {
         this.fitness = fitness;
         this.catchUps = catchUps;
         this.handovers = handovers;
+        custody = new TableCustody(view, fitness);
     }
 
     void advance(ClusterState state, Draft draft) {
@@ -85,6 +89,7 @@ final class Migrations {
                 if (isRace(move, state)) settleRace(move, state, draft);
                 continue;
             }
+            if (!mayRetireLeavers(move, state, draft)) continue;
             LOG.info(
                     "{} now runs on {}, in place of {}",
                     state.describe(move.partition()),
@@ -102,7 +107,8 @@ final class Migrations {
             if (outgrown.stream()
                     .noneMatch(copy -> move.splits(copy.partition())
                             && draft.replicas.stream()
-                                    .anyMatch(replica -> ReplicaId.of(replica).equals(copy)))) continue;
+                                    .anyMatch(replica -> ReplicaId.of(replica).equals(copy)))
+                    || !mayRetireLeavers(move, state, draft)) continue;
             LOG.warn(
                     "{} and its other slices now run on {}, since the stage has outgrown a limit",
                     state.describe(move.partition()),
@@ -110,6 +116,14 @@ final class Migrations {
             draft.finish(move);
             sizing.noteUrgentSplit(draft.version);
         }
+    }
+
+    /** New slices take the place of all that serve in their zone. */
+    private boolean mayRetireLeavers(Move move, ClusterState state, Draft draft) {
+        List<ReplicaId> leavers = move.cause() != Move.Cause.RESLICE
+                ? move.leavers()
+                : draft.replicas.stream().filter(replica -> replica.serving() && move.reslices(replica.partition())).map(ReplicaId::of).toList();
+        return custody.mayLeave(state, draft, leavers, move.joiners());
     }
 
     static List<NodeId> nodes(List<ReplicaId> copies) {
@@ -171,7 +185,13 @@ final class Migrations {
         return !Collections.disjoint(move.joiners(), sizing.outgrown())
                 || (incidents.isStorm() && !isSplit(move, state))
                 || (view.millis() - move.sinceMillis() > GIVE_UP_MILLIS
-                        && move.joiners().stream().noneMatch(catchUps::isGaining));
+                        && move.joiners().stream().noneMatch(catchUps::isGaining)
+                        && !move.joiners().stream().allMatch(joiner -> hasCheckpoint(joiner, state)));
+    }
+
+    /** Such a joiner may be waiting for the results to pass its checkpoint, which takes as long as the query looks back. */
+    private boolean hasCheckpoint(ReplicaId joiner, ClusterState state) {
+        return hasUnboundedHistory(state, joiner.partition()) && view.report(joiner) instanceof Replicas.Report report && !report.checkpoints().isEmpty();
     }
 
     private static boolean isSplit(Move move, ClusterState state) {
@@ -180,10 +200,10 @@ final class Migrations {
                 .anyMatch(replica -> replica.serving() && move.splits(replica.partition()));
     }
 
-    /** A split has many joiners, and one slow or dead node among them must not hold it up, so one for each slice is enough. */
+    /** A split has many joiners, and one slow or dead node among them must not hold it up, so one for each slice is enough. A table needs both. */
     private static boolean areEnough(Move move, ClusterState state, Predicate<ReplicaId> good) {
         List<ReplicaId> enough = move.joiners().stream().filter(good).toList();
-        return isSplit(move, state)
+        return isSplit(move, state) && !hasUnboundedHistory(state, move.partition())
                 ? enough.stream().map(ReplicaId::partition).distinct().count()
                         == move.partition().slices()
                 : enough.size() == move.joiners().size();
@@ -204,10 +224,6 @@ final class Migrations {
             caughtUpSince.remove(joiner);
             return false;
         }
-        // The leavers' checkpoints go with them.
-        if (move.cause() != Move.Cause.REPAIR
-                && report.checkpoints().isEmpty()
-                && hasUnboundedHistory(state, joiner.partition())) return false;
         // New slices cut the keys differently, so no twin has their frames. The two of each slice vouch for each other.
         if (move.cause() == Move.Cause.RESLICE)
             twins = move.joiners().stream()
@@ -237,11 +253,6 @@ final class Migrations {
     private boolean hasNotBegun(ClusterState state, Partition partition) {
         Query query = state.findQuery(partition.query());
         return query != null && query.inputFromWindow() > Windows.of(view.millis());
-    }
-
-    private static boolean hasUnboundedHistory(ClusterState state, Partition partition) {
-        Query query = state.findQuery(partition.query());
-        return query != null && query.plan().stages().get(partition.stage()).historyWindows() == Stage.UNBOUNDED;
     }
 
     private boolean isAhead(ReplicaId twin, Replicas.Report joiner) {

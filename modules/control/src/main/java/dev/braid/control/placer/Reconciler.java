@@ -47,6 +47,7 @@ final class Reconciler {
     private final Incidents incidents;
     private final Sizing sizing;
     private final Rebalancer rebalancer;
+    private final TableCustody custody;
     private final Runnable planned;
     private final Map<StageZone, Backoff> backoffs = new HashMap<>();
     private Map<NodeId, PlacementInput.Condition> reviewedConditions = Map.of();
@@ -63,6 +64,7 @@ final class Reconciler {
         this.sizing = sizing;
         this.planned = planned;
         rebalancer = new Rebalancer(loop, view, fitness, incidents, planned);
+        custody = new TableCustody(view, fitness);
         reviewedNanos = loop.nanos();
     }
 
@@ -103,7 +105,8 @@ final class Reconciler {
             for (Needed resize : ready.resizes()) begin(state, draft, budget, resize.need(), resize.move());
             for (Move move : ready.repairs()) begin(state, draft, budget, needOfRepair(state, move), move);
             if (state.catalog().version() == reviewedVersion && draft.moves.isEmpty())
-                for (ReplicaId copy : ready.surplus()) draft.replicas.remove(copy.serving(true));
+                for (ReplicaId copy : ready.surplus())
+ if (custody.mayLeave(state, draft, List.of(copy), List.of())) draft.replicas.remove(copy.serving(true));
         }
         rebalancer.offer(draft, move -> begin(state, draft, budget, Need.OPTIONAL, move));
     }

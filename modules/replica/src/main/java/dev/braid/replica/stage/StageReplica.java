@@ -262,7 +262,7 @@ public final class StageReplica {
             }
             twins = twins.withoutTheSilent();
         }
-        if (!hasLostState() || !twins.allAnswered() || twins.next() > 0) hopeNanos = loop.nanos();
+        if (!hasLostState() || !twins.allAnswered() || twins.next() > 0 || assignment.joins()) hopeNanos = loop.nanos();
         else if (loop.nanos() - hopeNanos > LOST_NANOS) {
             failed.accept(StopReasons.stateLost(
                     "no replica of " + assignment + " has its tables, and the input has expired"));

@@ -1,0 +1,135 @@
+package dev.braid.control.placer;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.TableOrigin;
+import dev.braid.control.health.Lag;
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.TableSuccession;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.platform.Loop;
+import dev.braid.replica.Replicas;
+import dev.braid.replica.flow.Horizons;
+import dev.braid.results.Results;
+import dev.braid.wire.Windows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Takes the replicas of versions that have ended away, and later the versions themselves. */
+final class Retirement {
+    private final Loop loop;
+    private final ClusterView view;
+    private final Map<Long, Long> endedNanos = new HashMap<>();
+
+    Retirement(Loop loop, ClusterView view) {
+        this.loop = loop;
+        this.view = view;
+    }
+
+    void advance(ClusterState state, Draft draft) {
+        long now = Windows.of(view.millis());
+        List<Query> running = state.running();
+        endedNanos.keySet().removeIf(id -> running.stream().noneMatch(query -> query.id() == id));
+        for (Query query : state.catalog().queries()) {
+            if (query.isOpen() || state.findHandover(query.name()) != null || !draft.queries.contains(query)) continue;
+            if (!running.contains(query)) {
+                if (query.endWindow() < now - draft.keepWindows
+                        && !awaitsMend(state, query)
+                        && state.catalog().tableOrigins().stream().noneMatch(origin -> origin.version() == query.id()))
+                    draft.queries.remove(query);
+            } else if (query.holdWindow() == Query.OPEN && draft.handovers.isEmpty() && isDelivered(state, query) && setTablesAside(state, draft, query)) {
+                draft.removeReplicas(query.id());
+                if (isDropped(state, query) && readsSuspendedSite(state, query)) endWhereItBrokeOff(state, draft, query);
+            }
+        }
+    }
+
+    /** A stopped query stays, with its text and its tables, until it is replaced or dropped. */
+    private static boolean awaitsMend(ClusterState state, Query query) {
+        return query.stoppedBecause() != null && query.equals(state.newest(query.name()));
+    }
+
+    /** Notes the checkpoints that a mend will need. False if only the replicas may yet turn out to have them. */
+    private boolean setTablesAside(ClusterState state, Draft draft, Query query) {
+        if (!hasTablesToMend(state, query) || query.savedTables() != null) return true;
+        var succession = new TableSuccession(view, state, query);
+        TableOrigin saved = succession.checkpointsFor(query.endWindow());
+        if (saved == null) return succession.canRunAgain();
+        draft.queries.set(draft.queries.indexOf(query), query.withTables(query.tableOrigin(), saved));
+        return true;
+    }
+
+    static boolean hasTablesToMend(ClusterState state, Query query) {
+        return query.hasUnboundedHistory() && awaitsMend(state, query) && !StopReasons.isStateLost(query.stoppedBecause());
+    }
+
+    /** Whether a version will give no more windows, though it may not have reached its end. */
+    static boolean isBrokenOff(ClusterState state, Query query) {
+        if (query.stoppedBecause() != null) return true;
+        return isDropped(state, query) && (query.pausedBecause() != null || readsSuspendedSite(state, query));
+    }
+
+    private static boolean readsSuspendedSite(ClusterState state, Query query) {
+        return state.triosOf(query).stream().anyMatch(trio -> state.suspendedSites().contains(trio.site()));
+    }
+
+    /** Its consoles would wait for the suspended site's nodes to say that they lack the rest. No other rows take those windows' place. */
+    private void endWhereItBrokeOff(ClusterState state, Draft draft, Query dropped) {
+        gateways(state).stream()
+                .map(node -> view.report(node.id()) instanceof NodeReport report ? report.standing(dropped.id()) : null)
+                .filter(Objects::nonNull)
+                .mapToLong(Results.Standing::nextWindow)
+                .max()
+                .ifPresent(end -> draft.queries.set(draft.queries.indexOf(dropped), dropped.endingAt(Math.min(end, dropped.endWindow()), null)));
+    }
+
+    /** Whether it ended by a drop, or the versions that followed it did. */
+    private static boolean isDropped(ClusterState state, Query query) {
+        return !query.isOpen() && query.stoppedBecause() == null
+                && state.catalog().queries().stream().filter(later -> follows(later, query)).allMatch(later -> isDropped(state, later));
+    }
+
+    private static boolean follows(Query later, Query earlier) {
+        return later.id() > earlier.id() && later.firstWindow() == earlier.endWindow() && later.name().equals(earlier.name());
+    }
+
+    /** Whether the gateways need its replicas no more. One that is away fetches the rest from the others. */
+    private boolean isDelivered(ClusterState state, Query query) {
+        if (isBrokenOff(state, query))
+            return loop.nanos() - endedNanos.computeIfAbsent(query.id(), _ -> loop.nanos()) > Seconds.nanos(5);
+        // Versions go in order, so that those which run have no gap between them.
+        if (state.running().stream().anyMatch(earlier -> follows(query, earlier))) return false;
+        int gateways = 0;
+        int safe = 0;
+        for (Node node : gateways(state)) {
+            gateways++;
+            NodeReport report = view.report(node.id());
+            if (report == null && (view.isUp(node.id()) || view.health(node.id()) == Health.UNKNOWN)) return false;
+            if (report == null) continue;
+            Results.Standing standing = report.standing(query.id());
+            if (standing == null || standing.nextWindow() < query.endWindow()) return false;
+            if (standing.safeBeforeWindow() >= query.endWindow() || query.endWindow() == query.firstWindow()) safe++;
+        }
+        return gateways == 0 ? Windows.of(view.millis()) > query.endWindow() : safe >= Math.min(2, gateways);
+    }
+
+    private static List<Node> gateways(ClusterState state) {
+        return state.topology().sites().stream()
+                .filter(Site::consoles)
+                .flatMap(site -> site.nodes().stream())
+                .toList();
+    }
+}

@@ -1,0 +1,182 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.NodeId;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Nothing goes while a table or a window could still need it, and nothing is held for what can never go on. */
+class TableCustodyTest extends TableScenario {
+    private static final String LOOKING_BACK = "(SELECT target FROM HOP(TABLE recent, DESCRIPTOR(ts), INTERVAL '1' SECOND,"
+            + " INTERVAL '40' SECOND) GROUP BY target)";
+    private static final String RECENT = "CREATE VIEW recent AS SELECT THIS_SECOND() AS ts, target FROM " + REGIONAL_TABLE + " GROUP BY target;";
+
+    @Test
+    void aSplitDuringAStallElsewhereLeavesNoGap() {
+        start(REGIONAL_TABLE);
+        long keys = fillAndExpire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        Runnable heal = cutOff("s1");
+        world.runFor(Duration.ofSeconds(10));
+        Requests.ok(cluster, new NodeId("s0-1"), "PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}");
+        world.runFor(Duration.ofSeconds(40));
+        heal.run();
+        assertThat(keysAfter(30)).isEqualTo(keys);
+        await(this::isSplit, 60);
+        assertThat(keysAfter(5)).isEqualTo(keys);
+    }
+
+    @Test
+    void aRestartJustAfterASplitReplaysWhatLooksBackOnTheTable() {
+        startScript(RECENT + query("n", LOOKING_BACK), PLANNER);
+        long keys = fillAndExpire();
+        assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}")).isEqualTo(200);
+        await(this::isSplit, 90);
+        world.runFor(Duration.ofSeconds(3));
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+    }
+
+    @Test
+    void drainingBothReplicasKeepsWhatLooksBackOnTheTable() {
+        startScript(RECENT + query("n", LOOKING_BACK), PLANNER);
+        long keys = fillAndExpire();
+        List<NodeId> hosts = tableReplicas().stream().map(Replica::node).toList();
+        for (NodeId host : hosts) assertThat(send("POST nodes/" + host + "/drain", "")).isEqualTo(200);
+        await(() -> tableReplicas().stream().noneMatch(replica -> hosts.contains(replica.node())), 200);
+        world.runFor(Duration.ofSeconds(3));
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+    }
+
+    @Test
+    void aTableThatIsPausedForItsSizeOutlivesASplit() {
+        String copies = IntStream.range(0, 20).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
+        startScript(
+                "CREATE TABLE copies (i BIGINT NOT NULL) AS VALUES " + copies + ";"
+                + "CREATE VIEW wide AS SELECT ts, region, target, i FROM regional, copies;"
+                + query("n", "LATEST(TABLE wide, DESCRIPTOR(ts), DESCRIPTOR(region, target, i))"), PLANNER);
+        long keys = fillAndExpire();
+        long usual = cluster.heapBytes;
+        restartTableHostsWith(1);
+        await(() -> newest().pausedBecause() != null, 60);
+        assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}")).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(50));
+        assertThat(newest().stoppedBecause()).isNull();
+        restartTableHostsWith(usual);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TABLE, DERIVED_TABLE})
+    void aStoppedQueryKeepsItsTableForLongerThanTheRetentionTime(String table) {
+        start(table);
+        long keys = fillAndExpire();
+        stopQuery();
+        world.runFor(Duration.ofSeconds(200));
+        assertThat(send("GET queries/q", "")).isEqualTo(200);
+        mend(table);
+        assertThat(keysAfter(30)).isEqualTo(keys);
+        expire();
+    }
+
+    @Test
+    void aTableThatStopsWhileAllItsInputIsKeptCanBeMendedLater() {
+        start(DERIVED_TABLE);
+        feed("s0");
+        world.runFor(Duration.ofSeconds(8));
+        sources.forEach(source -> source.stop());
+        long keys = keysAfter(70);
+        long filled = newest().inputFromWindow() + 20;
+        stopQuery();
+        assertThat(send("PUT retention", "{\"retention_s\": 60}")).isEqualTo(200);
+        await(() -> oldestKept() > filled, 100);
+        world.runFor(Duration.ofSeconds(100));
+        mend(DERIVED_TABLE);
+        assertThat(keysAfter(30)).isEqualTo(keys).isPositive();
+    }
+
+    @Test
+    void aTableWhoseOnlySiteIsSuspendedHoldsNoInput() {
+        String table = "LATEST(TABLE away, DESCRIPTOR(ts), DESCRIPTOR(region, target))";
+        startScript(
+                "CREATE VIEW away AS SELECT MAX(ts) AS ts, region, target FROM measurements WHERE site = 's2' GROUP BY region, target;"
+                        + "CREATE QUERY q AS SELECT (SELECT COUNT(*) FROM " + table + ") + COUNT(*) AS n FROM measurements",
+                PLANNER);
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        keysAfter(10);
+        expire();
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        keysAfter(30);
+        assertThat(newest().leftOutSites()).isEmpty();
+        assertThat(newest().tableOrigin().lackingSites()).containsExactly("s2");
+    }
+
+    @Test
+    void aDroppedQueryThatWaitsForASuspendedSiteEndsAndHoldsNoInput() {
+        start("measurements WHERE site = 's1'");
+        keysAfter(5);
+        world.machines().stream().filter(at("s1")).forEach(Machine::kill);
+        world.runFor(Duration.ofSeconds(15));
+        var asked = new NodeId("s0-1");
+        Requests.ok(cluster, asked, "POST sites/s1/suspend", "");
+        Requests.ok(cluster, asked, "DELETE queries/q", "");
+        long dropped = Windows.of(world.millis());
+        await(() -> console.endedBecause() != null, 30);
+        Requests.ok(cluster, asked, "PUT retention", "{\"retention_s\": 60}");
+        await(() -> oldestKept() > dropped, 200);
+    }
+
+    private void mend(String table) {
+        assertThat(send("POST queries", query("m", table))).isEqualTo(200);
+        follow();
+    }
+
+    private void restartTableHostsWith(long heapBytes) {
+        long usual = cluster.heapBytes;
+        cluster.heapBytes = heapBytes;
+        for (Replica replica : tableReplicas())
+            if (replica.serving()) {
+                cluster.machine(replica.node()).kill();
+                cluster.machine(replica.node()).start();
+            }
+        world.runFor(Duration.ofSeconds(1));
+        cluster.heapBytes = usual;
+    }
+
+    /** Those in the region that has the rows. */
+    private List<Replica> tableReplicas() {
+        Query query = newest();
+        return cluster.catalog().placement().ofZone(query.id(), 1, "r0");
+    }
+
+    private boolean isSplit() {
+        return tableReplicas().stream().allMatch(replica -> replica.partition().slices() > 1);
+    }
+
+    private Runnable cutOff(String site) {
+        return world.network().cut(at(site), at(site).negate());
+    }
+
+    private static Predicate<Machine> at(String site) {
+        return machine -> machine.name().startsWith(site + "-");
+    }
+
+    private void await(BooleanSupplier condition, int seconds) {
+        assertThat(world.runUntil(condition, Duration.ofSeconds(seconds))).as(cluster::complaints).isTrue();
+    }
+}
