@@ -93,8 +93,12 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
         deliver();
         return catalog.queries().stream()
                 .filter(query -> nextWindows.containsKey(query.id()))
-                .map(query ->
-                        new Standing(query.id(), nextWindows.get(query.id()), safeBeforeWindow(), query.holdWindow() != Query.OPEN, null))
+                .map(query -> new Standing(
+                        query.id(),
+                        nextWindows.get(query.id()),
+                        safeBeforeWindow(),
+                        query.holdWindow() != Query.OPEN,
+                        null))
                 .toList();
     }
 

@@ -110,7 +110,8 @@ public final class ResultKeeper implements Results {
         for (Kept each : kept.values()) {
             VersionFeed version = each.version();
             boolean held = version.query().holdWindow() != Query.OPEN;
-            standings.add(new Standing(version.query().id(), version.next(), version.safeBefore(), held, version.failure()));
+            standings.add(
+                    new Standing(version.query().id(), version.next(), version.safeBefore(), held, version.failure()));
         }
         return standings;
     }

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.fail;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.catalog.Query;
-import dev.braid.operators.plan.LatestTable;
-import dev.braid.replica.table.TableName;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -20,7 +18,9 @@ import dev.braid.frame.Schema;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
 import dev.braid.ingest.SealedLog;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
+import dev.braid.replica.table.TableName;
 import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.cluster.SimulatedCluster;
@@ -156,27 +156,41 @@ class ReleasedDataTest {
     @Test
     void tablesThatAreNowPlannedOrNamedOtherwiseKeepTheirFilesAndOutliveAReplacement() throws IOException {
         Map<String, byte[]> files = unpack("f52223d5-tables");
-        long last = JSON.readTree(Files.readAllLines(directory.resolve("windows.jsonl")).getLast()).get("window").asLong();
+        long last = JSON.readTree(
+                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
+                .get("window")
+                .asLong();
         NodeId node = start(files, Windows.endMillis(last)).getFirst();
         var entries = Map.of("filtered", 8, "checkpointed", 8, "joined", 5, "by_customer", 5);
         long next = feed(node, last + 1, 10);
         for (Query query : cluster.catalog().queries())
             if (List.of("filtered", "joined").contains(query.name())) {
-                String name = "tables/" + TableName.of(query, LatestTable.of(query.plan()).getFirst(), "ams");
+                String name = "tables/"
+                        + TableName.of(query, LatestTable.of(query.plan()).getFirst(), "ams");
                 assertThat(files.keySet()).anyMatch(file -> file.startsWith(node + "/" + name));
                 assertThat(cluster.machine(node).disk().copy().keySet()).anyMatch(file -> file.startsWith(name));
             }
         // 0.3 has filled its table with the rows of by_customer.
-        assertThat(cluster.catalog().queries()).filteredOn(query -> query.stoppedBecause() != null).singleElement()
-                .matches(query -> query.name().equals("by_city") && query.stoppedBecause().startsWith("state-lost"));
+        assertThat(cluster.catalog().queries())
+                .filteredOn(query -> query.stoppedBecause() != null)
+                .singleElement()
+                .matches(query ->
+                        query.name().equals("by_city") && query.stoppedBecause().startsWith("state-lost"));
         request(node, "PUT", "retention", "{\"retention_s\": 60}");
         SealedLog log = cluster.running(node).member().ingest().sealedLog("ams");
         while (log.oldestKept() <= last && next < last + 300) next = feed(node, next, 1);
         assertThat(log.oldestKept()).isGreaterThan(last);
 
-        List<String> texts = cluster.catalog().queries().stream().filter(query -> entries.containsKey(query.name())).map(Query::sql).toList();
+        List<String> texts = cluster.catalog().queries().stream()
+                .filter(query -> entries.containsKey(query.name()))
+                .map(Query::sql)
+                .toList();
         request(node, "POST", "queries", String.join(";", texts));
-        request(node, "POST", "queries", String.join(";", texts).replace("CREATE", "CREATE OR REPLACE").replace("entries", "n"));
+        request(
+                node,
+                "POST",
+                "queries",
+                String.join(";", texts).replace("CREATE", "CREATE OR REPLACE").replace("entries", "n"));
         next = feed(node, next, 15);
         for (String name : new TreeSet<>(entries.keySet()))
             assertThat(rows(node, name, next - 1)).as(name).isEqualTo("[{\"n\":%d}]", entries.get(name));

@@ -19,9 +19,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing goes while a table or a window could still need it, and nothing is held for what can never go on. */
 class TableCustodyTest extends TableScenario {
-    private static final String LOOKING_BACK = "(SELECT target FROM HOP(TABLE recent, DESCRIPTOR(ts), INTERVAL '1' SECOND,"
-            + " INTERVAL '40' SECOND) GROUP BY target)";
-    private static final String RECENT = "CREATE VIEW recent AS SELECT THIS_SECOND() AS ts, target FROM " + REGIONAL_TABLE + " GROUP BY target;";
+    private static final String LOOKING_BACK =
+            "(SELECT target FROM HOP(TABLE recent, DESCRIPTOR(ts), INTERVAL '1' SECOND,"
+                    + " INTERVAL '40' SECOND) GROUP BY target)";
+    private static final String RECENT =
+            "CREATE VIEW recent AS SELECT THIS_SECOND() AS ts, target FROM " + REGIONAL_TABLE + " GROUP BY target;";
 
     @Test
     void aSplitDuringAStallElsewhereLeavesNoGap() {
@@ -42,7 +44,8 @@ class TableCustodyTest extends TableScenario {
     void aRestartJustAfterASplitReplaysWhatLooksBackOnTheTable() {
         startScript(RECENT + query("n", LOOKING_BACK), PLANNER);
         long keys = fillAndExpire();
-        assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}")).isEqualTo(200);
+        assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}"))
+                .isEqualTo(200);
         await(this::isSplit, 90);
         world.runFor(Duration.ofSeconds(3));
         world.machines().forEach(Machine::kill);
@@ -55,7 +58,8 @@ class TableCustodyTest extends TableScenario {
         startScript(RECENT + query("n", LOOKING_BACK), PLANNER);
         long keys = fillAndExpire();
         List<NodeId> hosts = tableReplicas().stream().map(Replica::node).toList();
-        for (NodeId host : hosts) assertThat(send("POST nodes/" + host + "/drain", "")).isEqualTo(200);
+        for (NodeId host : hosts)
+            assertThat(send("POST nodes/" + host + "/drain", "")).isEqualTo(200);
         await(() -> tableReplicas().stream().noneMatch(replica -> hosts.contains(replica.node())), 200);
         world.runFor(Duration.ofSeconds(3));
         world.machines().forEach(Machine::kill);
@@ -68,13 +72,15 @@ class TableCustodyTest extends TableScenario {
         String copies = IntStream.range(0, 20).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
         startScript(
                 "CREATE TABLE copies (i BIGINT NOT NULL) AS VALUES " + copies + ";"
-                + "CREATE VIEW wide AS SELECT ts, region, target, i FROM regional, copies;"
-                + query("n", "LATEST(TABLE wide, DESCRIPTOR(ts), DESCRIPTOR(region, target, i))"), PLANNER);
+                        + "CREATE VIEW wide AS SELECT ts, region, target, i FROM regional, copies;"
+                        + query("n", "LATEST(TABLE wide, DESCRIPTOR(ts), DESCRIPTOR(region, target, i))"),
+                PLANNER);
         long keys = fillAndExpire();
         long usual = cluster.heapBytes;
         restartTableHostsWith(1);
         await(() -> newest().pausedBecause() != null, 60);
-        assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}")).isEqualTo(200);
+        assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}"))
+                .isEqualTo(200);
         world.runFor(Duration.ofSeconds(50));
         assertThat(newest().stoppedBecause()).isNull();
         restartTableHostsWith(usual);
@@ -115,7 +121,8 @@ class TableCustodyTest extends TableScenario {
         String table = "LATEST(TABLE away, DESCRIPTOR(ts), DESCRIPTOR(region, target))";
         startScript(
                 "CREATE VIEW away AS SELECT MAX(ts) AS ts, region, target FROM measurements WHERE site = 's2' GROUP BY region, target;"
-                        + "CREATE QUERY q AS SELECT (SELECT COUNT(*) FROM " + table + ") + COUNT(*) AS n FROM measurements",
+                        + "CREATE QUERY q AS SELECT (SELECT COUNT(*) FROM " + table
+                        + ") + COUNT(*) AS n FROM measurements",
                 PLANNER);
         assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
         keysAfter(10);
@@ -177,6 +184,8 @@ class TableCustodyTest extends TableScenario {
     }
 
     private void await(BooleanSupplier condition, int seconds) {
-        assertThat(world.runUntil(condition, Duration.ofSeconds(seconds))).as(cluster::complaints).isTrue();
+        assertThat(world.runUntil(condition, Duration.ofSeconds(seconds)))
+                .as(cluster::complaints)
+                .isTrue();
     }
 }

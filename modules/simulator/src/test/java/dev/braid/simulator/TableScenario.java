@@ -2,20 +2,15 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
-import dev.braid.catalog.Replica;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.control.Control;
-import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
-import dev.braid.operators.plan.Stage;
 import dev.braid.replica.CrashNote;
 import dev.braid.replica.flow.Dataflow;
-import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SentBatch;
@@ -24,7 +19,6 @@ import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.sql.ReferenceRun;
-import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
@@ -34,10 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A small cluster with one query, {@code q}, that counts the keys of a LATEST table. */
 abstract class TableScenario {

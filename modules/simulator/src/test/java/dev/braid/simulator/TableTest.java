@@ -5,35 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
-import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Site;
-import dev.braid.cluster.Topology;
-import dev.braid.control.Control;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
-import dev.braid.replica.CrashNote;
-import dev.braid.replica.flow.Dataflow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
-import dev.braid.simulator.client.Deliveries;
-import dev.braid.simulator.client.SentBatch;
 import dev.braid.simulator.client.SimulatedSource;
-import dev.braid.simulator.cluster.DrawnGeography;
-import dev.braid.simulator.cluster.RememberingPlanner;
-import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
-import dev.braid.world.World;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -239,17 +223,26 @@ class TableTest extends TableScenario {
     }
 
     @Test
-    void aTableDoesNotStartInThePastWhileASiteCanNotBeToldToKeepItsInput() {
+    void aTableThatStartsInThePastJustAsASiteIsCutOffGetsThatSitesInput() {
         start(TABLE);
         fillAndExpire();
+        feed("s2");
+        world.runFor(Duration.ofSeconds(30));
+        long safeBefore = cluster.catalog().safeBeforeWindow();
+        world.runUntil(() -> cluster.catalog().safeBeforeWindow() > safeBefore, Duration.ofSeconds(60));
+        world.runFor(Duration.ofSeconds(1));
         Predicate<Machine> away = machine -> machine.name().startsWith("s2-");
         Runnable heal = world.network().cut(away, away.negate());
-        world.runFor(Duration.ofSeconds(12));
-        long from = Math.max(cluster.catalog().safeBeforeWindow() - 1, Windows.of(world.millis()) - 28);
-        assertThat(from).isLessThan(cluster.catalog().safeBeforeWindow());
-        assertThat(send("POST queries from=" + from, query("n", TABLE).replace(" q ", " past ")))
-                .isEqualTo(503);
+        assertThat(send("POST queries from=-28", query("n", TABLE).replace(" q ", " past ")))
+                .isEqualTo(200);
+        Query past = cluster.catalog().queries().getLast();
+        var reader = new Console(cluster, site("s0"), 0, "past", past.firstWindow(), deliveries);
+        world.runFor(Duration.ofSeconds(50));
         heal.run();
+        sources.forEach(SimulatedSource::stop);
+        keysAfter(30);
+        assertThat(reader.isLagging()).as("%s", reader).isFalse();
+        new ResultCheck(cluster, sources, deliveries).run();
     }
 
     @Test

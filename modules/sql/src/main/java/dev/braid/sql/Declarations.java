@@ -96,7 +96,8 @@ final class Declarations {
             }
             case Statement.Query(var options, RankingMode rankingMode, var select) -> {
                 Relation query = bind(select);
-                QueryPlan plan = plan(query, Optimizer.optimize(query.rel()), select, rankingMode).with(options);
+                QueryPlan plan = plan(query, Optimizer.optimize(query.rel()), select, rankingMode)
+                        .with(options);
                 QueryPlan formerPlan = Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel
                         ? plan(query, rel, select, rankingMode).with(options)
                         : plan;

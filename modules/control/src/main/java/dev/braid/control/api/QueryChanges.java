@@ -163,7 +163,9 @@ final class QueryChanges {
                     409,
                     "the windows of " + name
                             + " have been read, so it can't start in the past; drop it first, or use a new name");
-        QueryPlan plan = old != null && exists ? new TableSuccession(context.view(), state, old).planOf(declared) : declared.plan();
+        QueryPlan plan = old != null && exists
+                ? new TableSuccession(context.view(), state, old).planOf(declared)
+                : declared.plan();
         if (old != null && old.isOpen()) {
             context.placer().handovers().replace(state, draft, old, declared.sql(), plan);
             return;
@@ -174,8 +176,7 @@ final class QueryChanges {
         else if (old != null && from.isEmpty()) first = Math.max(first, old.endWindow() + 1);
         var start = new TableSuccession.Start(plan, first, null);
         if (old != null && exists)
-            start = switch (new TableSuccession(context.view(), state, old)
-                    .to(plan, draft.triosFor(plan), first)) {
+            start = switch (new TableSuccession(context.view(), state, old).to(plan, draft.triosFor(plan), first)) {
                 case TableSuccession.Start possible -> possible;
                 case TableSuccession.Obstacle(String reason) -> throw new Refusal(409, reason);
             };
@@ -204,7 +205,8 @@ final class QueryChanges {
 
     private static boolean isSame(Query query, Planner.DeclaredQuery declared) {
         return query.sql().equals(declared.sql())
-                && Stream.of(declared.plan(), declared.formerPlan()).anyMatch(plan -> QueryCodec.isSamePlan(unbounded(query.plan()), unbounded(plan)));
+                && Stream.of(declared.plan(), declared.formerPlan())
+                        .anyMatch(plan -> QueryCodec.isSamePlan(unbounded(query.plan()), unbounded(plan)));
     }
 
     /** A stage that has taken over a checkpointed table has a longer history than was planned. */

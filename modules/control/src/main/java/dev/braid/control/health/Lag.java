@@ -1,10 +1,10 @@
 package dev.braid.control.health;
 
 import dev.braid.catalog.Query;
-import dev.braid.cluster.Topology;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.messaging.Seconds;

@@ -80,10 +80,30 @@ final class ReportCodec {
         int level = in.remaining() > 0 ? Fields.readInt(in) : Level.OLDEST.number();
         if (in.remaining() > 0)
             standings = standings.stream()
-                    .map(standing -> new Results.Standing(standing.query(), standing.nextWindow(), in.varint(), standing.held(), standing.failure()))
+                    .map(standing -> new Results.Standing(
+                            standing.query(), standing.nextWindow(), in.varint(), standing.held(), standing.failure()))
                     .toList();
-        return new NodeReport(version, wallMillis, loadPercent, ready, settled, fenced, logFitsFrom, freeDiskBytes, resultsSafeBefore,
-                sealedBefore, replicas, keptCheckpoints, standings, details, stallMillis, heapBytes, upMillis, testimonies, room, level);
+        return new NodeReport(
+                version,
+                wallMillis,
+                loadPercent,
+                ready,
+                settled,
+                fenced,
+                logFitsFrom,
+                freeDiskBytes,
+                resultsSafeBefore,
+                sealedBefore,
+                replicas,
+                keptCheckpoints,
+                standings,
+                details,
+                stallMillis,
+                heapBytes,
+                upMillis,
+                testimonies,
+                room,
+                level);
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

@@ -11,11 +11,8 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.operators.plan.StageTable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +34,8 @@ final class CheckpointChooser {
     }
 
     /** For the tables in the stage of {@code only}, it takes that replica's keys from that replica alone. */
-    CheckpointChooser(ClusterView view, ClusterState state, Query version, Set<String> regions, @Nullable Replica only) {
+    CheckpointChooser(
+            ClusterView view, ClusterState state, Query version, Set<String> regions, @Nullable Replica only) {
         this.only = only;
         this.view = view;
         this.state = state;
@@ -46,9 +44,12 @@ final class CheckpointChooser {
     }
 
     /** Together they have the table's rows, as of windows up to {@code newest}. Null if some that are needed can't be had, and empty if no site feeds the table. */
-    @Nullable List<TableOrigin.Checkpoint> of(StageTable table, long newest) {
+    @Nullable
+    List<TableOrigin.Checkpoint> of(StageTable table, long newest) {
         if (only != null && only.partition().stage() == table.stage())
-            return best(table, only.partition(), List.of(only), newest, true) instanceof TableOrigin.Checkpoint own ? List.of(own) : null;
+            return best(table, only.partition(), List.of(only), newest, true) instanceof TableOrigin.Checkpoint own
+                    ? List.of(own)
+                    : null;
         var chosen = new ArrayList<TableOrigin.Checkpoint>();
         List<String> zones = Zones.of(state.topology(), version, table.stage());
         for (String zone : zones) {
@@ -63,7 +64,9 @@ final class CheckpointChooser {
 
     /** One for each slice, or none. */
     private List<TableOrigin.Checkpoint> ofZone(StageTable table, String zone, long newest, boolean needed) {
-        List<Replica> serving = state.catalog().placement().ofZone(version.id(), table.stage(), zone).stream().filter(Replica::serving).toList();
+        List<Replica> serving = state.catalog().placement().ofZone(version.id(), table.stage(), zone).stream()
+                .filter(Replica::serving)
+                .toList();
         int slices = serving.isEmpty() ? 0 : serving.getFirst().partition().slices();
         var chosen = new ArrayList<TableOrigin.Checkpoint>();
         for (int slice = 0; slice < slices; slice++) {
@@ -75,7 +78,8 @@ final class CheckpointChooser {
         return chosen;
     }
 
-    private TableOrigin.@Nullable Checkpoint best(StageTable table, Partition partition, List<Replica> replicas, long newest, boolean needed) {
+    private TableOrigin.@Nullable Checkpoint best(
+            StageTable table, Partition partition, List<Replica> replicas, long newest, boolean needed) {
         var holders = new TreeMap<Long, List<NodeId>>();
         for (Replica replica : replicas) {
             NodeReport node = needed ? view.report(replica.node()) : view.lastReport(replica.node());
@@ -84,11 +88,13 @@ final class CheckpointChooser {
                     .filter(report -> report.partition().equals(partition))
                     .limit(1)
                     .flatMap(report -> report.checkpoints().stream())
-                    .forEach(window -> holders.computeIfAbsent(window, _ -> new ArrayList<>()).add(replica.node()));
+                    .forEach(window -> holders.computeIfAbsent(window, _ -> new ArrayList<>())
+                            .add(replica.node()));
         }
         return holders.entrySet().stream()
                 .filter(held -> held.getKey() >= wholeFrom(table) && held.getKey() <= newest)
-                .max(Comparator.comparingLong(held -> held.getKey() + (held.getValue().size() > 1 ? SECOND_COPY_WINDOWS : 0)))
+                .max(Comparator.comparingLong(
+                        held -> held.getKey() + (held.getValue().size() > 1 ? SECOND_COPY_WINDOWS : 0)))
                 .map(held -> new TableOrigin.Checkpoint(partition, held.getKey(), List.copyOf(held.getValue())))
                 .orElse(null);
     }

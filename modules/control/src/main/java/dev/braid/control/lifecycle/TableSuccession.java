@@ -49,7 +49,8 @@ public final class TableSuccession {
     /** A table of the new plan, and the one that has its rows. */
     private record Pair(StageTable table, StageTable former) {}
 
-    private static final Comparator<Pair> READERS_FIRST = Comparator.comparingInt(pair -> -pair.table().depth());
+    private static final Comparator<Pair> READERS_FIRST =
+            Comparator.comparingInt(pair -> -pair.table().depth());
 
     private final ClusterView view;
     private final ClusterState state;
@@ -96,7 +97,8 @@ public final class TableSuccession {
                     + " keep the table as it was, or drop the query first and send its rows again");
         Set<String> regions = regionsOf(trios);
         Start again = start(keeping, beginningAgain(pairs, regions));
-        Start onward = earlier.stoppedBecause() == null ? start(keeping, goingOn(pairs, chooser(regions), firstWindow)) : null;
+        Start onward =
+                earlier.stoppedBecause() == null ? start(keeping, goingOn(pairs, chooser(regions), firstWindow)) : null;
         if (canWait && onward != null && lacksASecondCopy(onward)) {
             if (again == null || lacksASecondCopy(again))
                 return new Obstacle("the replicas of the LATEST tables of " + earlier.name()
@@ -137,7 +139,11 @@ public final class TableSuccession {
     /** Whether a replica could compute, from its own checkpoints, whatever the results from a window on read of its partition. */
     public boolean couldGoOnWith(Replica replica, long firstWindow) {
         Partition zone = replica.partition();
-        int depth = formers.stream().filter(table -> table.stage() == zone.stage()).mapToInt(StageTable::depth).min().orElse(Integer.MAX_VALUE);
+        int depth = formers.stream()
+                .filter(table -> table.stage() == zone.stage())
+                .mapToInt(StageTable::depth)
+                .min()
+                .orElse(Integer.MAX_VALUE);
         List<Pair> pairs = carried(earlier.plan()).stream()
                 .filter(table -> table.stage() == zone.stage() || table.depth() > depth)
                 .map(table -> new Pair(table, table))
@@ -154,14 +160,20 @@ public final class TableSuccession {
 
     /** Of a text's two plans, the one that keeps more of the earlier version's tables. */
     public QueryPlan planOf(Planner.DeclaredQuery declared) {
-        return ending(declared.formerPlan()).size() < ending(declared.plan()).size() ? declared.formerPlan() : declared.plan();
+        return ending(declared.formerPlan()).size() < ending(declared.plan()).size()
+                ? declared.formerPlan()
+                : declared.plan();
     }
 
     /** Whether a table ends, and one that users would take for the same begins. A feed has no choice but to follow its query. */
     private boolean wouldEmptyATable(QueryPlan plan) {
-        Set<String> outlines = ending(plan).stream().map(former -> former.outline(earlier.plan())).collect(Collectors.toSet());
-        return !outlines.isEmpty() && !earlier.isRegionalFeed()
-                && notAmong(StageTable.all(plan), formers).stream().anyMatch(table -> outlines.contains(table.outline(plan)));
+        Set<String> outlines = ending(plan).stream()
+                .map(former -> former.outline(earlier.plan()))
+                .collect(Collectors.toSet());
+        return !outlines.isEmpty()
+                && !earlier.isRegionalFeed()
+                && notAmong(StageTable.all(plan), formers).stream()
+                        .anyMatch(table -> outlines.contains(table.outline(plan)));
     }
 
     private List<StageTable> ending(QueryPlan plan) {
@@ -169,7 +181,9 @@ public final class TableSuccession {
     }
 
     private static List<StageTable> notAmong(List<StageTable> tables, List<StageTable> others) {
-        return tables.stream().filter(table -> others.stream().noneMatch(other -> other.id().equals(table.id()))).toList();
+        return tables.stream()
+                .filter(table -> others.stream().noneMatch(other -> other.id().equals(table.id())))
+                .toList();
     }
 
     /** The plan's tables that the earlier version has too, unless the trios keep them for both. */

@@ -2,34 +2,25 @@ package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
-import dev.braid.catalog.StopReasons;
-import dev.braid.catalog.TableOrigin;
-import dev.braid.control.health.Lag;
 import dev.braid.cluster.ClusterFile;
-import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
-import dev.braid.control.health.Health;
+import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.TableSuccession;
-import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
-import dev.braid.results.Results;
 import dev.braid.wire.Windows;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /** Slow tasks: trios' seats, versions that have ended, and how much input must be kept. */
 final class Maintenance {
+    private static final long LONGEST_STEP_WINDOWS = 300;
 
     private final ClusterView view;
     private final NodeFitness fitness;
@@ -60,10 +51,15 @@ final class Maintenance {
         // A log that is nearly at its size limit keeps less than the retention time, and no new query may count on
         // more.
         if (fitsFrom > draft.expiredBeforeWindow) draft.expiredBeforeWindow = fitsFrom + keepWindows / 8;
-        if (draft.safeBeforeWindow > now - keepWindows * 3 / 4) return;
+        long due = draft.safeBeforeWindow + Math.min(LONGEST_STEP_WINDOWS, keepWindows / 4);
+        if (fitsFrom > draft.safeBeforeWindow) due = Math.min(due, fitsFrom);
+        if (state.oldestInput(now) < due) return;
         // What follows counts on the checkpoints of the replicas that there were.
-        if (!draft.replicas.equals(state.catalog().replicas()) || !draft.queries.equals(state.catalog().queries())) return;
-        List<Query> running = state.running().stream().filter(query -> !Retirement.isBrokenOff(state, query)).toList();
+        if (!draft.replicas.equals(state.catalog().replicas())
+                || !draft.queries.equals(state.catalog().queries())) return;
+        List<Query> running = state.running().stream()
+                .filter(query -> !Retirement.isBrokenOff(state, query))
+                .toList();
         long safe = now;
         for (Query query : running) safe = Math.min(safe, Lag.resultsSafeBefore(view, state.topology(), query));
         long resultsSafe = safe;
@@ -89,6 +85,8 @@ final class Maintenance {
                 long needed = new TableSuccession(view, state, query).inputNeededFor(query.endWindow());
                 if (needed >= fitsFrom && needed >= draft.safeBeforeWindow) safe = Math.min(safe, needed);
             }
-        if (safe >= draft.safeBeforeWindow + keepWindows / 4) draft.safeBeforeWindow = safe;
+        // A site that is cut off goes by the last version that it heard of, so that must keep whatever a later one may
+        // start from.
+        if (safe >= due) draft.safeBeforeWindow = Math.min(safe, state.oldestInput(now));
     }
 }

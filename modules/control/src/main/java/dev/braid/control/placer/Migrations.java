@@ -14,7 +14,6 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.messaging.Seconds;
-import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.wire.Digest;
@@ -105,9 +104,10 @@ final class Migrations {
         Set<ReplicaId> outgrown = sizing.outgrown();
         for (Move move : List.copyOf(draft.moves)) {
             if (outgrown.stream()
-                    .noneMatch(copy -> move.splits(copy.partition())
-                            && draft.replicas.stream()
-                                    .anyMatch(replica -> ReplicaId.of(replica).equals(copy)))
+                            .noneMatch(copy -> move.splits(copy.partition())
+                                    && draft.replicas.stream()
+                                            .anyMatch(replica ->
+                                                    ReplicaId.of(replica).equals(copy)))
                     || !mayRetireLeavers(move, state, draft)) continue;
             LOG.warn(
                     "{} and its other slices now run on {}, since the stage has outgrown a limit",
@@ -122,7 +122,10 @@ final class Migrations {
     private boolean mayRetireLeavers(Move move, ClusterState state, Draft draft) {
         List<ReplicaId> leavers = move.cause() != Move.Cause.RESLICE
                 ? move.leavers()
-                : draft.replicas.stream().filter(replica -> replica.serving() && move.reslices(replica.partition())).map(ReplicaId::of).toList();
+                : draft.replicas.stream()
+                        .filter(replica -> replica.serving() && move.reslices(replica.partition()))
+                        .map(ReplicaId::of)
+                        .toList();
         return custody.mayLeave(state, draft, leavers, move.joiners());
     }
 
@@ -191,7 +194,9 @@ final class Migrations {
 
     /** Such a joiner may be waiting for the results to pass its checkpoint, which takes as long as the query looks back. */
     private boolean hasCheckpoint(ReplicaId joiner, ClusterState state) {
-        return hasUnboundedHistory(state, joiner.partition()) && view.report(joiner) instanceof Replicas.Report report && !report.checkpoints().isEmpty();
+        return hasUnboundedHistory(state, joiner.partition())
+                && view.report(joiner) instanceof Replicas.Report report
+                && !report.checkpoints().isEmpty();
     }
 
     private static boolean isSplit(Move move, ClusterState state) {

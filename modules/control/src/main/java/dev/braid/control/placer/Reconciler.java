@@ -106,7 +106,8 @@ final class Reconciler {
             for (Move move : ready.repairs()) begin(state, draft, budget, needOfRepair(state, move), move);
             if (state.catalog().version() == reviewedVersion && draft.moves.isEmpty())
                 for (ReplicaId copy : ready.surplus())
- if (custody.mayLeave(state, draft, List.of(copy), List.of())) draft.replicas.remove(copy.serving(true));
+                    if (custody.mayLeave(state, draft, List.of(copy), List.of()))
+                        draft.replicas.remove(copy.serving(true));
         }
         rebalancer.offer(draft, move -> begin(state, draft, budget, Need.OPTIONAL, move));
     }

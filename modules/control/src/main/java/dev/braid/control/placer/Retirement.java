@@ -1,26 +1,18 @@
 package dev.braid.control.placer;
 
 import dev.braid.catalog.Query;
-import dev.braid.catalog.Replica;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableOrigin;
-import dev.braid.control.health.Lag;
-import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
-import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
-import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
-import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
-import dev.braid.replica.Replicas;
-import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.HashMap;
@@ -50,9 +42,13 @@ final class Retirement {
                         && !awaitsMend(state, query)
                         && state.catalog().tableOrigins().stream().noneMatch(origin -> origin.version() == query.id()))
                     draft.queries.remove(query);
-            } else if (query.holdWindow() == Query.OPEN && draft.handovers.isEmpty() && isDelivered(state, query) && setTablesAside(state, draft, query)) {
+            } else if (query.holdWindow() == Query.OPEN
+                    && draft.handovers.isEmpty()
+                    && isDelivered(state, query)
+                    && setTablesAside(state, draft, query)) {
                 draft.removeReplicas(query.id());
-                if (isDropped(state, query) && readsSuspendedSite(state, query)) endWhereItBrokeOff(state, draft, query);
+                if (isDropped(state, query) && readsSuspendedSite(state, query))
+                    endWhereItBrokeOff(state, draft, query);
             }
         }
     }
@@ -73,7 +69,9 @@ final class Retirement {
     }
 
     static boolean hasTablesToMend(ClusterState state, Query query) {
-        return query.hasUnboundedHistory() && awaitsMend(state, query) && !StopReasons.isStateLost(query.stoppedBecause());
+        return query.hasUnboundedHistory()
+                && awaitsMend(state, query)
+                && !StopReasons.isStateLost(query.stoppedBecause());
     }
 
     /** Whether a version will give no more windows, though it may not have reached its end. */
@@ -83,7 +81,8 @@ final class Retirement {
     }
 
     private static boolean readsSuspendedSite(ClusterState state, Query query) {
-        return state.triosOf(query).stream().anyMatch(trio -> state.suspendedSites().contains(trio.site()));
+        return state.triosOf(query).stream()
+                .anyMatch(trio -> state.suspendedSites().contains(trio.site()));
     }
 
     /** Its consoles would wait for the suspended site's nodes to say that they lack the rest. No other rows take those windows' place. */
@@ -93,17 +92,23 @@ final class Retirement {
                 .filter(Objects::nonNull)
                 .mapToLong(Results.Standing::nextWindow)
                 .max()
-                .ifPresent(end -> draft.queries.set(draft.queries.indexOf(dropped), dropped.endingAt(Math.min(end, dropped.endWindow()), null)));
+                .ifPresent(end -> draft.queries.set(
+                        draft.queries.indexOf(dropped), dropped.endingAt(Math.min(end, dropped.endWindow()), null)));
     }
 
     /** Whether it ended by a drop, or the versions that followed it did. */
     private static boolean isDropped(ClusterState state, Query query) {
-        return !query.isOpen() && query.stoppedBecause() == null
-                && state.catalog().queries().stream().filter(later -> follows(later, query)).allMatch(later -> isDropped(state, later));
+        return !query.isOpen()
+                && query.stoppedBecause() == null
+                && state.catalog().queries().stream()
+                        .filter(later -> follows(later, query))
+                        .allMatch(later -> isDropped(state, later));
     }
 
     private static boolean follows(Query later, Query earlier) {
-        return later.id() > earlier.id() && later.firstWindow() == earlier.endWindow() && later.name().equals(earlier.name());
+        return later.id() > earlier.id()
+                && later.firstWindow() == earlier.endWindow()
+                && later.name().equals(earlier.name());
     }
 
     /** Whether the gateways need its replicas no more. One that is away fetches the rest from the others. */

@@ -41,7 +41,10 @@ final class TableCustody {
         if (succession.canRunAgain()) return true;
 
         List<Replica> staying = Stream.concat(
-                        draft.replicas.stream().filter(replica -> replica.serving() && replica.partition().equals(left)).map(ReplicaId::of),
+                        draft.replicas.stream()
+                                .filter(replica ->
+                                        replica.serving() && replica.partition().equals(left))
+                                .map(ReplicaId::of),
                         joiners.stream())
                 .filter(copy -> !leavers.contains(copy) && !fitness.isLost(copy.node()))
                 .map(copy -> copy.serving(true))

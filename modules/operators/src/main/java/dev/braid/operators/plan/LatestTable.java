@@ -19,7 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param siteStage the stage that makes those
  */
 public record LatestTable(
-        String id, String formerId, int stage, int operator, int edge, int siteStage, List<Integer> keys, List<SortKey> order) {
+        String id,
+        String formerId,
+        int stage,
+        int operator,
+        int edge,
+        int siteStage,
+        List<Integer> keys,
+        List<SortKey> order) {
     /** A stage with unbounded history has none: it keeps checkpoints of its whole state instead. */
     public static List<LatestTable> of(QueryPlan plan) {
         var tables = new ArrayList<LatestTable>();
@@ -47,9 +54,17 @@ public record LatestTable(
         Stage source = plan.stages().get(siteStage);
 
         List<Integer> order = latest.order().stream().map(SortKey::column).toList();
-        Function<Lineage.Detail, String> id = detail -> Digest.of(
-                        source.stream() + " " + Lineage.ofOutput(plan, siteStage, detail) + " " + latest.keys() + " " + order)
+        Function<Lineage.Detail, String> id = detail -> Digest.of(source.stream() + " "
+                        + Lineage.ofOutput(plan, siteStage, detail) + " " + latest.keys() + " " + order)
                 .toString();
-        return new LatestTable(id.apply(Lineage.Detail.EXACT), id.apply(Lineage.Detail.FORMER), stage, operator, edge, siteStage, latest.keys(), latest.order());
+        return new LatestTable(
+                id.apply(Lineage.Detail.EXACT),
+                id.apply(Lineage.Detail.FORMER),
+                stage,
+                operator,
+                edge,
+                siteStage,
+                latest.keys(),
+                latest.order());
     }
 }

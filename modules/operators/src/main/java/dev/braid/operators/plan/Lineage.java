@@ -40,13 +40,14 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
                                     .toList());
                             names.addAll(List.of("source", "site", "region"));
                             String stream = plan.stages().get(stage).stream();
- if (detail == Detail.OUTLINE) names.replaceAll(name -> stream + "." + name);
- yield new Lineage(detail, List.of(), names, 0, 0);
+                            if (detail == Detail.OUTLINE) names.replaceAll(name -> stream + "." + name);
+                            yield new Lineage(detail, List.of(), names, 0, 0);
                         }
                         case Operator.Input(int edge) ->
                             ofEdge(plan, plan.stages().get(stage).inputs().get(edge), detail);
                         case Operator.Values values ->
-                            new Lineage(detail,
+                            new Lineage(
+                                    detail,
                                     List.of(values.rows().toString()),
                                     numbered("value", values.types().size()),
                                     0,
@@ -62,10 +63,7 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
                         case Operator.Aggregate aggregate -> {
                             Lineage input = all.get(aggregate.input()).settled();
                             List<String> keys = input.texts(aggregate.keys());
-                            yield input.then("group " + keys)
-                                    .with(concat(
-                                            keys,
-                                            input.madeHere(aggregate.calls())));
+                            yield input.then("group " + keys).with(concat(keys, input.madeHere(aggregate.calls())));
                         }
                         // The planner merges by all keys, wherever rows meet.
                         case Operator.Merge merge -> all.get(merge.input());
@@ -84,7 +82,8 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
                             Lineage pairs = left.beside(all.get(join.right()));
                             yield pairs.then(pairs.text(join.match(), left.columns.size()))
                                     .with(concat(
-pairs.columns.subList(0, left.columns.size()), pairs.madeHere(join.calls())));
+                                            pairs.columns.subList(0, left.columns.size()),
+                                            pairs.madeHere(join.calls())));
                         }
                         case Operator.Latest latest -> {
                             Lineage input = all.get(latest.input()).settled();
@@ -92,8 +91,7 @@ pairs.columns.subList(0, left.columns.size()), pairs.madeHere(join.calls())));
                                     + input.text(latest.deleted()) + (detail == Detail.EXACT ? input.columns : "");
                             yield new Lineage(detail, input.then(step).steps, input.columns, 0, input.tableDepth + 1);
                         }
-                        case Operator.TopN top ->
-                            all.get(top.input()).settled().ranked(top);
+                        case Operator.TopN top -> all.get(top.input()).settled().ranked(top);
                         case Operator.Union(List<Integer> inputs) -> {
                             Lineage each = inputs.stream()
                                     .map(all::get)
@@ -140,7 +138,9 @@ pairs.columns.subList(0, left.columns.size()), pairs.madeHere(join.calls())));
 
     /** Tells them from columns with the same formula that come from elsewhere. */
     private List<String> marked(String source, List<String> names) {
-        return detail == Detail.EXACT ? names.stream().map(name -> source + "(" + name + ")").toList() : names;
+        return detail == Detail.EXACT
+                ? names.stream().map(name -> source + "(" + name + ")").toList()
+                : names;
     }
 
     Lineage settled() {
@@ -148,7 +148,8 @@ pairs.columns.subList(0, left.columns.size()), pairs.madeHere(join.calls())));
     }
 
     private Lineage beside(Lineage other) {
-        return new Lineage(detail,
+        return new Lineage(
+                detail,
                 List.of(settled().steps.toString(), other.settled().steps.toString()),
                 concat(marked("left", settled().columns), marked("right", other.settled().columns)),
                 0,

@@ -23,7 +23,8 @@ public interface Planner {
      *
      * @param formerPlan gives the same results, with its tables as 0.3 planned them, so that those can go on
      */
-    record DeclaredQuery(String name, String sql, QueryPlan plan, QueryPlan formerPlan, boolean replace) implements Declaration {
+    record DeclaredQuery(String name, String sql, QueryPlan plan, QueryPlan formerPlan, boolean replace)
+            implements Declaration {
         public DeclaredQuery(String name, String sql, QueryPlan plan, boolean replace) {
             this(name, sql, plan, plan, replace);
         }

@@ -44,8 +44,10 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
 
     /** Its columns and key. Tables that share these differ at most in which rows reach them. */
     public String outline(QueryPlan plan) {
-        var latest = (Operator.Latest) Program.decode(plan.stages().get(stage).program()).operators().get(operator);
-        return Lineage.ofEach(plan, stage, Lineage.Detail.OUTLINE).get(operator).columns() + " " + new TreeSet<>(latest.keys()) + " " + latest.order();
+        var latest = (Operator.Latest)
+                Program.decode(plan.stages().get(stage).program()).operators().get(operator);
+        return Lineage.ofEach(plan, stage, Lineage.Detail.OUTLINE).get(operator).columns() + " "
+                + new TreeSet<>(latest.keys()) + " " + latest.order();
     }
 
     /** Whether it holds every row that the other would. */

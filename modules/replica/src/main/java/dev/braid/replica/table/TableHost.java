@@ -89,16 +89,20 @@ public final class TableHost {
     /** 0.3 gave some different tables one name, and filled it by the oldest version. Once one has been replaced, that may have been either. */
     private void noteMisled(TableName name, List<Reader> readers) {
         String oldest = readers.getFirst().table().id();
-        List<Reader> others = readers.stream().filter(reader -> !reader.table().id().equals(oldest)).toList();
+        List<Reader> others = readers.stream()
+                .filter(reader -> !reader.table().id().equals(oldest))
+                .toList();
         if (others.isEmpty()) return;
         boolean replaced = readers.stream().anyMatch(reader -> reader.query().firstWindow() > name.firstWindow());
-        for (Reader reader : replaced ? readers : others) misled.add(reader.query().id());
+        for (Reader reader : replaced ? readers : others)
+            misled.add(reader.query().id());
     }
 
     /** Why a version can't go on, if a trio that it counts has lost a table that it reads. */
     public @Nullable String failure(Query query, List<LatestTable> read) {
         if (misled.contains(query.id()))
-            return StopReasons.stateLost("an earlier release stored its table and another under one name, so their rows may be mixed");
+            return StopReasons.stateLost(
+                    "an earlier release stored its table and another under one name, so their rows may be mixed");
         for (LatestTable table : read)
             for (String trio : query.trios())
                 if (tables.get(TableName.of(query, table, trio)) instanceof TrioTable kept && kept.failure() != null)

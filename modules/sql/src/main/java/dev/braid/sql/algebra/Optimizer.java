@@ -102,8 +102,10 @@ public final class Optimizer {
      */
     private Calc latest(Rel.Latest latest, List<Expr> filters, List<Expr> columns) {
         List<Expr> timeless = Lists.filter(filters, Exprs::isTimeless);
-        List<Expr> onKeys = Lists.filter(timeless, filter -> Exprs.readsOnly(filter, latest.keys()::contains)
- && (!isolatesTables || !Exprs.readsOnly(filter, column -> !isPlace(latest.input(), column))));
+        List<Expr> onKeys = Lists.filter(
+                timeless,
+                filter -> Exprs.readsOnly(filter, latest.keys()::contains)
+                        && (!isolatesTables || !Exprs.readsOnly(filter, column -> !isPlace(latest.input(), column))));
         Optimizer own = ofTables.computeIfAbsent(latest.input(), _ -> isolatesTables ? new Optimizer(true) : this);
         List<Integer> keys = isolatesTables ? latest.keys().stream().sorted().toList() : latest.keys();
         Expr wanted = Exprs.and(Lists.filter(timeless, filter -> !onKeys.contains(filter)));
@@ -124,7 +126,8 @@ public final class Optimizer {
             case Rel.Join join ->
                 column < join.left().width()
                         ? isPlace(join.left(), column)
-                        : join.givesRightColumns() && isPlace(join.right(), column - join.left().width());
+                        : join.givesRightColumns()
+                                && isPlace(join.right(), column - join.left().width());
             case Rel.Values _, Rel.Span _, Rel.Latest _, Rel.TopN _, Rel.Union _ ->
                 rel.inputs().stream().anyMatch(input -> column < input.width() && isPlace(input, column));
         };
