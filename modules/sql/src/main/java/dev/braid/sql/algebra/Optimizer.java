@@ -9,14 +9,13 @@ import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.sql.algebra.Rel.Calc;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Moves filters towards the streams and drops what nothing reads, in one pass from the result down. */
 public final class Optimizer {
     private final AggregateRewrite aggregates = new AggregateRewrite(this);
 
-    private final Map<Rel, Optimizer> ofTables = new IdentityHashMap<>();
+    private final IdentityHashMap<Rel, Optimizer> ofTables = new IdentityHashMap<>();
     private final boolean isolatesTables;
 
     private Optimizer(boolean isolatesTables) {
