@@ -208,7 +208,7 @@ final class Migrations {
     /** A split has many joiners, and one slow or dead node among them must not hold it up, so one for each slice is enough. A table needs both. */
     private static boolean areEnough(Move move, ClusterState state, Predicate<ReplicaId> good) {
         List<ReplicaId> enough = move.joiners().stream().filter(good).toList();
-        return isSplit(move, state) && !hasUnboundedHistory(state, move.partition())
+        return (isSplit(move, state) && !hasUnboundedHistory(state, move.partition()))
                 ? enough.stream().map(ReplicaId::partition).distinct().count()
                         == move.partition().slices()
                 : enough.size() == move.joiners().size();
