@@ -59,7 +59,8 @@ final class VersionChain implements ResultFeed {
     public @Nullable String endedBecause() {
         if (versions.isEmpty()) return DROPPED;
         VersionFeed current = current();
-        if (!current.complete()) return current.failure();
+        // A later text may take over at the failure.
+        if (!current.complete()) return current.equals(versions.getLast()) ? current.failure() : null;
         String reason =
                 current.query().isOpen() ? current.failure() : current.query().stoppedBecause();
         return Objects.requireNonNullElse(reason, DROPPED);

@@ -1,5 +1,6 @@
 package dev.braid.simulator;
 
+import dev.braid.simulator.check.TextCheck;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Site;
@@ -139,11 +140,12 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         world.runFor(Duration.ofSeconds(2));
 
         var nemesis = new Nemesis(cluster);
-        var onCall = new OnCall(cluster, sources);
+        var texts = new TextCheck(cluster);
+        var onCall = new OnCall(cluster, sources, texts);
         var churn = new Churn(cluster, sources, traffic);
         if (!cluster.isLarge()) new AftermathCheck(cluster, nemesis, sources).start();
         if (prelude == Prelude.ORDINARY_DAY) new WaitCheck(cluster, churn, nemesis).run();
-        Runnable endPrelude = prelude.play(cluster, deliveries);
+        Runnable endPrelude = prelude.play(cluster, deliveries, texts);
         if (prelude == Prelude.EXPIRY) firstWindow = Windows.of(world.millis()) - Prelude.UNEXPIRED_WINDOWS;
         if (settings.storms() == 0) world.runFor(settings.stormLength());
         for (int storm = 0; storm < settings.storms(); storm++) {
@@ -164,6 +166,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         awaitRecovery();
         new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
         new ResultCheck(cluster, sources, deliveries).run(endedFeeds.values());
+        texts.run(deliveries);
         int batches = sources.stream().mapToInt(source -> source.batches.size()).sum();
         long bytes = world.network()
                 .bytes(path -> !cluster.siteOf(path.from)

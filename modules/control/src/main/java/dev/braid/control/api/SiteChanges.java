@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import dev.braid.control.lifecycle.QuerySites;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -98,7 +99,6 @@ final class SiteChanges {
 
     private void reportSuspension(Call call, List<String> readers) {
         List<String> sites = sites(call);
-        List<Query> waiting = stillCounting(sites);
         ObjectNode page = ApiJson.object();
         ArrayNode lines = page.putArray("queries");
         var result = new StringBuilder("Suspended " + String.join(", ", sites));
@@ -106,17 +106,27 @@ final class SiteChanges {
             Query query = context.state().newest(name);
             if (query == null || !query.isOpen()) continue;
             ObjectNode line = lines.addObject().put("name", name);
-            if (waiting.contains(query)) {
+            if (QuerySites.firstCounting(context.view(), context.state(), query, sites) instanceof Query waiting) {
                 String reason =
-                        Objects.requireNonNullElse(obstacle(call, query), "not every gateway has confirmed yet");
+                        Objects.requireNonNullElse(obstacle(call, waiting), "not every gateway has confirmed yet");
                 line.putNull("first_window").put("waits_because", reason);
                 result.append(".\n" + name + " still waits: " + reason);
             } else {
-                line.put("first_window", query.firstWindow()).putNull("waits_because");
-                result.append(".\n" + name + " leaves it out from window " + query.firstWindow());
+                long first = firstWindowWithout(query, sites);
+                line.put("first_window", first).putNull("waits_because");
+                result.append(".\n" + name + " leaves it out from window " + first);
             }
         }
         call.answer(page.put("result", result.toString()));
+    }
+
+    private long firstWindowWithout(Query open, List<String> sites) {
+        long first = open.firstWindow();
+        for (Query version : context.state().chain(open.name()).reversed()) {
+            if (QuerySites.counts(context.state(), version, sites)) break;
+            if (!Collections.disjoint(version.leftOutSites(), sites)) first = version.firstWindow();
+        }
+        return first;
     }
 
     private String comingStreams(String name) {
@@ -163,12 +173,12 @@ final class SiteChanges {
                 .toList();
     }
 
+    /** One version for each query that has yet to go on without the sites. */
     private List<Query> stillCounting(List<String> sites) {
         ClusterState state = context.state();
         return state.catalog().queries().stream()
-                .filter(query -> query.isOpen()
-                        && !query.isRegionalFeed()
-                        && state.triosOf(query).stream().anyMatch(trio -> sites.contains(trio.site())))
+                .filter(query -> query.isOpen() && !query.isRegionalFeed())
+                .flatMap(query -> Stream.ofNullable(QuerySites.firstCounting(context.view(), state, query, sites)))
                 .toList();
     }
 

@@ -68,11 +68,12 @@ public record ClusterState(
                 .toList();
     }
 
-    /** The running versions that follow each other without a gap up to the newest, oldest first. */
+    /** The running versions that follow each other without a gap or a stop up to the newest, oldest first. */
     public List<Query> chain(String name) {
         var chain = new ArrayList<Query>();
         for (Query query : running().reversed()) {
             if (!query.name().equals(name)) continue;
+            if (query.stoppedBecause() != null) break;
             if (!chain.isEmpty() && chain.getFirst().firstWindow() != query.endWindow()) break;
             chain.addFirst(query);
         }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A query whose present version is about to end. Its gateways hold at {@code earliestEnd}, and once they have said how
  * far they got, the end is fixed and the successor takes over.
  *
- * @param successor null if the query is dropped or stopped; its windows and sites are settled with the end
+ * @param successor a new text, whose id is 0; or the version whose sites are to change; or null if the query is dropped
+ *     or stopped. Its windows and sites are settled with the end.
  * @param admits the trios of new sites that open when it ends
  * @param urgent whether its windows are held up anyway, so that a long hold costs nothing
  * @param sinceVersion the version that set the hold
@@ -33,8 +34,16 @@ public record Handover(
         return new Handover(oldest.name(), oldest.firstWindow(), successor, List.of(), stoppedBecause, true, version);
     }
 
+    public boolean isReplacement() {
+        return successor != null && successor.id() == 0;
+    }
+
     /** The sites that the successor leaves out by its own option, whether or not they are suspended. */
     public List<String> silentSites() {
-        return successor != null && successor.plan().options().leavesSitesOut() ? successor.leftOutSites() : List.of();
+        return successor == null ? List.of() : silentSitesOf(successor);
+    }
+
+    public static List<String> silentSitesOf(Query version) {
+        return version.plan().options().leavesSitesOut() ? version.leftOutSites() : List.of();
     }
 }

@@ -76,9 +76,24 @@ final class Cutovers {
         return report != null && report.version() >= handover.sinceVersion();
     }
 
-    /** The first window, from {@code earliest} on, that no console can have had as far as the reports tell. A {@code broken} query finishes no more. */
-    long end(ClusterState state, List<Query> chain, long earliest, boolean broken) {
-        return end(state, chain, earliest, broken, givenBefore(state));
+    /**
+     * The first window, from {@code earliest} on, that no console can have had as far as the reports tell. Consoles read
+     * versions in order, so what a version has computed behind an unfinished one doesn't count. A {@code broken} query
+     * finishes no more.
+     */
+    long firstNotGiven(ClusterState state, List<Query> chain, long earliest, boolean broken) {
+        return firstNotGiven(state, chain, earliest, broken, givenBefore(state));
+    }
+
+    /** The first window, from {@code earliest} on, that no version has reached. This needs no trust in any one's progress. */
+    long firstNotReached(ClusterState state, List<Query> chain, long earliest, boolean broken) {
+        Map<Partition, Long> given = givenBefore(state);
+        long end = earliest;
+        for (Query query : chain) {
+            long reached = reached(state, query, broken, given);
+            if (reached > query.firstWindow()) end = Math.max(end, reached);
+        }
+        return end;
     }
 
     /**
@@ -103,7 +118,7 @@ final class Cutovers {
             for (Testimony testimony : testimonies)
                 testimony.ceilings().forEach((partition, window) -> mayHaveGiven.merge(partition, window, Math::max));
         }
-        boolean belowTheCut = end(state, chain, end, false, mayHaveGiven) == end;
+        boolean belowTheCut = firstNotGiven(state, chain, end, false, mayHaveGiven) == end;
         if (belowTheCut && areHarmless(state, ending, unvouched)) return null;
         List<String> nodes = (belowTheCut ? unvouched : inDoubt)
                 .stream().map(node -> node.id().name()).toList();
@@ -114,19 +129,27 @@ final class Cutovers {
                 + ", which are silent or have restarted since";
     }
 
-    private long end(ClusterState state, List<Query> chain, long earliest, boolean broken, Map<Partition, Long> given) {
+    private long firstNotGiven(
+            ClusterState state, List<Query> chain, long earliest, boolean broken, Map<Partition, Long> given) {
         long end = earliest;
         for (Query query : chain) {
-            long reached = finishedBefore(given, query, query.finalStage(), "");
-            for (Node node : state.topology().nodes()) {
-                NodeReport report = view.health(node.id()) == Health.UNREACHABLE ? null : view.lastReport(node.id());
-                Results.Standing standing = report == null ? null : report.standing(query.id());
-                if (standing != null) reached = Math.max(reached, standing.nextWindow());
-            }
-            if (!broken) reached = Math.max(reached, suppliedBefore(state, query, given));
-            if (reached > query.firstWindow()) end = Math.max(end, Math.min(reached, query.endWindow()));
+            long reached = reached(state, query, broken, given);
+            end = Math.max(end, reached);
+            if (reached < query.endWindow()) break;
         }
         return end;
+    }
+
+    /** The first window of a version that no console node can have, or its end. */
+    private long reached(ClusterState state, Query query, boolean broken, Map<Partition, Long> given) {
+        long reached = finishedBefore(given, query, query.finalStage(), "");
+        for (Node node : state.topology().nodes()) {
+            NodeReport report = view.health(node.id()) == Health.UNREACHABLE ? null : view.lastReport(node.id());
+            Results.Standing standing = report == null ? null : report.standing(query.id());
+            if (standing != null) reached = Math.max(reached, standing.nextWindow());
+        }
+        if (!broken) reached = Math.max(reached, suppliedBefore(state, query, given));
+        return Math.min(Math.max(reached, query.firstWindow()), query.endWindow());
     }
 
     /** How far each partition's foremost replica has come, among the nodes that are up. */

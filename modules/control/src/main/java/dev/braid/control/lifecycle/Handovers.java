@@ -1,9 +1,9 @@
 package dev.braid.control.lifecycle;
 
+import java.util.ArrayList;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.StopReasons;
-import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -55,8 +55,8 @@ public final class Handovers {
     private final Cutovers cutovers;
     private final Sharing sharing;
     private final Map<Long, Long> heldSinceNanos = new HashMap<>();
+    private final Map<Long, String> disputes = new HashMap<>();
     private long retryAtNanos;
-    private long concludedNanos;
     private long forcedUntilNanos;
 
     public Handovers(Loop loop, ClusterView view, Sharing sharing) {
@@ -66,7 +66,6 @@ public final class Handovers {
         cutovers = new Cutovers(view);
         forcedUntilNanos = loop.nanos();
         retryAtNanos = loop.nanos();
-        concludedNanos = loop.nanos();
     }
 
     /** Has a new text take over a running query's name a few windows from now. */
@@ -80,13 +79,24 @@ public final class Handovers {
         long from = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow());
         Query successor =
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
-        if (tables(state, draft, successor, from, old.pausedBecause() != null)
-                instanceof TableSuccession.Obstacle(String reason)) throw new Refusal(409, reason);
+        Handover planned = Handover.planned(successor, from, List.of(), draft.version);
+        if (old.pausedBecause() == null) {
+            refuseIfTablesAreLost(state, draft, planned, from);
+            hold(state, draft, planned);
+            return;
+        }
         // A paused version may never reach an end that lies ahead.
-        var atOnce = Handover.urgent(state.chain(old.name()).getFirst(), successor, null, draft.version);
-        if (old.pausedBecause() != null && obstacle(state, old.name(), atOnce.silentSites(), false) == null)
-            hold(state, draft, atOnce);
-        else hold(state, draft, Handover.planned(successor, from, List.of(), draft.version));
+        Query paused = state.chain(old.name()).stream()
+                .filter(version -> version.pausedBecause() != null)
+                .findFirst()
+                .orElseThrow();
+        var atOnce = Handover.urgent(paused, successor, null, draft.version);
+        refuseIfTablesAreLost(state, draft, atOnce, from);
+        hold(state, draft, obstacle(state, draft, atOnce, false) == null ? atOnce : planned);
+    }
+
+    private void refuseIfTablesAreLost(ClusterState state, Draft draft, Handover handover, long end) {
+        if (successors(state, draft, handover, end).obstacle() instanceof String reason) throw new Refusal(409, reason);
     }
 
     /** The same drop may be under way, as when its request is sent again to a new placer. */
@@ -104,38 +114,59 @@ public final class Handovers {
         hold(state, draft, Handover.planned(query, end, admits, draft.version));
     }
 
-    /** Goes on with the draft's sites from the first window that is held up, if all consoles are sure to agree. */
-    void renewAtOnce(ClusterState state, Draft draft, Query query) {
-        var handover = Handover.urgent(state.chain(query.name()).getFirst(), query, null, draft.version);
-        if (obstacle(state, query.name(), handover.silentSites(), isForced(handover)) == null)
-            hold(state, draft, handover);
+    /** Has a version's text go on with the draft's sites from its first window that is held up. */
+    Handover renewal(ClusterState state, Draft draft, Query version) {
+        Query first = version;
+        for (Query earlier : state.chain(version.name()).reversed())
+            if (earlier.endWindow() == first.firstWindow() && Successors.differOnlyInSites(earlier, first))
+                first = earlier;
+        return Handover.urgent(first, version, null, draft.version);
+    }
+
+    /** Begins that renewal if all consoles are sure to agree, and says whether it did. */
+    boolean renewAtOnce(ClusterState state, Draft draft, Query version) {
+        Handover handover = renewal(state, draft, version);
+        // A version that has all its input needs its replicas, and not other sites.
+        if (cut(state, version.name()) >= version.endWindow()
+                || obstacle(state, draft, handover, isForced(handover)) != null) return false;
+        hold(state, draft, handover);
+        return true;
     }
 
     /** False while consoles might miss a planned change of this query or its tables can't go on, and for a while after one was given up. */
     boolean mayPlan(ClusterState state, Query query) {
-        return loop.nanos() - retryAtNanos >= 0
-                && silentConsoleSites(state, query.name(), List.of()).isEmpty()
-                && (!query.hasUnboundedHistory()
-                        || tables(state, new Draft(state), query, Windows.of(view.millis()) + LEAD_WINDOWS, false)
-                                instanceof TableSuccession.Start);
+        if (loop.nanos() - retryAtNanos < 0
+                || !silentConsoleSites(state, query.name(), List.of()).isEmpty()) return false;
+        long end = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, query.firstWindow());
+        return !query.hasUnboundedHistory()
+                || successors(state, new Draft(state), Handover.planned(query, end, List.of(), 0), end)
+                                .obstacle()
+                        == null;
     }
 
-    long nanosSinceLastEnd() {
-        return loop.nanos() - concludedNanos;
-    }
-
+    /** Stops one version. One that waits behind an unfinished version is left alone until its turn, so call this for as long as it fails. */
     public void stop(ClusterState state, Draft draft, long id, String reason) {
         if (state.catalog().findJob(id) instanceof SharedJob job) {
             sharing.dissolve(draft, job, reason);
             return;
         }
         Query query = state.findQuery(id);
-        Query newest = query == null ? null : state.newest(query.name());
-        if (query == null || newest == null || !newest.isOpen() || isUnderWay(draft, query.name())) return;
+        if (query == null) return;
         List<Query> chain = state.chain(query.name());
-        if (!chain.contains(query)) return;
+        if (!chain.contains(query) || !chain.getLast().isOpen()) return;
+        // The digests that showed a dispute are soon forgotten.
+        if (StopReasons.disputedWindow(reason) != Query.OPEN) disputes.putIfAbsent(id, reason);
+        if (isChanging(state, draft, query.name()) || !draft.queries.contains(query)) return;
+        long given = cutovers.firstNotGiven(state, chain, 0, true);
+        if (given < query.firstWindow()) return;
         LOG.error("Stopping the query {}: {}", query.name(), reason);
-        hold(state, draft, Handover.urgent(chain.getFirst(), null, reason, draft.version));
+        if (given >= query.endWindow()) markStopped(draft, query, reason);
+        else hold(state, draft, Handover.urgent(query, null, reason, draft.version));
+    }
+
+    /** For a version that keeps its end, so that the later ones go on as they are. */
+    private static void markStopped(Draft draft, Query failed, String reason) {
+        draft.queries.replaceAll(query -> query.id() == failed.id() ? query.endingAt(query.endWindow(), reason) : query);
     }
 
     /** The handovers that one version began end together, or not at all. */
@@ -155,11 +186,8 @@ public final class Handovers {
             } else if (loop.nanos() - since > PATIENCE_NANOS) {
                 for (Handover handover : group)
                     if (!handover.urgent()
-                            || (handover.successor() instanceof Query successor
-                                    && (obstacle(state, handover.name(), handover.silentSites(), isForced(handover))
-                                                    != null
-                                            || tables(state, draft, successor, cut(state, handover.name()), true)
-                                                    instanceof TableSuccession.Obstacle)))
+                            || (handover.successor() != null
+                                    && obstacle(state, draft, handover, isForced(handover)) != null))
                         abandon(state, draft, handover);
             }
         });
@@ -184,15 +212,18 @@ public final class Handovers {
         return loop.nanos() - forcedUntilNanos < 0 && handover.silentSites().isEmpty();
     }
 
-    /** Why a query can't go on without these sites from the first window that it has not given, or null if it can. */
-    public @Nullable String obstacle(ClusterState state, String name, List<String> leaving, boolean forced) {
+    /** Why an urgent handover can't go ahead with the draft's sites, or null if it can. */
+    @Nullable
+    String obstacle(ClusterState state, Draft draft, Handover handover, boolean forced) {
+        String name = handover.name();
+        var leaving = new ArrayList<>(handover.silentSites());
+        leaving.addAll(draft.suspendedSites);
         List<String> silent = silentConsoleSites(state, name, leaving);
         if (!silent.isEmpty())
             return "the consoles at " + String.join(", ", silent) + " can't be reached either, and may have windows of "
                     + name + " that the others lack; wait, or suspend them too";
-        Query going = state.chain(name).getLast();
-        if (tables(state, new Draft(state), going, leaving, cut(state, name), true)
-                instanceof TableSuccession.Obstacle(String reason)) return reason;
+        long end = Math.max(cut(state, name), handover.earliestEnd());
+        if (successors(state, draft, handover, end).obstacle() instanceof String reason) return reason;
         String doubt = forced ? null : doubt(state, name, true);
         return doubt == null
                 ? null
@@ -201,6 +232,10 @@ public final class Handovers {
     }
 
     public void stopFailures(ClusterState state, Draft draft) {
+        disputes.keySet()
+                .removeIf(id -> !(state.findQuery(id) instanceof Query query
+                        && state.chain(query.name()).contains(query)));
+        new TreeMap<>(disputes).forEach((id, reason) -> stop(state, draft, id, reason));
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.report(node.id());
             if (report == null) continue;
@@ -233,7 +268,12 @@ public final class Handovers {
                 .toList();
     }
 
-    static boolean isUnderWay(Draft draft, String name) {
+    /** Also true in the draft that ends a handover, where the state's versions are out of date. */
+    static boolean isChanging(ClusterState state, Draft draft, String name) {
+        return state.findHandover(name) != null || isUnderWay(draft, name);
+    }
+
+    private static boolean isUnderWay(Draft draft, String name) {
         return draft.handovers.stream().anyMatch(handover -> handover.name().equals(name));
     }
 
@@ -258,7 +298,11 @@ public final class Handovers {
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
         boolean ahead = doubted || !handover.urgent();
         long earliest = Math.max(handover.earliestEnd(), ahead ? Windows.of(view.millis()) + 1 : 0);
-        return OptionalLong.of(cutovers.end(state, chain, earliest, handover.stoppedBecause() != null));
+        boolean broken = handover.stoppedBecause() != null;
+        return OptionalLong.of(
+                ahead
+                        ? cutovers.firstNotReached(state, chain, earliest, broken)
+                        : cutovers.firstNotGiven(state, chain, earliest, broken));
     }
 
     /** Why a query's version can't safely end at the first window that it has not given, if it can't. */
@@ -268,80 +312,39 @@ public final class Handovers {
 
     /** The first window that a query has not given. */
     private long cut(ClusterState state, String name) {
-        List<Query> chain = state.chain(name);
-        return cutovers.end(state, chain, chain.getFirst().firstWindow(), false);
+        return cutovers.firstNotGiven(state, state.chain(name), 0, false);
     }
 
     private boolean keepsTables(ClusterState state, Draft draft, Handover handover, long end) {
-        return !(handover.successor() instanceof Query successor)
-                || tables(state, draft, successor, end, handover.urgent()) instanceof TableSuccession.Start;
+        return handover.successor() == null
+                || successors(state, draft, handover, end).obstacle() == null;
     }
 
-    private TableSuccession.Outcome tables(ClusterState state, Draft draft, Query successor, long end, boolean urgent) {
-        List<String> silent = successor.plan().options().leavesSitesOut() ? successor.leftOutSites() : List.of();
-        return tables(state, draft, successor, silent, end, urgent);
-    }
-
-    private TableSuccession.Outcome tables(
-            ClusterState state, Draft draft, Query successor, List<String> leaving, long end, boolean urgent) {
-        var succession = new TableSuccession(view, state, lastBefore(state.chain(successor.name()), end));
-        List<String> trios = draft.triosFor(successor.plan(), leaving);
-        return urgent
-                ? succession.to(successor.plan(), trios, end)
-                : succession.toUnhurried(successor.plan(), trios, end);
-    }
-
-    /** The version that stays the last if the chain ends at a window. */
-    private static Query lastBefore(List<Query> chain, long end) {
-        return chain.reversed().stream()
-                .filter(query -> query.firstWindow() < end)
-                .findFirst()
-                .orElse(chain.getFirst());
+    private Successors successors(ClusterState state, Draft draft, Handover handover, long end) {
+        return new Successors(view, state, draft, handover, end);
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long agreedEnd) {
-        draft.handovers.remove(handover);
-        List<Query> chain = state.chain(handover.name());
+        release(draft, handover);
+        String reason = handover.stoppedBecause();
         // Consoles may have had either of a disputed window's results, so it is taken back with all that follow it.
-        long disputed = StopReasons.disputedWindow(handover.stoppedBecause());
-        long end = Math.min(agreedEnd, Math.max(disputed, chain.getFirst().firstWindow()));
-        for (Query query : chain) {
-            int index = draft.queries.indexOf(query);
-            // The first stays even if it is empty, so that its readers learn what became of it.
-            if (query.firstWindow() >= end && query.id() != chain.getFirst().id()) {
-                draft.queries.remove(index);
-                draft.removeReplicas(query.id());
-            } else if (query.endWindow() >= end)
-                draft.queries.set(index, query.endingAt(end, handover.stoppedBecause()));
-            else draft.queries.set(index, query.holdingAt(Query.OPEN));
+        long end = Math.min(agreedEnd, Math.max(StopReasons.disputedWindow(reason), handover.earliestEnd()));
+        Successors successors = successors(state, draft, handover, end);
+        Query last = successors.lastKept();
+        // Consoles may have gone on to a later version, or its tables can't start sooner. It then starts as it would have.
+        if (reason != null && (agreedEnd > last.endWindow() || successors.obstacle() != null)) {
+            markStopped(draft, last, reason);
+            return;
         }
-        Query successor = handover.successor();
-        if (successor != null) begin(state, draft, handover, successor, end);
-        else if (handover.stoppedBecause() != null) saveTables(state, draft, lastBefore(chain, end), end);
-        concludedNanos = loop.nanos();
+        for (Query query : state.chain(handover.name()))
+            if (query.id() > last.id()) {
+                draft.queries.removeIf(other -> other.id() == query.id());
+                draft.removeReplicas(query.id());
+            }
+        draft.queries.replaceAll(query -> query.id() == last.id() ? query.endingAt(end, reason) : query);
+        successors.add();
+        if (reason != null && successors.isEmpty()) saveTables(state, draft, last, end);
         LOG.info("The present version of {} ends before window {}", handover.name(), end);
-    }
-
-    private void begin(ClusterState state, Draft draft, Handover handover, Query successor, long end) {
-        var start = (TableSuccession.Start) tables(state, draft, successor, end, handover.urgent());
-        QueryPlan plan = start.plan();
-        long inputFrom = Math.min(
-                end, start.inputFromWindow() != Query.OPEN ? start.inputFromWindow() : successor.inputFromWindow());
-        List<String> silent =
-                draft.triosFor(plan, handover.silentSites()).isEmpty() ? List.of() : handover.silentSites();
-        Query next = draft.newVersion(handover.name(), successor.sql(), plan, end, inputFrom, silent)
-                .following(state.chain(handover.name()).getLast())
-                .withTables(start.origin(), null);
-        draft.queries.add(next);
-        boolean replays = next.hasUnboundedHistory() || start.inputFromWindow() != Query.OPEN;
-        draft.safeBeforeWindow = Math.min(
-                draft.safeBeforeWindow, replays ? inputFrom : Math.max(inputFrom, end - Horizons.lookBack(plan)));
-        if (start.origin() instanceof TableOrigin origin
-                && !origin.lackingSites().isEmpty())
-            LOG.warn(
-                    "The tables of {} lack what {} saved while left out, since that input has expired or the checkpoints from before are lost",
-                    handover.name(),
-                    origin.lackingSites());
     }
 
     /** A stopped version's replicas go, so it notes the checkpoints from which it can be mended. */
@@ -355,8 +358,12 @@ public final class Handovers {
     private void abandon(ClusterState state, Draft draft, Handover handover) {
         LOG.warn("Some gateway did not confirm the change of {} in time, so it stays as it was", handover.name());
         retryAtNanos = loop.nanos() + RETRY_NANOS;
+        release(draft, handover);
+    }
+
+    private static void release(Draft draft, Handover handover) {
         draft.handovers.remove(handover);
-        List<Query> chain = state.chain(handover.name());
-        draft.queries.replaceAll(query -> chain.contains(query) ? query.holdingAt(Query.OPEN) : query);
+        draft.queries.replaceAll(query ->
+                query.name().equals(handover.name()) && query.holdWindow() != Query.OPEN ? query.holdingAt(Query.OPEN) : query);
     }
 }

@@ -1,5 +1,6 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.control.catalog.Handover;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
@@ -8,7 +9,6 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
-import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides, for each query by itself, when a site or one of its streams begins or ceases to count. */
 public final class QuerySites {
-    private static final long STUCK_NANOS = Seconds.nanos(10);
-
     private final ClusterView view;
     private final Handovers handovers;
 
@@ -28,29 +26,56 @@ public final class QuerySites {
         this.handovers = handovers;
     }
 
-    /** Why a query can't go on without these sites with the certainty that consoles agree, or null if it can. */
-    public @Nullable String obstacle(ClusterState state, Query query, List<String> sites, boolean forced) {
+    /** Why a version can't go on without these sites with the certainty that consoles agree, or null if it can. */
+    public @Nullable String obstacle(ClusterState state, Query version, List<String> sites, boolean forced) {
+        var draft = new Draft(state);
+        draft.suspendedSites.addAll(sites);
+        List<String> silent = silentSites(state, version);
+        if (draft.triosFor(version.plan(), silent).isEmpty()) return "it reads no other site";
         var leaving = new ArrayList<>(sites);
-        leaving.addAll(silentSites(state, query));
-        if (new Draft(state).triosFor(query.plan(), leaving).isEmpty()) return "it reads no other site";
-        return handovers.obstacle(state, query.name(), leaving, forced || !waitsFor(state, query, leaving));
+        leaving.addAll(silent);
+        Handover handover = handovers.renewal(state, draft, version.leavingOut(silent));
+        return handovers.obstacle(state, draft, handover, forced || !waitsFor(view, state, version, leaving));
     }
 
-    /** Starts a new version of each query whose sites or streams should change. */
+    /** Starts new versions of each query whose sites or streams should change. */
     public void renewVersions(ClusterState state, Draft draft) {
         for (Query query : state.catalog().queries()) {
-            if (!query.isOpen()
-                    || Handovers.isUnderWay(draft, query.name())
-                    || state.findHandover(query.name()) != null) continue;
+            if (!query.isOpen() || Handovers.isChanging(state, draft, query.name()) || freeEarlier(state, draft, query))
+                continue;
             List<String> silent = silentSites(state, query);
             List<String> wanted = draft.triosFor(query.plan(), silent);
             if (wanted.isEmpty()) continue;
             boolean outdated = !wanted.equals(query.trios()) || missesAStream(state, query, wanted);
             if (outdated && handovers.mayPlan(state, query) && keepUp(state, wanted, query))
                 handovers.renewAhead(state, draft, query.leavingOut(silent), List.of());
-            else if (!wanted.containsAll(query.trios()) || isStuckOnSuspendedSite(state, query.name()))
-                handovers.renewAtOnce(state, draft, query.leavingOut(silent));
+            else if (!wanted.containsAll(query.trios())) handovers.renewAtOnce(state, draft, query.leavingOut(silent));
         }
+    }
+
+    /** Renews a version that can't reach its end because of a site that it need not wait for. False if there is none, or it must wait. */
+    private boolean freeEarlier(ClusterState state, Draft draft, Query open) {
+        for (Query version : state.chain(open.name())) {
+            if (version.isOpen()) break;
+            List<String> silent = silentSites(state, version);
+            var leaving = new ArrayList<>(state.suspendedSites());
+            leaving.addAll(silent);
+            if (isHeldUp(view, state, version, leaving)
+                    && !draft.triosFor(version.plan(), silent).isEmpty())
+                return handovers.renewAtOnce(state, draft, version.leavingOut(silent));
+        }
+        return false;
+    }
+
+    /** The first version that keeps an open query from going on without these sites, if any does. */
+    public static @Nullable Query firstCounting(ClusterView view, ClusterState state, Query open, List<String> sites) {
+        for (Query version : state.chain(open.name()))
+            if (version.isOpen() ? counts(state, version, sites) : isHeldUp(view, state, version, sites)) return version;
+        return null;
+    }
+
+    public static boolean counts(ClusterState state, Query version, List<String> sites) {
+        return state.triosOf(version).stream().anyMatch(trio -> sites.contains(trio.site()));
     }
 
     /** The sites that a query leaves out by its own option: from when they have been silent too long until they seal on time. */
@@ -116,23 +141,19 @@ public final class QuerySites {
             handovers.renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
     }
 
-    /** Whether a version whose end was planned ahead can't get there, because a site that it counts has failed since its suspension. */
-    private boolean isStuckOnSuspendedSite(ClusterState state, String name) {
-        if (state.suspendedSites().isEmpty() || handovers.nanosSinceLastEnd() < STUCK_NANOS) return false;
-        for (Query version : state.chain(name)) {
-            OptionalLong behind = state.topology().sites().stream()
-                    .filter(Site::consoles)
-                    .flatMapToLong(site -> Lag.resultsBehind(view, site, version).stream())
-                    .min();
-            if (waitsFor(state, version, state.suspendedSites()) && behind.orElse(0) > Lag.ON_TIME_WINDOWS) return true;
-        }
-        return false;
+    /** Whether a version is late at every console site, while one of these sites that it counts doesn't seal. */
+    private static boolean isHeldUp(ClusterView view, ClusterState state, Query version, List<String> sites) {
+        if (!waitsFor(view, state, version, sites)) return false;
+        OptionalLong behind = state.topology().sites().stream()
+                .filter(Site::consoles)
+                .flatMapToLong(site -> Lag.resultsBehind(view, site, version).stream())
+                .min();
+        return behind.orElse(0) > Lag.ON_TIME_WINDOWS;
     }
 
-    private boolean waitsFor(ClusterState state, Query version, List<String> sites) {
-        return version.trios().stream()
-                .map(state.topology()::trio)
-                .anyMatch(trio -> sites.contains(trio.site()) && !sealsOnTime(trio));
+    private static boolean waitsFor(ClusterView view, ClusterState state, Query version, List<String> sites) {
+        return state.triosOf(version).stream()
+                .anyMatch(trio -> sites.contains(trio.site()) && !Lag.sealsOnTime(view, trio));
     }
 
     /** A change can be planned ahead only if the sites that come or go seal on time, or every console would wait for them. */

@@ -66,7 +66,7 @@ public final class RegionalFeeds {
             for (String region : regions) {
                 String name = parent.feedName(region);
                 kept.add(name);
-                if (isChanging(state, draft, name)) continue;
+                if (Handovers.isChanging(state, draft, name)) continue;
                 Query feed = feeds.get(name);
                 QueryPlan plan = parent.plan().within(region);
                 if (feed != null && feed.isOpen()) update(state, draft, parent, feed, plan);
@@ -74,7 +74,7 @@ public final class RegionalFeeds {
             }
         }
         for (Query feed : feeds.values())
-            if (!kept.contains(feed.name()) && !isChanging(state, draft, feed.name())) drop(state, draft, feed);
+            if (!kept.contains(feed.name()) && !Handovers.isChanging(state, draft, feed.name())) drop(state, draft, feed);
     }
 
     /** The first version of a cluster is left in peace for a while, since some of its nodes are still starting. */
@@ -128,9 +128,5 @@ public final class RegionalFeeds {
         if (feed.isOpen()) handovers.drop(state, draft, feed);
         else if (feed.stoppedBecause() != null && draft.queries.contains(feed))
             draft.queries.set(draft.queries.indexOf(feed), feed.endingAt(feed.endWindow(), null));
-    }
-
-    private static boolean isChanging(ClusterState state, Draft draft, String name) {
-        return state.findHandover(name) != null || Handovers.isUnderWay(draft, name);
     }
 }

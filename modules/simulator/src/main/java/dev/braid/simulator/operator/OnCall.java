@@ -1,5 +1,6 @@
 package dev.braid.simulator.operator;
 
+import dev.braid.simulator.check.TextCheck;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -18,8 +19,8 @@ public final class OnCall {
     private long stormEndNanos;
     private boolean rolling;
 
-    public OnCall(SimulatedCluster cluster, List<SimulatedSource> sources) {
-        client = new SimulatedAdmin(cluster);
+    public OnCall(SimulatedCluster cluster, List<SimulatedSource> sources, TextCheck texts) {
+        client = new SimulatedAdmin(cluster, texts);
         machines = new MachineOperations(client);
         operations.addAll(machines.all());
         operations.addAll(new QueryOperations(client).all());

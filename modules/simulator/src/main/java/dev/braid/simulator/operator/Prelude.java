@@ -1,5 +1,6 @@
 package dev.braid.simulator.operator;
 
+import dev.braid.simulator.check.TextCheck;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
@@ -54,8 +55,8 @@ public enum Prelude {
     }
 
     /** Returns what ends any slowness that it leaves in force. */
-    public Runnable play(SimulatedCluster cluster, Deliveries deliveries) {
-        var client = new SimulatedAdmin(cluster);
+    public Runnable play(SimulatedCluster cluster, Deliveries deliveries, TextCheck texts) {
+        var client = new SimulatedAdmin(cluster, texts);
         return switch (this) {
             case NONE, ORDINARY_DAY -> () -> {};
             case HOT_STAGE -> heat(cluster, client.dice);

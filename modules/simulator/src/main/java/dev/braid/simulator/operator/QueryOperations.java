@@ -1,5 +1,6 @@
 package dev.braid.simulator.operator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.simulator.cluster.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -83,6 +84,10 @@ SELECT COUNT(*) AS targets, SUM(n) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts
     private void backUpAndRestore() {
         client.request("back up", "GET catalog", "", backup -> {
             drop();
+            // A restore doesn't say from which window its queries run.
+            for (JsonNode query : backup.path("queries"))
+                if (droppable.contains(query.path("name").asText()))
+                    client.texts.sent(query.path("sql").asText());
             client.within(PAUSE, () -> client.request("restore", "POST catalog/restore", backup.toString()));
         });
     }

@@ -1,5 +1,6 @@
 package dev.braid.simulator.operator;
 
+import dev.braid.simulator.check.TextCheck;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.control.Control;
@@ -27,9 +28,11 @@ final class SimulatedAdmin {
     final SimulatedCluster cluster;
     final SplittableRandom random;
     final Dice dice;
+    final TextCheck texts;
 
-    SimulatedAdmin(SimulatedCluster cluster) {
+    SimulatedAdmin(SimulatedCluster cluster, TextCheck texts) {
         this.cluster = cluster;
+        this.texts = texts;
         random = cluster.world.forkRandom();
         dice = new Dice(random);
     }
@@ -64,6 +67,8 @@ final class SimulatedAdmin {
                 parts.length > 2 ? Map.of(parts[2], parts[3]) : Map.of(),
                 body.getBytes(StandardCharsets.UTF_8));
         cluster.census.add("asked", operation);
+        boolean isScript = line.startsWith("POST queries") || line.startsWith("POST sql");
+        Consumer<JsonNode> acknowledged = isScript ? texts.sent(body) : _ -> {};
         var answered = new boolean[1];
         node.loop().schedule(0, () -> {
             LOG.info("{} {}", line, body);
@@ -74,6 +79,7 @@ final class SimulatedAdmin {
                     throw new Violation("bad-answer", line + " at " + node.id() + " got, or got again, " + answer);
                 answered[0] = true;
                 if (response.status() >= 300) return;
+                acknowledged.accept(answer);
                 cluster.census.add(parts[0].equals("GET") ? "read" : Census.CONFIRMED, operation);
                 cluster.world.afterNanos(0, () -> confirmed.accept(answer));
             });

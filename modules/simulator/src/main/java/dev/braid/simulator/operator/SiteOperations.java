@@ -33,6 +33,7 @@ final class SiteOperations {
         return List.of(
                 () -> suspend(anySite()),
                 this::isolateAndSuspend,
+                this::changeTwiceInAStall,
                 this::isolateBesideImpatientQueries,
                 this::loseProbesAndRelease);
     }
@@ -55,6 +56,32 @@ final class SiteOperations {
         client.within(Duration.ofSeconds(4), () -> {
             suspend(site);
             client.within(Duration.ofSeconds(8), () -> {
+                LOG.info("undo isolate {}", site.name());
+                heal.run();
+            });
+        });
+    }
+
+    /** Two replacements wait behind a version that the site holds up, and then the site is suspended. */
+    private void changeTwiceInAStall() {
+        List<Site> sites = cluster.topology.sites().stream().filter(site -> !site.consoles()).toList();
+        Site site = sites.isEmpty() ? anySite() : client.dice.one(sites);
+        Predicate<Machine> inside = machine -> cluster.siteOf(machine).name().equals(site.name());
+        Runnable replace = () -> client.request(
+                "replace query in a stall",
+                "POST queries",
+                """
+                CREATE OR REPLACE QUERY restless AS SELECT site, COUNT(*) AS n%d
+                FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '4' SECOND) WHERE site <> '%s' GROUP BY site"""
+                        .formatted(client.random.nextInt(1000), client.random.nextBoolean() ? site.name() : "none"));
+        replace.run();
+        cluster.world.after(Duration.ofSeconds(4), () -> {
+            LOG.info("isolate {}, to replace a query and suspend the site", site.name());
+            Runnable heal = cluster.world.network().cut(inside, inside.negate());
+            client.within(Duration.ofSeconds(3), replace);
+            client.within(Duration.ofSeconds(8), replace);
+            cluster.world.after(Duration.ofSeconds(8), () -> suspend(site));
+            cluster.world.after(Duration.ofMillis(client.random.nextLong(9000, 16_000)), () -> {
                 LOG.info("undo isolate {}", site.name());
                 heal.run();
             });

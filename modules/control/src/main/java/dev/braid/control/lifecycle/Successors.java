@@ -1,0 +1,184 @@
+package dev.braid.control.lifecycle;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.TableOrigin;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.QueryCodec;
+import dev.braid.control.health.ClusterView;
+import dev.braid.replica.flow.Horizons;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The versions that follow when a handover cuts a query's chain at a window. Only a replacement or a drop takes windows
+ * from a text. Otherwise each version past the cut is issued again, with its own text, windows and input, since readers
+ * take the order of ids for that of windows.
+ */
+final class Successors {
+    private static final Logger LOG = LoggerFactory.getLogger(Successors.class);
+
+    /**
+     * @param model has its text, its plan and the window from which it reads
+     * @param follows has its priority and its trios' tables
+     */
+    private record Next(
+            Query model,
+            Query follows,
+            long firstWindow,
+            long endWindow,
+            List<String> silentSites,
+            TableSuccession.Outcome tables) {
+        Next until(long end) {
+            return new Next(model, follows, firstWindow, end, silentSites, tables);
+        }
+    }
+
+    private final Draft draft;
+    private final Handover handover;
+    private final long cut;
+    private final List<Query> chain;
+    private final TableSuccession succession;
+    private final List<Next> versions = new ArrayList<>();
+
+    Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut) {
+        this.draft = draft;
+        this.handover = handover;
+        this.cut = cut;
+        chain = state.chain(handover.name());
+        succession = new TableSuccession(view, state, lastKept());
+        List<Query> past = chain.stream()
+                .filter(version -> version.endWindow() > Math.max(cut, version.firstWindow()))
+                .toList();
+        if (handover.successor() instanceof Query successor) {
+            if (handover.isReplacement()) begin(successor, chain.getLast(), Query.OPEN);
+            else past.forEach(this::renew);
+        } else if (handover.stoppedBecause() != null) {
+            Query failed = lastKept();
+            List<Query> waiting = past.stream()
+                    .dropWhile(version -> isSameText(version, failed))
+                    .toList();
+            if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow())
+                begin(waiting.getFirst(), failed, waiting.getFirst().firstWindow());
+            waiting.forEach(this::renew);
+        }
+    }
+
+    /** The last version that stays. It may be left empty, so that its readers learn what became of it. */
+    Query lastKept() {
+        long before = handover.stoppedBecause() == null ? cut : handover.earliestEnd() + 1;
+        return chain.reversed().stream()
+                .filter(version -> version.firstWindow() < before)
+                .findFirst()
+                .orElse(chain.getFirst());
+    }
+
+    boolean isEmpty() {
+        return versions.isEmpty();
+    }
+
+    /** Why some table would lose rows, or null if none would. */
+    @Nullable
+    String obstacle() {
+        for (Next next : versions) if (next.tables() instanceof TableSuccession.Obstacle(String reason)) return reason;
+        return null;
+    }
+
+    /** Adds them to the draft. There must be no obstacle. */
+    void add() {
+        for (Next next : versions) {
+            var start = (TableSuccession.Start) next.tables();
+            Query version = versionOf(next, start)
+                    .following(next.follows())
+                    .withTables(start.origin(), null)
+                    .endingAt(next.endWindow(), null);
+            draft.queries.add(version);
+            long inputFrom = version.inputFromWindow();
+            boolean replays = version.hasUnboundedHistory() || start.inputFromWindow() != Query.OPEN;
+            draft.safeBeforeWindow = Math.min(
+                    draft.safeBeforeWindow,
+                    replays ? inputFrom : Math.max(inputFrom, next.firstWindow() - Horizons.lookBack(start.plan())));
+            if (start.origin() instanceof TableOrigin origin
+                    && !origin.lackingSites().isEmpty())
+                LOG.warn(
+                        "The tables of {} lack what {} saved while left out, since that input has expired or the checkpoints from before are lost",
+                        handover.name(),
+                        origin.lackingSites());
+        }
+    }
+
+    private Query versionOf(Next next, TableSuccession.Start start) {
+        Query model = next.model();
+        long inputFrom = Math.min(
+                next.firstWindow(),
+                start.inputFromWindow() != Query.OPEN ? start.inputFromWindow() : model.inputFromWindow());
+        if (draft.triosFor(start.plan()).isEmpty())
+            // It reads suspended sites alone, so it goes on waiting for them.
+            return new Query(
+                    draft.takeQueryId(),
+                    model.name(),
+                    model.sql(),
+                    start.plan(),
+                    next.firstWindow(),
+                    Query.OPEN,
+                    null,
+                    Query.OPEN,
+                    inputFrom,
+                    model.trios(),
+                    model.leftOutSites());
+        List<String> silent =
+                draft.triosFor(start.plan(), next.silentSites()).isEmpty() ? List.of() : next.silentSites();
+        return draft.newVersion(model.name(), model.sql(), start.plan(), next.firstWindow(), inputFrom, silent);
+    }
+
+    /** A text that starts at the cut, with no history but its tables. */
+    private void begin(Query text, Query follows, long endWindow) {
+        List<String> silent = Handover.silentSitesOf(text);
+        versions.add(new Next(text, follows, cut, endWindow, silent, tablesAtTheCut(text, silent)));
+    }
+
+    private void renew(Query version) {
+        var silent = new ArrayList<>(Handover.silentSitesOf(version));
+        if (handover.successor() instanceof Query renewed) {
+            if (renewed.id() == version.id()) silent.clear();
+            if (differOnlyInSites(renewed, version)) silent.addAll(handover.silentSites());
+        }
+        if (!versions.isEmpty()
+                && versions.getLast() instanceof Next last
+                && last.model().id() != version.id()
+                && differOnlyInSites(last.model(), version)
+                && draft.triosFor(version.plan(), last.silentSites()).equals(draft.triosFor(version.plan(), silent))) {
+            versions.set(versions.size() - 1, last.until(version.endWindow()));
+            return;
+        }
+        TableSuccession.Outcome tables = new TableSuccession.Start(version.plan(), Query.OPEN, null);
+        // A table that begins past the cut is rebuilt from input that is still held. Any other comes from the version
+        // that stays, since the checkpoints of the others go with them.
+        if (version.tableOrigin() != null || (version.hasUnboundedHistory() && version.inputFromWindow() < cut))
+            tables = tablesAtTheCut(version, silent);
+        versions.add(new Next(
+                version, version, Math.max(cut, version.firstWindow()), version.endWindow(), silent, tables));
+    }
+
+    private TableSuccession.Outcome tablesAtTheCut(Query version, List<String> silentSites) {
+        List<String> trios = draft.triosFor(version.plan(), silentSites);
+        return handover.urgent()
+                ? succession.to(version.plan(), trios, cut)
+                : succession.toUnhurried(version.plan(), trios, cut);
+    }
+
+    /** A version that goes on from checkpoints reads from there, whatever the others do. */
+    static boolean differOnlyInSites(Query one, Query other) {
+        Query later = one.id() > other.id() ? one : other;
+        return isSameText(one, other)
+                && (one.inputFromWindow() == other.inputFromWindow() || later.tableOrigin() != null);
+    }
+
+    private static boolean isSameText(Query one, Query other) {
+        return one.sql().equals(other.sql()) && QueryCodec.isSamePlan(one.plan(), other.plan());
+    }
+}

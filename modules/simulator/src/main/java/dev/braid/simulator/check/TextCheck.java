@@ -1,0 +1,76 @@
+package dev.braid.simulator.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.catalog.Query;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.simulator.cluster.Violation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the versions that gave windows against the texts that operators were told would give them. {@link ResultCheck}
+ * holds the windows against those versions, and by itself would accept a catalog that has rewritten its past.
+ */
+public final class TextCheck {
+    private record Text(long id, String name, String sql, long firstWindow, long inputFromWindow) {}
+
+    private final SimulatedCluster cluster;
+    private final List<Text> acknowledged = new ArrayList<>();
+
+    /** Scripts that may have taken effect at any window. */
+    private final List<String> unacknowledged = new ArrayList<>();
+
+    /** Call once the cluster has formed. */
+    public TextCheck(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        for (Query query : cluster.catalog().queries())
+            acknowledged.add(
+                    new Text(query.id(), query.name(), query.sql(), query.firstWindow(), query.inputFromWindow()));
+    }
+
+    /** Notes a script as it is sent. The result takes its answer, if that is a success. */
+    public Consumer<JsonNode> sent(String script) {
+        unacknowledged.add(script);
+        return answer -> {
+            unacknowledged.remove(script);
+            for (JsonNode query : answer.path("queries"))
+                acknowledged.add(new Text(
+                        query.path("id").asLong(),
+                        query.path("name").asText(),
+                        query.path("sql").asText(),
+                        query.path("first_window").asLong(),
+                        query.path("input_from_window").asLong()));
+        };
+    }
+
+    public void run(Deliveries deliveries) {
+        for (Query version : cluster.catalog().queries()) {
+            if (version.isRegionalFeed()) continue;
+            for (long window : deliveries.of(version.name()).keySet())
+                if (window >= version.firstWindow() && window < version.endWindow()) check(version, window);
+        }
+    }
+
+    private void check(Query version, long window) {
+        if (unacknowledged.stream().anyMatch(script -> script.contains(version.sql()))) return;
+        Text text = acknowledgedFor(version.name(), window);
+        String what = version.name() + " window " + window + " came from version " + version.id();
+        if (text == null || !text.sql().equals(version.sql()))
+            throw new Violation("wrong-text", what + ", `" + version.sql() + "`, and not from " + text);
+        // A version that goes on from checkpoints reads its input from there.
+        if (version.tableOrigin() == null && version.inputFromWindow() != text.inputFromWindow())
+            throw new Violation(
+                    "wrong-history", what + ", with input from " + version.inputFromWindow() + ", and not from " + text);
+    }
+
+    private @Nullable Text acknowledgedFor(String name, long window) {
+        return acknowledged.stream()
+                .filter(text -> text.name().equals(name) && text.firstWindow() <= window)
+                .max(Comparator.comparingLong(Text::id))
+                .orElse(null);
+    }
+}

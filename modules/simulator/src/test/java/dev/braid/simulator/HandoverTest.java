@@ -1,0 +1,318 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.catalog.Query;
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.Planner;
+import dev.braid.results.ResultWindow;
+import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.check.TextCheck;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.client.Deliveries;
+import dev.braid.simulator.client.SimulatedSource;
+import dev.braid.simulator.client.Traffic;
+import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of one query that overlap, so that several of its versions have windows left to give. */
+class HandoverTest {
+    private static final String STREAMS = """
+CREATE STREAM measurements (ts TIMESTAMP NOT NULL, target INET NOT NULL, rtt_us BIGINT);
+CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR);
+""";
+
+    /** Over 10,000 rows in a window pass the limit on pairs, and a full join can't be split. */
+    private static final String EVERY_PAIR = """
+            CREATE OR REPLACE QUERY q AS
+            WITH keyed AS (SELECT CHAR_LENGTH(source) * 0 AS zero FROM measurements)
+            SELECT COUNT(*) AS pairs FROM keyed a FULL JOIN keyed b ON a.zero = b.zero""";
+
+    /** It has no consoles, so a query that it holds up can be replaced. */
+    private static final String LOST = "s4";
+
+    private static final String ELSEWHERE = "WHERE site <> 's4'";
+    private static final Planner PLANNER = new RememberingPlanner();
+
+    private final World world = new World(5);
+    private final Topology topology = DrawnGeography.draw(5, world.forkRandom());
+    private final SimulatedCluster cluster =
+            new SimulatedCluster(world, ClusterFile.of(topology, new byte[32], STREAMS), PLANNER, 150);
+    private final Deliveries deliveries = new Deliveries();
+    private final List<SimulatedSource> sources = new ArrayList<>();
+    private final List<Console> consoles = new ArrayList<>();
+    private final Predicate<Machine> inside = machine -> machine.name().startsWith(LOST + "-");
+    private Runnable heal = () -> {};
+    private TextCheck texts;
+
+    @BeforeEach
+    void start() {
+        world.machines().forEach(Machine::start);
+        run(10);
+        texts = new TextCheck(cluster);
+        for (Site site : topology.sites()) startSource(site, Traffic.USUAL);
+    }
+
+    @Test
+    void aSoundSiteThatStopsAfterItsSuspensionHoldsNothingUp() {
+        create(count("n", "", ""));
+        request("POST sites/s4/suspend", "");
+        loseSite();
+        run(20);
+        assertLive();
+        assertThat(newestWindow().leftOutSites()).containsExactly(LOST);
+        checkEveryWindow();
+    }
+
+    @Test
+    void aSuspensionFreesTheVersionBeforeOneThatAvoidsTheSite() {
+        create(count("n", "", ""));
+        loseSite();
+        submit(count("avoiding", "", ELSEWHERE));
+        run(8);
+        long held = consoles.getFirst().nextWindow();
+        JsonNode line = request("POST sites/s4/suspend", "").path("queries").path(0);
+        assertThat(line.path("first_window").asLong()).isEqualTo(held);
+        run(5);
+        assertLive();
+        assertThat(deliveries.of("q").get(held).leftOutSites()).containsExactly(LOST);
+        checkEveryWindow();
+    }
+
+    @Test
+    void aDropEndsAtTheWindowThatIsHeldUp() {
+        create(count("n", "", ""));
+        loseSite();
+        submit(count("avoiding", "", ELSEWHERE));
+        run(8);
+        request("DELETE queries/q", "");
+        run(3);
+        assertThat(consoles).allMatch(console -> console.endedBecause() != null);
+        checkEveryWindow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuspensionLeavesEachTextItsWindowsAndHistory(boolean placerDies) {
+        create(count("first_text", "", ""));
+        loseSite();
+        submit(count("second_text", "", ""));
+        run(4);
+        submit(count("third_text", "", ""));
+        run(6);
+        if (placerDies) world.after(Duration.ZERO, this::restartThePlacerAtAHold);
+        request("POST sites/s4/suspend", "");
+        run(placerDies ? 25 : 6);
+        assertLive();
+        assertThat(allRows()).contains("first_text", "second_text", "third_text");
+        checkEveryWindow();
+    }
+
+    @Test
+    void aSuspensionLeavesEachTextItsCheckpointedTable() {
+        String table = """
+                CREATE OR REPLACE QUERY q AS
+                WITH counts AS (SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements GROUP BY target)
+                SELECT COUNT(*) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(target))""";
+        create(table.formatted("first_text"));
+        loseSite();
+        submit(table.formatted("second_text"));
+        run(8);
+        request("POST sites/s4/suspend", "");
+        run(8);
+        assertLive();
+        checkEveryWindow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", ELSEWHERE})
+    void aVersionLeavesASiteOutByItsOwnOptionThoughItHasBeenReplaced(String filter) {
+        String option = "WITH (leave_out_after = '12 s')";
+        create(count("first_text", option, ""));
+        loseSite();
+        submit(count("second_text", option, filter));
+        run(18);
+        assertLive();
+        checkEveryWindow();
+    }
+
+    @Test
+    void theOptionOfALaterTextDoesNotReachBack() {
+        create(count("patient", "", ""));
+        loseSite();
+        long first = submit(count("impatient", "WITH (leave_out_after = '5 s')", ""));
+        run(15);
+        heal.run();
+        run(15);
+        assertLive();
+        assertThat(deliveries.of("q").headMap(first).values())
+                .allMatch(window -> window.leftOutSites().isEmpty());
+        checkEveryWindow();
+    }
+
+    @Test
+    void aReplacementTakesOverWhereTheTextBeforeItFails() {
+        create(EVERY_PAIR);
+        loseSite();
+        burst();
+        long first = submit(count("light", "", ""));
+        run(4);
+        heal.run();
+        run(20);
+        assertLive();
+        assertThat(newest().sql()).contains("light");
+        assertThat(newest().inputFromWindow()).isEqualTo(first);
+        assertThat(rows(deliveries.of("q").get(first - 1))).contains("light");
+    }
+
+    @Test
+    void aLaterTextThatFailsLeavesTheOneBeforeItsWindows() {
+        create(count("light", "", ""));
+        loseSite();
+        long first = submit(EVERY_PAIR.replace("FROM measurements", "FROM measurements " + ELSEWHERE));
+        run(5);
+        burst();
+        run(8);
+        heal.run();
+        run(20);
+        assertThat(newest().stoppedBecause()).contains("a join pairs over");
+        assertThat(rows(deliveries.of("q").get(first - 1))).contains("light");
+        assertThat(cluster.catalog().queries().getFirst().stoppedBecause()).isNull();
+    }
+
+    @Test
+    void aQueryThatIsMendedAtOnceIsNotStoppedAgain() {
+        create(EVERY_PAIR);
+        burst();
+        assertThat(world.runUntil(() -> !newest().isOpen(), Duration.ofSeconds(20)))
+                .isTrue();
+        long first = submit(count("light", "", ""));
+        run(15);
+        assertThat(newest().isOpen()).isTrue();
+        consoles.clear();
+        follow(first);
+        run(3);
+        assertLive();
+    }
+
+    private static String count(String column, String options, String filter) {
+        return ("CREATE OR REPLACE QUERY q %s AS SELECT COUNT(*) AS %s"
+                        + " FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '5' SECOND) %s")
+                .formatted(options, column, filter);
+    }
+
+    private void create(String sql) {
+        follow(submit(sql));
+        run(8);
+    }
+
+    /** Returns the first window of the script's first query. */
+    private long submit(String script) {
+        Consumer<JsonNode> acknowledged = texts.sent(script);
+        JsonNode answer = request("POST queries", script);
+        acknowledged.accept(answer);
+        return answer.path("queries").path(0).path("first_window").asLong();
+    }
+
+    private void follow(long from) {
+        for (Site site : topology.sites())
+            if (site.consoles()) consoles.add(new Console(cluster, site, 0, "q", from, deliveries));
+    }
+
+    private void loseSite() {
+        heal = world.network().cut(inside, inside.negate());
+        run(6);
+    }
+
+    private void restartThePlacerAtAHold() {
+        if (newest().holdWindow() == Query.OPEN) {
+            world.after(Duration.ofMillis(10), this::restartThePlacerAtAHold);
+            return;
+        }
+        for (NodeId placer : cluster.placers()) {
+            cluster.machine(placer).kill();
+            cluster.machine(placer).start();
+        }
+    }
+
+    private SimulatedSource startSource(Site site, Traffic traffic) {
+        var source = new SimulatedSource(
+                cluster,
+                site,
+                cluster.catalog().findStream(DrawnGeography.MEASUREMENTS),
+                sources.size(),
+                SimulatedSource.Manner.HEDGING,
+                traffic);
+        sources.add(source);
+        source.start();
+        return source;
+    }
+
+    private void burst() {
+        List<SimulatedSource> heavy = topology.sites().stream()
+                .filter(site -> !site.name().equals(LOST))
+                .map(site -> startSource(site, new Traffic(250, 2500, 250)))
+                .toList();
+        run(2);
+        heavy.forEach(SimulatedSource::stop);
+    }
+
+    private void assertLive() {
+        assertThat(consoles).allSatisfy(console -> {
+            assertThat(console.endedBecause()).isNull();
+            assertThat(console.nextWindow()).as("%s", console).isGreaterThan(Windows.of(world.millis()) - 3);
+        });
+    }
+
+    /** The site returns only now, since the reference needs the receipts of its batches. */
+    private void checkEveryWindow() {
+        texts.run(deliveries);
+        heal.run();
+        sources.forEach(SimulatedSource::stop);
+        assertThat(world.runUntil(() -> sources.stream().allMatch(SimulatedSource::finished), Duration.ofSeconds(30)))
+                .isTrue();
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    private Query newest() {
+        return cluster.catalog().queries().getLast();
+    }
+
+    private ResultWindow newestWindow() {
+        return deliveries.of("q").lastEntry().getValue();
+    }
+
+    private String allRows() {
+        return deliveries.of("q").values().stream().map(HandoverTest::rows).toList().toString();
+    }
+
+    private static String rows(ResultWindow window) {
+        return new String(window.rowsJson(), StandardCharsets.UTF_8);
+    }
+
+    private void run(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+
+    private JsonNode request(String line, String body) {
+        return Requests.ok(cluster, new NodeId("s1-1"), line, body);
+    }
+}
