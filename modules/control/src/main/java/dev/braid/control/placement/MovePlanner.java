@@ -1,5 +1,6 @@
 package dev.braid.control.placement;
 
+import java.util.Objects;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
@@ -62,6 +63,10 @@ public final class MovePlanner {
                 boolean needed = layout.nodesIn(slot).size() < slot.copies();
                 for (NodeId node : layout.nodesIn(slot)) {
                     String leaveBecause = facts.condition(node).leaveBecause();
+                    if (facts.condition(node).cutOff() && outlivesTheCut(query)) {
+                        leaveBecause = "is cut off";
+                        needed = true;
+                    }
                     if (leaveBecause == null
                             && !kept.isEmpty()
                             && slot.copies() > 1
@@ -85,6 +90,20 @@ public final class MovePlanner {
                         .ifPresent(moves::add);
             }
         return moves;
+    }
+
+    /**
+     * Whether a version has its input on this side of a cut. Its replicas beyond the cut then serve nobody, and the rest
+     * may not do without them, since a final replica reads no producer at its own site.
+     */
+    private boolean outlivesTheCut(Query version) {
+        Query newest = Objects.requireNonNullElse(facts.state().newest(version.name()), version);
+        return facts.state().triosOf(version).stream()
+                .allMatch(trio -> newest.leftOutSites().contains(trio.site())
+                        || trio.members().stream()
+                                        .filter(member -> facts.condition(member).cutOff())
+                                        .count()
+                                < 2);
     }
 
     /** Moves that would cut the cost of a slot by enough to matter. */

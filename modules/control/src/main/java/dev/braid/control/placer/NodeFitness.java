@@ -1,5 +1,6 @@
 package dev.braid.control.placer;
 
+import dev.braid.control.health.Health;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
@@ -92,6 +93,11 @@ public final class NodeFitness {
         };
     }
 
+    /** Whether it is silent along with so many others that it is not taken for dead. */
+    boolean isCutOff(NodeId node) {
+        return view.health(node) == Health.UNREACHABLE && incidents.isStorm() && !isLost(node);
+    }
+
     public SortedMap<NodeId, Long> limpingSinceNanos() {
         return Collections.unmodifiableSortedMap(limpingSince);
     }
@@ -120,6 +126,7 @@ public final class NodeFitness {
                                 isUsable(node.id()),
                                 leaveBecause(node.id()),
                                 isLost(node.id()) || store.state().draining().contains(node.id()),
+                                isCutOff(node.id()),
                                 failures));
         }
         return conditions;
