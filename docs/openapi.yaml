@@ -252,6 +252,8 @@ paths:
     delete:
       summary: Removes a drained node
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/force"
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
@@ -324,6 +326,8 @@ paths:
     post:
       summary: Adds a site
       x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/force"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Site"}}}

@@ -21,7 +21,8 @@ public final class SiteCommand extends Group {
     @Command(
             description =
                     "Adds a site that you have written into the cluster file, or takes over its new streams, location and consoles.")
-    int add(@Mixin Connection cluster, @Parameters(paramLabel = "SITE") String name) throws IOException {
+    int add(@Mixin Connection cluster, @Parameters(paramLabel = "SITE") String name,
+            @Option(names = "--force", description = "Switches its consoles off even if they are silent, and may be ahead of the rest.") boolean force) throws IOException {
         Site site = cluster.file().topology().findSite(name);
         if (site == null)
             throw new MalformedException(
@@ -37,7 +38,7 @@ public final class SiteCommand extends Group {
                 .addAll(site.nodes().stream().map(NodesCommand::describe).toList());
         ArrayNode trios = body.putArray("ingest");
         for (Trio trio : site.trios()) trio.members().stream().map(NodeId::name).forEach(trios.addArray()::add);
-        return cluster.change("POST", "sites", body);
+        return cluster.change("POST", "sites?force=" + force, body);
     }
 
     @Command(

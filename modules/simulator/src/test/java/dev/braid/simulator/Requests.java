@@ -19,17 +19,26 @@ import java.util.Map;
 final class Requests {
     private Requests() {}
 
-    /** The line is a method and a path. The answer must be a 200. */
-    static JsonNode ok(SimulatedCluster cluster, NodeId at, String line, String body) {
-        String[] parts = line.split(" ");
+    /** The line is a method and a path, with one parameter at most. */
+    static Control.Response send(SimulatedCluster cluster, NodeId at, String line, String body) {
+        String[] parts = line.split("[ ?=]");
         var request = new Control.Request(
-                parts[0], List.of(parts[1].split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+                parts[0],
+                List.of(parts[1].split("/")),
+                parts.length > 2 ? Map.of(parts[2], parts[3]) : Map.of(),
+                body.getBytes(StandardCharsets.UTF_8));
         var responses = new ArrayList<Control.Response>();
         SimulatedCluster.Running node = cluster.running(at);
         node.loop().schedule(0, () -> node.member().control().handle(request, responses::add));
         cluster.world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(30));
-        String json = new String(responses.getFirst().json(), StandardCharsets.UTF_8);
-        assertThat(responses.getFirst().status()).as(json).isEqualTo(200);
+        return responses.getFirst();
+    }
+
+    /** The same, where the answer must be a 200. */
+    static JsonNode ok(SimulatedCluster cluster, NodeId at, String line, String body) {
+        Control.Response response = send(cluster, at, line, body);
+        String json = new String(response.json(), StandardCharsets.UTF_8);
+        assertThat(response.status()).as(json).isEqualTo(200);
         try {
             return new ObjectMapper().readTree(json);
         } catch (IOException e) {

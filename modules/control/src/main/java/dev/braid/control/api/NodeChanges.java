@@ -116,6 +116,8 @@ final class NodeChanges {
                                 409,
                                 node + " still has replicas or a seat among the catalog's members; drain it first");
                     Site site = draft.topology.siteOf(node);
+                    if (site.consoles() && !call.isForced())
+                        context.placer().handovers().checkMayForget(state, List.of(draft.topology.node(node)));
                     List<Node> rest = site.nodes().stream()
                             .filter(other -> !other.id().equals(node))
                             .toList();

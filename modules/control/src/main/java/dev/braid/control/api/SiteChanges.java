@@ -58,6 +58,8 @@ final class SiteChanges {
                     Site old = draft.topology.findSite(site.name());
                     Site changed = old == null ? site : amend(draft, old, site);
                     if (changed.equals(old)) return;
+                    if (old != null && old.consoles() && !changed.consoles() && !call.isForced())
+                        context.placer().handovers().checkMayForget(context.state(), old.nodes());
                     NodeChanges.setSite(draft, changed);
                     if (changed.trios().isEmpty() && !changed.streams().isEmpty()) formTrios(draft, changed, groups);
                 },

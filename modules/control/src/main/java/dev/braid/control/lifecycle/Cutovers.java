@@ -1,5 +1,7 @@
 package dev.braid.control.lifecycle;
 
+import java.util.function.Predicate;
+import dev.braid.cluster.Trio;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -61,14 +63,35 @@ final class Cutovers {
                     ? health != Health.DOWN && !cutOff
                     : health == Health.UP && (inThePast || runsFinalStage(state, chain, node.id()));
             if (counts && !hasHeard(node.id(), handover)) return false;
-            consolesUntold |= site.consoles() && cutOff;
+            consolesUntold |= site.consoles() && (cutOff || health == Health.DOWN);
         }
         // Consoles that miss a planned end must starve there, which they do once one trio of the query obeys the hold.
+        // Nodes that their mates call down may only be cut off from them, and two members of a trio seal by themselves.
         return !consolesUntold
                 || handover.urgent()
                 || state.triosOf(chain.getLast()).stream()
-                        .anyMatch(trio -> trio.members().stream()
-                                .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
+                        .anyMatch(trio -> isMostOf(trio, member -> hasHeard(member, handover))
+                                && trio.members().stream()
+                                        .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
+    }
+
+    /** Whether enough nodes are up to {@linkplain #isConfirmed confirm} a planned end. */
+    boolean canConfirmAhead(ClusterState state, Query query) {
+        return state.triosOf(query).stream().anyMatch(trio -> isMostOf(trio, view::isUp))
+                || state.topology().sites().stream()
+                        .filter(Site::consoles)
+                        .flatMap(site -> site.nodes().stream())
+                        .allMatch(node -> view.isUp(node.id()));
+    }
+
+    private static boolean isMostOf(Trio trio, Predicate<NodeId> wanted) {
+        return trio.members().stream().filter(wanted).count() > trio.members().size() / 2;
+    }
+
+    /** Whether a node is silent, and may have given the first window of a chain that no other is known to have. */
+    boolean mayBeAhead(ClusterState state, List<Query> chain, NodeId node) {
+        long cut = firstNotGiven(state, chain, 0, false);
+        return view.report(node) == null && isInDoubt(node, Windows.startMillis(cut));
     }
 
     private boolean hasHeard(NodeId node, Handover handover) {

@@ -202,6 +202,18 @@ public final class Handovers {
         return true;
     }
 
+    /** Refuses to stop counting console nodes that a suspension would have to account for. */
+    public void checkMayForget(ClusterState state, List<Node> consoleNodes) {
+        for (Query query : state.catalog().queries())
+            for (Node node : consoleNodes)
+                if (query.isOpen() && cutovers.mayBeAhead(state, state.chain(query.name()), node.id()))
+                    throw new Refusal(
+                            409,
+                            node.id() + " is silent, and its consoles may have windows of " + query.name()
+                                    + " that the others lack. Wait until it is back or the query has gone on for a minute without it,"
+                                    + " or force this if a later suspension may show those consoles other rows than the rest");
+    }
+
     /** An operator accepts that consoles may disagree about the windows at the cuts that are made now. */
     public void force() {
         forcedUntilNanos = loop.nanos() + FORCED_NANOS;
