@@ -87,8 +87,13 @@ public final class NodesCommand extends Group {
     }
 
     @Command(description = "Drains a node that is in no trio, and takes it out of the cluster.")
-    int remove(@Mixin Connection cluster, @Parameters(paramLabel = "NODE") String name,
-            @Option(names = "--force", description = "Goes ahead even if it is silent, and its consoles may be ahead of the rest.") boolean force)
+    int remove(
+            @Mixin Connection cluster,
+            @Parameters(paramLabel = "NODE") String name,
+            @Option(
+                            names = "--force",
+                            description = "Goes ahead even if it is silent, and its consoles may be ahead of the rest.")
+                    boolean force)
             throws IOException, InterruptedException {
         JsonNode node = find(cluster.get("nodes"), name);
         if (node.path("trios").isEmpty() && !isEmpty(node) && drain(cluster, name) != 0) return 1;

@@ -21,8 +21,15 @@ public final class SiteCommand extends Group {
     @Command(
             description =
                     "Adds a site that you have written into the cluster file, or takes over its new streams, location and consoles.")
-    int add(@Mixin Connection cluster, @Parameters(paramLabel = "SITE") String name,
-            @Option(names = "--force", description = "Switches its consoles off even if they are silent, and may be ahead of the rest.") boolean force) throws IOException {
+    int add(
+            @Mixin Connection cluster,
+            @Parameters(paramLabel = "SITE") String name,
+            @Option(
+                            names = "--force",
+                            description =
+                                    "Switches its consoles off even if they are silent, and may be ahead of the rest.")
+                    boolean force)
+            throws IOException {
         Site site = cluster.file().topology().findSite(name);
         if (site == null)
             throw new MalformedException(

@@ -176,6 +176,12 @@ public record Query(
         return name + FEED_SEPARATOR + region;
     }
 
+    /** The name of the query that has a regional feed of this name. Any other name is its own. */
+    public static String parentName(String name) {
+        int separator = name.indexOf(FEED_SEPARATOR);
+        return separator < 0 ? name : name.substring(0, separator);
+    }
+
     public boolean isRegionalFeed() {
         return name.indexOf(FEED_SEPARATOR) >= 0;
     }

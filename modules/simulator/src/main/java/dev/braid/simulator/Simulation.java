@@ -1,6 +1,5 @@
 package dev.braid.simulator;
 
-import dev.braid.simulator.check.TextCheck;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Site;
@@ -10,6 +9,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.check.AftermathCheck;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.check.TextCheck;
 import dev.braid.simulator.check.WaitCheck;
 import dev.braid.simulator.client.Churn;
 import dev.braid.simulator.client.Console;

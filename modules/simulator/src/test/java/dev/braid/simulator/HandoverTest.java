@@ -213,6 +213,112 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         assertLive();
     }
 
+    @Test
+    void aFeedSwitchesWithItsQueryAndStartsItsTableThere() {
+        create(table(100_000));
+        for (int tenth = 0; tenth < 10; tenth++) {
+            world.runFor(Duration.ofMillis(5000 - world.millis() % 1000 + 100 * tenth));
+            long first = submit(table(tenth));
+            run(2);
+            assertThat(feeds()).isNotEmpty().allSatisfy(feed -> {
+                assertThat(feed.firstWindow()).isEqualTo(first);
+                assertThat(feed.inputFromWindow()).isEqualTo(first);
+            });
+        }
+    }
+
+    @Test
+    void aFeedGoesWithItsQueryThoughTheNameIsUsedAgainAtOnce() {
+        create(table(0));
+        for (int tenth = 0; tenth < 10; tenth++) {
+            world.runFor(Duration.ofMillis(5000 - world.millis() % 1000 + 100 * tenth));
+            List<Long> old = feeds().stream().map(Query::id).toList();
+            request("DELETE queries/q", "");
+            long first = submit(table(0));
+            run(4);
+            assertThat(feeds()).hasSameSizeAs(old).allSatisfy(feed -> {
+                assertThat(feed.id()).isNotIn(old);
+                assertThat(feed.inputFromWindow()).isEqualTo(first);
+                assertThat(feed.inheritedTables().values()).containsOnly(first);
+            });
+        }
+    }
+
+    @Test
+    void aFeedThatMissedAReplacementTakesItsQuerysInputAndTables() {
+        create(table(0));
+        String region = topology.site("s0").region();
+        Predicate<Machine> away = machine -> machine.name().startsWith("s0-");
+        List<String> sites = sitesOf(region);
+        Runnable rejoin = world.network().cut(away, away.negate());
+        run(8);
+        request("POST sites/" + String.join(",", sites) + "/suspend", "");
+        run(5);
+        long first = submit(table(1));
+        run(5);
+        rejoin.run();
+        request("POST sites/" + String.join(",", sites) + "/resume", "");
+        run(20);
+        assertThat(feeds()).anyMatch(feed -> feed.name().equals("q." + region));
+        assertThat(feeds()).allSatisfy(feed -> {
+            assertThat(feed.inputFromWindow()).isEqualTo(first);
+            assertThat(feed.inheritedTables().values()).containsOnly(first);
+        });
+    }
+
+    @Test
+    void theFeedOfARetiredRegionHoldsNoInput() {
+        request("PUT retention", "{\"retention_s\": 60}");
+        create(table(0));
+        List<String> sites = sitesOf(topology.site(LOST).region());
+        request("POST sites/" + String.join(",", sites) + "/suspend", "");
+        run(6);
+        long retired = Windows.of(world.millis());
+        for (String site : sites)
+            topology.site(site)
+                    .nodes()
+                    .forEach(node -> cluster.machine(node.id()).kill());
+        String name = "q." + topology.site(LOST).region();
+        run(20);
+        assertThat(feeds()).anyMatch(feed -> feed.name().equals(name));
+        run(25);
+        assertThat(feeds()).noneMatch(feed -> feed.name().equals(name));
+        assertThat(world.runUntil(() -> cluster.catalog().safeBeforeWindow() > retired + 10, Duration.ofSeconds(55)))
+                .isTrue();
+    }
+
+    @Test
+    void aNameWhoseQueryWasToStartLaterCanBeUsedNow() {
+        request("POST queries?from=" + (Windows.of(world.millis()) + 3000), table(0));
+        run(3);
+        request("DELETE queries/q", "");
+        long now = Windows.of(world.millis());
+        assertThat(submit(table(0))).isBetween(now, now + 2);
+        run(5);
+        assertThat(feeds()).isNotEmpty().allMatch(feed -> feed.firstWindow() < now + 5);
+    }
+
+    /** Its table is another for each number. */
+    private static String table(int least) {
+        return """
+                CREATE OR REPLACE QUERY q WITH (regional_feeds = 'always') AS
+                WITH times AS (SELECT ts, target, rtt_us + %d AS more FROM measurements)
+                SELECT SUM(more) AS total FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(target))""".formatted(least);
+    }
+
+    private List<Query> feeds() {
+        return cluster.catalog().queries().stream()
+                .filter(query -> query.isRegionalFeed() && query.isOpen())
+                .toList();
+    }
+
+    private List<String> sitesOf(String region) {
+        return topology.sites().stream()
+                .filter(site -> site.region().equals(region))
+                .map(Site::name)
+                .toList();
+    }
+
     private static String count(String column, String options, String filter) {
         return ("CREATE OR REPLACE QUERY q %s AS SELECT COUNT(*) AS %s"
                         + " FROM LAGGED(TABLE measurements, DESCRIPTOR(ts), INTERVAL '5' SECOND) %s")
@@ -301,7 +407,10 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     }
 
     private String allRows() {
-        return deliveries.of("q").values().stream().map(HandoverTest::rows).toList().toString();
+        return deliveries.of("q").values().stream()
+                .map(HandoverTest::rows)
+                .toList()
+                .toString();
     }
 
     private static String rows(ResultWindow window) {

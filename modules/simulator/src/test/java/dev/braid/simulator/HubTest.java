@@ -37,7 +37,7 @@ SELECT SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(regi
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void theLossOfASiteThatNoQueryReadsIsRepaired(int hubNodes) {
+    void theLossOfASiteThatNoQueryReadsHoldsNothingUpAndIsRepaired(int hubNodes) {
         var bare = new Topology(List.of(
                 site("nyc", 41, -74, 3), site("los", 6, 3, 3), site("bom", 19, 73, 3), site("hub", 51, 0, hubNodes)));
         var topology = new Topology(bare.sites().stream()
@@ -62,8 +62,14 @@ SELECT SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(regi
         assertThat(consoles).noneMatch(Console::isLagging);
 
         topology.site("hub").nodes().forEach(node -> cluster.machine(node.id()).kill());
-        world.runFor(Duration.ofSeconds(15));
-        assertThat(consoles).noneMatch(Console::isLagging);
+        for (int second = 0; second < 25; second++) {
+            world.runFor(Duration.ofSeconds(1));
+            assertThat(consoles).noneMatch(Console::isLagging);
+        }
+        for (Query query : cluster.catalog().queries())
+            assertThat(cluster.catalog().replicasFor(query))
+                    .filteredOn(replica -> !replica.partition().equals(query.finalPartition()))
+                    .noneMatch(replica -> replica.node().name().startsWith("hub"));
     }
 
     private static Site site(String name, double latitude, double longitude, int nodes) {

@@ -57,7 +57,8 @@ class SilentConsoleTest {
         new SimulatedSource(cluster, site, stream, 0, SimulatedSource.Manner.HEDGING).start();
         var deliveries = new Deliveries();
         long first = cluster.catalog().queries().getFirst().firstWindow();
-        for (int node = 0; node < 6; node++) consoles.add(new Console(cluster, site, node, "counts", first, deliveries));
+        for (int node = 0; node < 6; node++)
+            consoles.add(new Console(cluster, site, node, "counts", first, deliveries));
         world.runFor(Duration.ofSeconds(10));
     }
 

@@ -173,7 +173,7 @@ final class QueryChanges {
         long first = from.orElse(context.window());
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
         if (old != null && exists && old.endWindow() >= oldestStart()) first = old.endWindow();
-        else if (old != null && from.isEmpty()) first = Math.max(first, old.endWindow() + 1);
+        else if (from.isEmpty()) first = clearOfEarlierVersions(state, name, first);
         var start = new TableSuccession.Start(plan, first, null);
         if (old != null && exists)
             start = switch (new TableSuccession(context.view(), state, old).to(plan, draft.triosFor(plan), first)) {
@@ -186,6 +186,15 @@ final class QueryChanges {
         if (from.isPresent() && first < draft.safeBeforeWindow) checkInputStays(state, created);
         draft.queries.add(old != null && exists ? created.following(old) : created);
         draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, inputFrom);
+    }
+
+    /** A version that was dropped before it began is in nobody's way. */
+    private static long clearOfEarlierVersions(ClusterState state, String name, long window) {
+        long first = window;
+        for (Query version : state.catalog().queries())
+            if (version.name().equals(name) && version.firstWindow() <= first)
+                first = Math.max(first, version.endWindow() + 1);
+        return first;
     }
 
     /** A site that doesn't hear of the query would let its first windows expire, and its tables could never be filled. */

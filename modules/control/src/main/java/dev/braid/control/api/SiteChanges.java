@@ -1,6 +1,5 @@
 package dev.braid.control.api;
 
-import dev.braid.control.lifecycle.QuerySites;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,6 +15,7 @@ import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.TableSuccession;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,7 +1,5 @@
 package dev.braid.control.lifecycle;
 
-import java.util.function.Predicate;
-import dev.braid.cluster.Trio;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -9,6 +7,7 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,8 @@ final class Cutovers {
                 || state.triosOf(chain.getLast()).stream()
                         .anyMatch(trio -> isMostOf(trio, member -> hasHeard(member, handover))
                                 && trio.members().stream()
-                                        .allMatch(member -> view.health(member) == Health.DOWN || hasHeard(member, handover)));
+                                        .allMatch(member ->
+                                                view.health(member) == Health.DOWN || hasHeard(member, handover)));
     }
 
     /** Whether enough nodes are up to {@linkplain #isConfirmed confirm} a planned end. */

@@ -1,6 +1,5 @@
 package dev.braid.control.lifecycle;
 
-import java.util.ArrayList;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.StopReasons;
@@ -22,6 +21,7 @@ import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -68,7 +68,7 @@ public final class Handovers {
         retryAtNanos = loop.nanos();
     }
 
-    /** Has a new text take over a running query's name a few windows from now. */
+    /** Has a new text take over a running query's name a few windows from now, and its feeds' at the same window. */
     public void replace(ClusterState state, Draft draft, Query old, String sql, QueryPlan plan) {
         List<String> silent = silentConsoleSites(state, old.name(), List.of());
         if (!silent.isEmpty())
@@ -76,14 +76,40 @@ public final class Handovers {
                     503,
                     "the consoles at " + String.join(", ", silent)
                             + " can't be told of the change, and might go on with the old query; wait, or suspend the site");
-        long from = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow());
+        Handover handover = replacement(state, draft, old, sql, plan, 0);
+        hold(state, draft, handover);
+        if (handover.urgent() || !(handover.successor() instanceof Query successor)) return;
+        // A feed that could hold the query's change up follows by itself when it can.
+        for (String region : state.feedRegions(successor))
+            if (state.newest(old.feedName(region)) instanceof Query feed
+                    && feed.pausedBecause() == null
+                    && mayReplaceFeed(state, draft, feed, plan.within(region)))
+                hold(state, draft, replacement(state, draft, feed, sql, plan.within(region), handover.earliestEnd()));
+    }
+
+    /** Has a feed take its query's text, input and tables, unless it must wait. */
+    void follow(ClusterState state, Draft draft, Query feed, Query parent, QueryPlan plan) {
+        if (mayPlan(state, feed) && mayReplaceFeed(state, draft, feed, plan))
+            hold(state, draft, replacement(state, draft, feed, parent.sql(), plan, parent.inputFromWindow()));
+    }
+
+    private boolean mayReplaceFeed(ClusterState state, Draft draft, Query feed, QueryPlan plan) {
+        return feed.isOpen()
+                && !isChanging(state, draft, feed.name())
+                && !draft.triosFor(plan).isEmpty()
+                && silentConsoleSites(state, feed.name(), List.of()).isEmpty()
+                && cutovers.canConfirmAhead(state, feed);
+    }
+
+    private Handover replacement(
+            ClusterState state, Draft draft, Query old, String sql, QueryPlan plan, long earliest) {
+        long from = Math.max(Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow()), earliest);
         Query successor =
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
         Handover planned = Handover.planned(successor, from, List.of(), draft.version);
         if (old.pausedBecause() == null) {
             refuseIfTablesAreLost(state, draft, planned, from);
-            hold(state, draft, planned);
-            return;
+            return planned;
         }
         // A paused version may never reach an end that lies ahead.
         Query paused = state.chain(old.name()).stream()
@@ -92,19 +118,28 @@ public final class Handovers {
                 .orElseThrow();
         var atOnce = Handover.urgent(paused, successor, null, draft.version);
         refuseIfTablesAreLost(state, draft, atOnce, from);
-        hold(state, draft, obstacle(state, draft, atOnce, false) == null ? atOnce : planned);
+        return obstacle(state, draft, atOnce, false) == null ? atOnce : planned;
     }
 
     private void refuseIfTablesAreLost(ClusterState state, Draft draft, Handover handover, long end) {
         if (successors(state, draft, handover, end).obstacle() instanceof String reason) throw new Refusal(409, reason);
     }
 
-    /** The same drop may be under way, as when its request is sent again to a new placer. */
+    /** Ends a query and its feeds. The same drop may be under way, as when its request is sent again to a new placer. */
     public void drop(ClusterState state, Draft draft, Query query) {
-        if (state.findHandover(query.name()) instanceof Handover going
-                && going.successor() == null
-                && going.stoppedBecause() == null) return;
+        if (isBeingDropped(state, query.name())) return;
         hold(state, draft, Handover.urgent(state.chain(query.name()).getFirst(), null, null, draft.version));
+        if (query.isRegionalFeed()) return;
+        for (Query feed : state.catalog().queries())
+            if (feed.isOpen()
+                    && Query.parentName(feed.name()).equals(query.name())
+                    && !isChanging(state, draft, feed.name())) drop(state, draft, feed);
+    }
+
+    static boolean isBeingDropped(ClusterState state, String name) {
+        return state.findHandover(name) instanceof Handover going
+                && going.successor() == null
+                && going.stoppedBecause() == null;
     }
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
@@ -166,31 +201,49 @@ public final class Handovers {
 
     /** For a version that keeps its end, so that the later ones go on as they are. */
     private static void markStopped(Draft draft, Query failed, String reason) {
-        draft.queries.replaceAll(query -> query.id() == failed.id() ? query.endingAt(query.endWindow(), reason) : query);
+        draft.queries.replaceAll(
+                query -> query.id() == failed.id() ? query.endingAt(query.endWindow(), reason) : query);
     }
 
-    /** The handovers that one version began end together, or not at all. */
+    /** The handovers that one version began end together, or not at all. A drop or a stop waits for no other. */
     public void advance(ClusterState state, Draft draft) {
+        for (Handover handover : state.handovers())
+            if (handover.successor() == null)
+                agreedEnd(state, handover).ifPresent(end -> conclude(state, draft, handover, end));
         Map<Long, List<Handover>> groups = state.handovers().stream()
+                .filter(handover -> handover.successor() != null)
                 .collect(Collectors.groupingBy(Handover::sinceVersion, TreeMap::new, Collectors.toList()));
         heldSinceNanos.keySet().retainAll(groups.keySet());
         groups.forEach((version, group) -> {
             long since = heldSinceNanos.computeIfAbsent(version, _ -> loop.nanos());
-            long[] ends = group.stream()
-                    .flatMapToLong(handover ->
-                            agreedEnd(state, handover).stream().filter(end -> keepsTables(state, draft, handover, end)))
-                    .toArray();
+            long[] ends = agreedEnds(state, draft, group);
             if (ends.length == group.size()
                     && admit(draft, group, Arrays.stream(ends).max().orElseThrow())) {
                 for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
             } else if (loop.nanos() - since > PATIENCE_NANOS) {
                 for (Handover handover : group)
-                    if (!handover.urgent()
-                            || (handover.successor() != null
-                                    && obstacle(state, draft, handover, isForced(handover)) != null))
-                        abandon(state, draft, handover);
+                    if (!handover.urgent() || obstacle(state, draft, handover, isForced(handover)) != null)
+                        abandon(draft, handover);
             }
         });
+    }
+
+    /** Empty unless all can end. A query and its feeds end at one window, if that is planned. */
+    private long[] agreedEnds(ClusterState state, Draft draft, List<Handover> group) {
+        long[] ends = group.stream()
+                .flatMapToLong(handover -> agreedEnd(state, handover).stream())
+                .toArray();
+        if (ends.length < group.size()) return new long[0];
+        var planned = new HashMap<String, Long>();
+        for (int i = 0; i < ends.length; i++)
+            if (!group.get(i).urgent())
+                planned.merge(Query.parentName(group.get(i).name()), ends[i], Math::max);
+        for (int i = 0; i < ends.length; i++) {
+            Handover handover = group.get(i);
+            if (!handover.urgent()) ends[i] = planned.getOrDefault(Query.parentName(handover.name()), ends[i]);
+            if (successors(state, draft, handover, ends[i]).obstacle() != null) return new long[0];
+        }
+        return ends;
     }
 
     /** False if a query that reads the group's new trios has been created meanwhile, and is not part of it. */
@@ -327,11 +380,6 @@ public final class Handovers {
         return cutovers.firstNotGiven(state, state.chain(name), 0, false);
     }
 
-    private boolean keepsTables(ClusterState state, Draft draft, Handover handover, long end) {
-        return handover.successor() == null
-                || successors(state, draft, handover, end).obstacle() == null;
-    }
-
     private Successors successors(ClusterState state, Draft draft, Handover handover, long end) {
         return new Successors(view, state, draft, handover, end);
     }
@@ -343,7 +391,8 @@ public final class Handovers {
         long end = Math.min(agreedEnd, Math.max(StopReasons.disputedWindow(reason), handover.earliestEnd()));
         Successors successors = successors(state, draft, handover, end);
         Query last = successors.lastKept();
-        // Consoles may have gone on to a later version, or its tables can't start sooner. It then starts as it would have.
+        // Consoles may have gone on to a later version, or its tables can't start sooner. It then starts as it would
+        // have.
         if (reason != null && (agreedEnd > last.endWindow() || successors.obstacle() != null)) {
             markStopped(draft, last, reason);
             return;
@@ -367,7 +416,7 @@ public final class Handovers {
                     query.id() == stopped.id() ? query.withTables(query.tableOrigin(), start.origin()) : query);
     }
 
-    private void abandon(ClusterState state, Draft draft, Handover handover) {
+    private void abandon(Draft draft, Handover handover) {
         LOG.warn("Some gateway did not confirm the change of {} in time, so it stays as it was", handover.name());
         retryAtNanos = loop.nanos() + RETRY_NANOS;
         release(draft, handover);
@@ -375,7 +424,8 @@ public final class Handovers {
 
     private static void release(Draft draft, Handover handover) {
         draft.handovers.remove(handover);
-        draft.queries.replaceAll(query ->
-                query.name().equals(handover.name()) && query.holdWindow() != Query.OPEN ? query.holdingAt(Query.OPEN) : query);
+        draft.queries.replaceAll(query -> query.name().equals(handover.name()) && query.holdWindow() != Query.OPEN
+                ? query.holdingAt(Query.OPEN)
+                : query);
     }
 }

@@ -1,12 +1,12 @@
 package dev.braid.control.lifecycle;
 
-import dev.braid.control.catalog.Handover;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.QueryOptions;
@@ -70,7 +70,8 @@ public final class QuerySites {
     /** The first version that keeps an open query from going on without these sites, if any does. */
     public static @Nullable Query firstCounting(ClusterView view, ClusterState state, Query open, List<String> sites) {
         for (Query version : state.chain(open.name()))
-            if (version.isOpen() ? counts(state, version, sites) : isHeldUp(view, state, version, sites)) return version;
+            if (version.isOpen() ? counts(state, version, sites) : isHeldUp(view, state, version, sites))
+                return version;
         return null;
     }
 

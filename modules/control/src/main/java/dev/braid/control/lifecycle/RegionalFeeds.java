@@ -1,6 +1,8 @@
 package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.QueryCodec;
@@ -8,6 +10,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.health.Lag;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.platform.Loop;
@@ -55,7 +58,9 @@ public final class RegionalFeeds {
         for (Query query : state.catalog().queries()) if (query.isRegionalFeed()) feeds.put(query.name(), query);
         var kept = new HashSet<String>();
         for (Query parent : state.catalog().queries()) {
-            List<String> regions = parent.isOpen() ? state.feedRegions(parent) : List.of();
+            List<String> regions = parent.isOpen() && !Handovers.isBeingDropped(state, parent.name())
+                    ? state.feedRegions(parent)
+                    : List.of();
             if (regions.isEmpty()) continue;
             boolean always = parent.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.ALWAYS;
             boolean heldUp = isHeldUp(state, parent);
@@ -65,16 +70,18 @@ public final class RegionalFeeds {
                 continue;
             for (String region : regions) {
                 String name = parent.feedName(region);
-                kept.add(name);
-                if (Handovers.isChanging(state, draft, name)) continue;
                 Query feed = feeds.get(name);
+                if (feed != null && feed.isOpen() && isRetired(state, feed)) continue;
+                kept.add(name);
+                if (Handovers.isChanging(state, draft, name) || !draft.queries.contains(parent)) continue;
                 QueryPlan plan = parent.plan().within(region);
                 if (feed != null && feed.isOpen()) update(state, draft, parent, feed, plan);
                 else if ((always || heldUp) && mayStart(draft, feed, plan)) start(state, draft, parent, name, plan);
             }
         }
         for (Query feed : feeds.values())
-            if (!kept.contains(feed.name()) && !Handovers.isChanging(state, draft, feed.name())) drop(state, draft, feed);
+            if (!kept.contains(feed.name()) && !Handovers.isChanging(state, draft, feed.name()))
+                drop(state, draft, feed);
     }
 
     /** The first version of a cluster is left in peace for a while, since some of its nodes are still starting. */
@@ -93,10 +100,29 @@ public final class RegionalFeeds {
         });
     }
 
+    /**
+     * Whether a feed waits for suspended sites alone, and would soon keep the other sites' input from expiring. Until then
+     * it stays, since those sites may only be cut off, and reading it.
+     */
+    private boolean isRetired(ClusterState state, Query feed) {
+        List<Trio> trios = state.triosOf(feed);
+        if (!trios.stream()
+                .allMatch(trio -> state.suspendedSites().contains(trio.site()) && !Lag.sealsOnTime(view, trio)))
+            return false;
+        long behind = state.topology().sites().stream()
+                .filter(Site::consoles)
+                .flatMapToLong(site -> state.chain(feed.name()).stream()
+                        .flatMapToLong(version -> Lag.resultsBehind(view, site, version).stream()))
+                .max()
+                .orElseGet(() -> Lag.silentMillis(view, trios.getFirst()) / Windows.LENGTH_MILLIS);
+        return behind > state.catalog().keepWindows() / 2;
+    }
+
     /** Only a region that is whole gets a feed. One that was stopped would only stop again, unless its plan has changed. */
     private boolean mayStart(Draft draft, @Nullable Query ended, QueryPlan plan) {
+        long now = Windows.of(view.millis());
         if (ended != null
-                && (ended.endWindow() >= Windows.of(view.millis())
+                && ((ended.firstWindow() <= now && ended.endWindow() >= now)
                         || (ended.stoppedBecause() != null && QueryCodec.isSamePlan(ended.plan(), plan)))) return false;
         List<String> trios = draft.triosFor(plan);
         return !trios.isEmpty() && trios.stream().allMatch(trio -> Lag.sealsOnTime(view, draft.topology.trio(trio)));
@@ -119,9 +145,15 @@ public final class RegionalFeeds {
     private void update(ClusterState state, Draft draft, Query parent, Query feed, QueryPlan plan) {
         if (feed.priority() != parent.priority())
             draft.queries.replaceAll(query -> query.name().equals(feed.name()) ? query.with(parent.priority()) : query);
-        else if (!QueryCodec.isSamePlan(feed.plan(), plan)
-                && !draft.triosFor(plan).isEmpty()
-                && handovers.mayPlan(state, feed)) handovers.replace(state, draft, feed, parent.sql(), plan);
+        else if (!QueryCodec.isSamePlan(feed.plan(), plan) || !hasHistoryOf(feed, parent))
+            handovers.follow(state, draft, feed, parent, plan);
+    }
+
+    private static boolean hasHistoryOf(Query feed, Query parent) {
+        Query wanted = feed.following(parent);
+        return feed.inputFromWindow() == parent.inputFromWindow()
+                && LatestTable.of(feed.plan()).stream()
+                        .allMatch(table -> feed.firstWindowOf(table) == wanted.firstWindowOf(table));
     }
 
     private void drop(ClusterState state, Draft draft, Query feed) {

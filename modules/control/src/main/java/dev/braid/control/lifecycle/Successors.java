@@ -23,18 +23,19 @@ final class Successors {
     private static final Logger LOG = LoggerFactory.getLogger(Successors.class);
 
     /**
-     * @param model has its text, its plan and the window from which it reads
+     * @param model has its text and plan
      * @param follows has its priority and its trios' tables
      */
     private record Next(
             Query model,
             Query follows,
+            long inputFromWindow,
             long firstWindow,
             long endWindow,
             List<String> silentSites,
             TableSuccession.Outcome tables) {
         Next until(long end) {
-            return new Next(model, follows, firstWindow, end, silentSites, tables);
+            return new Next(model, follows, inputFromWindow, firstWindow, end, silentSites, tables);
         }
     }
 
@@ -55,15 +56,16 @@ final class Successors {
                 .filter(version -> version.endWindow() > Math.max(cut, version.firstWindow()))
                 .toList();
         if (handover.successor() instanceof Query successor) {
-            if (handover.isReplacement()) begin(successor, chain.getLast(), Query.OPEN);
-            else past.forEach(this::renew);
+            if (!handover.isReplacement()) past.forEach(this::renew);
+            else if (parent() instanceof Query parent) begin(successor, parent, parent.inputFromWindow(), Query.OPEN);
+            else begin(successor, chain.getLast(), cut, Query.OPEN);
         } else if (handover.stoppedBecause() != null) {
             Query failed = lastKept();
             List<Query> waiting = past.stream()
                     .dropWhile(version -> isSameText(version, failed))
                     .toList();
             if (!waiting.isEmpty() && cut < waiting.getFirst().firstWindow())
-                begin(waiting.getFirst(), failed, waiting.getFirst().firstWindow());
+                begin(waiting.getFirst(), failed, cut, waiting.getFirst().firstWindow());
             waiting.forEach(this::renew);
         }
     }
@@ -115,7 +117,7 @@ final class Successors {
         Query model = next.model();
         long inputFrom = Math.min(
                 next.firstWindow(),
-                start.inputFromWindow() != Query.OPEN ? start.inputFromWindow() : model.inputFromWindow());
+                start.inputFromWindow() != Query.OPEN ? start.inputFromWindow() : next.inputFromWindow());
         if (draft.triosFor(start.plan()).isEmpty())
             // It reads suspended sites alone, so it goes on waiting for them.
             return new Query(
@@ -135,10 +137,18 @@ final class Successors {
         return draft.newVersion(model.name(), model.sql(), start.plan(), next.firstWindow(), inputFrom, silent);
     }
 
-    /** A text that starts at the cut, with no history but its tables. */
-    private void begin(Query text, Query follows, long endWindow) {
+    /** For a regional feed, its query as the draft has it. */
+    private @Nullable Query parent() {
+        String name = Query.parentName(handover.name());
+        if (name.equals(handover.name())) return null;
+        for (Query query : draft.queries) if (query.isOpen() && query.name().equals(name)) return query;
+        return null;
+    }
+
+    /** A text that starts at the cut. */
+    private void begin(Query text, Query follows, long inputFromWindow, long endWindow) {
         List<String> silent = Handover.silentSitesOf(text);
-        versions.add(new Next(text, follows, cut, endWindow, silent, tablesAtTheCut(text, silent)));
+        versions.add(new Next(text, follows, inputFromWindow, cut, endWindow, silent, tablesAtTheCut(text, silent)));
     }
 
     private void renew(Query version) {
@@ -161,7 +171,13 @@ final class Successors {
         if (version.tableOrigin() != null || (version.hasUnboundedHistory() && version.inputFromWindow() < cut))
             tables = tablesAtTheCut(version, silent);
         versions.add(new Next(
-                version, version, Math.max(cut, version.firstWindow()), version.endWindow(), silent, tables));
+                version,
+                version,
+                version.inputFromWindow(),
+                Math.max(cut, version.firstWindow()),
+                version.endWindow(),
+                silent,
+                tables));
     }
 
     private TableSuccession.Outcome tablesAtTheCut(Query version, List<String> silentSites) {

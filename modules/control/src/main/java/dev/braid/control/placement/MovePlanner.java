@@ -1,6 +1,5 @@
 package dev.braid.control.placement;
 
-import java.util.Objects;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
@@ -10,6 +9,7 @@ import dev.braid.control.catalog.ReplicaId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -101,7 +101,8 @@ public final class MovePlanner {
         return facts.state().triosOf(version).stream()
                 .allMatch(trio -> newest.leftOutSites().contains(trio.site())
                         || trio.members().stream()
-                                        .filter(member -> facts.condition(member).cutOff())
+                                        .filter(member ->
+                                                facts.condition(member).cutOff())
                                         .count()
                                 < 2);
     }

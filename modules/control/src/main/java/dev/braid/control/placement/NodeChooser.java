@@ -26,6 +26,9 @@ final class NodeChooser {
     /** A query that avoids a site's rows should also outlive that site's loss. */
     private static final double AT_AN_AVOIDED_SITE = 150;
 
+    /** The loss of one site would hold up every final replica until a repair. */
+    private static final double STARVING_THE_FINALS = 300;
+
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
 
@@ -61,6 +64,7 @@ final class NodeChooser {
     private final Set<NodeId> otherInputs;
     private final List<NodeId> otherSlices;
     private final Map<NodeId, Integer> fellowFinals;
+    private final Map<String, String> starvingPairs;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     NodeChooser(WorkingPlacement layout, Slot slot, List<NodeId> present) {
@@ -72,6 +76,7 @@ final class NodeChooser {
         fellowFinals = layout.finalsOfTheSameJob(slot);
         otherSlices = layout.nodesOfOtherSlices(slot.partition());
         otherInputs = layout.otherInputsOfTheFinal(slot);
+        starvingPairs = layout.starvingPairs(slot);
     }
 
     double costOfPresent() {
@@ -232,6 +237,8 @@ final class NodeChooser {
     }
 
     private double closeness(Site one, Site other) {
+        if (other.name().equals(starvingPairs.get(one.name())) || one.name().equals(starvingPairs.get(other.name())))
+            return STARVING_THE_FINALS;
         return slot.stage().scope() == Stage.Scope.GLOBAL && one.region().equals(other.region())
                 ? TWINS_IN_ONE_REGION
                 : 0;

@@ -36,7 +36,8 @@ public record PlacementInput(
      * @param cutOff whether it is beyond a cut, where it may still serve its side
      * @param failures its score of recent failures
      */
-    public record Condition(boolean usable, @Nullable String leaveBecause, boolean mustLeave, boolean cutOff, double failures) {
+    public record Condition(
+            boolean usable, @Nullable String leaveBecause, boolean mustLeave, boolean cutOff, double failures) {
         static final Condition SOUND = new Condition(true, null, false, false, 0);
     }
 

@@ -9,14 +9,17 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.catalog.StageZone;
 import dev.braid.operators.plan.Stage;
+import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A working copy of the placement, as it will be once the moves under way have finished. */
@@ -198,6 +202,38 @@ public final class WorkingPlacement {
         if (!slot.query().feedsFinalStage(slot.partition())) return Set.of();
         return nodesWhere(
                 partition -> slot.query().feedsFinalStage(partition) && !Draft.sameZone(partition, slot.partition()));
+    }
+
+    /**
+     * For a producer of the final stage, where its twins must not be. Each key is a site that the query doesn't read, and
+     * should outlive. Its value is the site of the only final replica that would have all its other inputs without it. That
+     * replica reads no twin at its own site, so it would starve too if this producer's were at those two.
+     */
+    Map<String, String> starvingPairs(Slot slot) {
+        Query query = slot.query();
+        var pairs = new HashMap<String, String>();
+        if (!query.feedsFinalStage(slot.partition()) || Dataflow.finalStageReadsSites(query.plan())) return pairs;
+        Set<String> finals = siteNames(acrossTheLastHop(slot));
+        var otherTwins = new HashSet<Set<String>>();
+        nodes.forEach((partition, twins) -> {
+            if (query.feedsFinalStage(partition)) otherTwins.add(siteNames(twins));
+        });
+        Set<String> read = facts.state().triosOf(query).stream().map(Trio::site).collect(Collectors.toSet());
+        for (Site site : topology().sites()) {
+            String lost = site.name();
+            if (read.contains(lost)) continue;
+            List<String> whole = finals.stream()
+                    .filter(end -> !end.equals(lost)
+                            && !(otherTwins.contains(Set.of(lost, end)) && Dataflow.guards(topology(), query, end)))
+                    .toList();
+            if (whole.size() == 1 && Dataflow.guards(topology(), query, whole.getFirst()))
+                pairs.put(lost, whole.getFirst());
+        }
+        return pairs;
+    }
+
+    private Set<String> siteNames(Collection<NodeId> some) {
+        return some.stream().map(node -> topology().node(node).site()).collect(Collectors.toSet());
     }
 
     private Set<NodeId> nodesWhere(Predicate<Partition> wanted) {

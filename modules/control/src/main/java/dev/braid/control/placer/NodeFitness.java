@@ -1,6 +1,5 @@
 package dev.braid.control.placer;
 
-import dev.braid.control.health.Health;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
@@ -9,6 +8,7 @@ import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.FailureScore;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Health;
 import dev.braid.control.health.Incidents;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;

@@ -177,7 +177,9 @@ final class Reconciler {
 
     /** When many nodes fail or stall together, even repairs take turns, since they could feed the cause. */
     private Need needOfRepair(ClusterState state, Move move) {
-        if (!move.leavers().stream().allMatch(leaver -> fitness.isLost(leaver.node()) || fitness.isCutOff(leaver.node()))) return Need.OPTIONAL;
+        if (!move.leavers().stream()
+                .allMatch(leaver -> fitness.isLost(leaver.node()) || fitness.isCutOff(leaver.node())))
+            return Need.OPTIONAL;
         if (state.replicasOf(move.partition()).stream()
                 .noneMatch(twin -> twin.serving() && !fitness.isLost(twin.node()))) return Need.OUTAGE;
         return incidents.isStrained() && MoveBudget.hasHistory(state, move.partition())

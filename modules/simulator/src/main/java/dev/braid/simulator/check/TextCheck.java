@@ -64,7 +64,8 @@ public final class TextCheck {
         // A version that goes on from checkpoints reads its input from there.
         if (version.tableOrigin() == null && version.inputFromWindow() != text.inputFromWindow())
             throw new Violation(
-                    "wrong-history", what + ", with input from " + version.inputFromWindow() + ", and not from " + text);
+                    "wrong-history",
+                    what + ", with input from " + version.inputFromWindow() + ", and not from " + text);
     }
 
     private @Nullable Text acknowledgedFor(String name, long window) {

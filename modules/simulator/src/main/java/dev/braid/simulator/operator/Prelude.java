@@ -1,6 +1,5 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.check.TextCheck;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
@@ -8,6 +7,7 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.ingest.Ingest;
+import dev.braid.simulator.check.TextCheck;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;

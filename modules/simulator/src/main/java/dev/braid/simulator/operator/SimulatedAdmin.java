@@ -1,9 +1,9 @@
 package dev.braid.simulator.operator;
 
-import dev.braid.simulator.check.TextCheck;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.control.Control;
+import dev.braid.simulator.check.TextCheck;
 import dev.braid.simulator.cluster.Census;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;

@@ -64,16 +64,15 @@ final class SiteOperations {
 
     /** Two replacements wait behind a version that the site holds up, and then the site is suspended. */
     private void changeTwiceInAStall() {
-        List<Site> sites = cluster.topology.sites().stream().filter(site -> !site.consoles()).toList();
+        List<Site> sites = cluster.topology.sites().stream()
+                .filter(site -> !site.consoles())
+                .toList();
         Site site = sites.isEmpty() ? anySite() : client.dice.one(sites);
         Predicate<Machine> inside = machine -> cluster.siteOf(machine).name().equals(site.name());
-        Runnable replace = () -> client.request(
-                "replace query in a stall",
-                "POST queries",
-                """
+        Runnable replace = () -> client.request("replace query in a stall", "POST queries", """
                 CREATE OR REPLACE QUERY restless AS SELECT site, COUNT(*) AS n%d
-                FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '4' SECOND) WHERE site <> '%s' GROUP BY site"""
-                        .formatted(client.random.nextInt(1000), client.random.nextBoolean() ? site.name() : "none"));
+                FROM LAGGED(TABLE pings, DESCRIPTOR(ts), INTERVAL '4' SECOND) WHERE site <> '%s' GROUP BY site""".formatted(
+                        client.random.nextInt(1000), client.random.nextBoolean() ? site.name() : "none"));
         replace.run();
         cluster.world.after(Duration.ofSeconds(4), () -> {
             LOG.info("isolate {}, to replace a query and suspend the site", site.name());
