@@ -24,7 +24,12 @@ public final class CatalogCommand extends Group {
 
     @Command(description = "Adds what a backup has and the cluster lacks. It removes and replaces nothing.")
     int restore(@Mixin Connection cluster, @Parameters(paramLabel = "FILE") Path file) throws IOException {
-        return cluster.change("POST", "catalog/restore", Screen.read(file));
+        JsonNode answer = cluster.send("POST", "catalog/restore", Screen.read(file));
+        cluster.show(answer, _ -> {
+            Screen.print(answer.path("result").asText() + ".");
+            answer.path("problems").forEach(problem -> Screen.print(problem.asText() + "."));
+        });
+        return answer.path("problems").isEmpty() ? 0 : 1;
     }
 
     @Command(description = "Names new members when most of the old ones are gone for good.")

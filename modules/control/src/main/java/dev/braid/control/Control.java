@@ -15,6 +15,11 @@ public interface Control {
     /** The answer, with an HTTP status and a JSON body. */
     record Response(int status, byte[] json) {}
 
+    /** A backup has up to a catalog's SQL, with JSON's escapes. */
+    static int mostBodyBytes(List<String> path) {
+        return (path.equals(List.of("catalog", "restore")) ? 16 : 4) << 20;
+    }
+
     /** Null until the cluster has formed and this node has heard of it. */
     @Nullable
     Catalog catalog();

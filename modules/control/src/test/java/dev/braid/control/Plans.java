@@ -1,5 +1,7 @@
 package dev.braid.control;
 
+import java.util.Set;
+import dev.braid.operators.plan.Outline;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
@@ -30,11 +32,22 @@ final class Plans implements Planner {
                                     word,
                                     StreamDefinition.withDefaultGraces(
                                             name, Schema.of(new Field("ts", Type.TIMESTAMP, false))));
-                        case "view" -> new DeclaredName(name, word);
+                        case "view" -> new DeclaredName(name, word, false);
                         default -> new DeclaredQuery(name, word, plan(parts[0]), word.endsWith("!"));
                     });
         }
         return declarations;
+    }
+
+    @Override
+    public List<Outline> outline(String script) {
+        return plan(List.of(), script).stream()
+                .map(declared -> switch (declared) {
+                    case DeclaredStream _ -> new Outline(Outline.Kind.STREAM, declared.name(), Set.of());
+                    case DeclaredName _ -> new Outline(Outline.Kind.OTHER, declared.name(), Set.of());
+                    case DeclaredQuery _ -> new Outline(Outline.Kind.QUERY, declared.name(), Set.of());
+                })
+                .toList();
     }
 
     static QueryPlan plan(String shape) {

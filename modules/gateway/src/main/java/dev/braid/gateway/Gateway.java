@@ -14,7 +14,6 @@ import java.util.Set;
 
 /** A node's HTTP interface: sends each request to the part that serves it, once its token allows that. */
 public final class Gateway implements HttpServer.Handler {
-    private static final int MOST_CONTROL_BODY_BYTES = 4 << 20;
     private static final Set<String> ANALYSTS_PATHS = Set.of("queries", "explain");
 
     private final Backend backend;
@@ -116,7 +115,7 @@ public final class Gateway implements HttpServer.Handler {
                     .requireAllSites();
         else if (!subject.equals("streams")) pass.require(Role.READ).requireAllSites();
         Map<String, String> parameters = exchange.request().parameters();
-        exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(MOST_CONTROL_BODY_BYTES, body -> {
+        exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(Control.mostBodyBytes(path), body -> {
             var request = new Control.Request(method, List.copyOf(path), parameters, body.take());
             backend.loop().defer(() -> {
                 // After a pause this may be a change that its caller has since reversed.

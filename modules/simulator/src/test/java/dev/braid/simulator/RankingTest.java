@@ -1,5 +1,6 @@
 package dev.braid.simulator;
 
+import dev.braid.operators.plan.Outline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.ClusterFile;
@@ -55,12 +56,15 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
 
     @Test
     void regionsOnEitherSideOfTheLimitGiveTheSameResultsThroughACrash() {
-        Planner lowLimit = (earlier, script) -> PLANNER.plan(earlier, script).stream()
+        Planner lowLimit = new Planner() {
+ @Override public List<Outline> outline(String script) { return PLANNER.outline(script); }
+
+ @Override public List<Declaration> plan(List<String> earlier, String script) { return PLANNER.plan(earlier, script).stream()
                 .map(it -> it instanceof Planner.DeclaredQuery query
                         ? new Planner.DeclaredQuery(
                                 query.name(), query.sql(), withFewGroups(query.plan(), 8), query.replace())
                         : it)
-                .toList();
+                .toList(); } };
         start(lowLimit, query("a", "auto", "MAX") + query("b", "auto", "MIN"));
         assertThat(cluster.catalog().sharedJobs()).hasSize(1);
         var deliveries = new Deliveries();

@@ -44,7 +44,13 @@ final class Declarations {
             if (!queries.add(statement.name()))
                 throw statement.at().refuse("this script already has a query " + statement.name());
         } else if (!(statement.body() instanceof Statement.AddedColumn)
-                && byName.get(statement.name()) instanceof Statement old) checkReplacement(old, statement);
+                && byName.get(statement.name()) instanceof Statement old) {
+            checkReplacement(old, statement);
+            // Declaring a stream again leaves it the columns that it has gained since, and a view what it was bound to.
+            if (streams.get(old.name()) instanceof StreamDefinition stream)
+                return new Planner.DeclaredStream(old.name(), statement.sql(), stream);
+            if (!statement.replace()) return new Planner.DeclaredName(old.name(), statement.sql(), false);
+        }
         return restore(statement);
     }
 
@@ -88,8 +94,7 @@ final class Declarations {
         String name = statement.name();
         switch (statement.body()) {
             case Statement.Stream(var stream) -> {
-                // Declaring a stream again leaves it the columns that it has gained since.
-                return declareStream(statement, streams.getOrDefault(name, stream));
+                return declareStream(statement, stream);
             }
             case Statement.AddedColumn(var field) -> {
                 return declareStream(statement, widened(statement, field));
@@ -116,7 +121,7 @@ final class Declarations {
                 names.functions().put(name, JavaFunction.find(className, method, statement.at()));
             }
         }
-        return new Planner.DeclaredName(name, statement.sql());
+        return new Planner.DeclaredName(name, statement.sql(), statement.replace());
     }
 
     private Planner.Declaration declareStream(Statement statement, StreamDefinition stream) {

@@ -1,5 +1,7 @@
 package dev.braid.sql;
 
+import dev.braid.sql.script.Outlines;
+import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Lists;
@@ -9,6 +11,11 @@ import java.util.List;
 
 /** Plans SQL scripts. Calcite is loaded when the first {@code SELECT} is met. */
 public final class SqlPlanner implements Planner {
+    @Override
+    public List<Outline> outline(String script) {
+        return Outlines.of(script);
+    }
+
     @Override
     public List<Declaration> plan(List<String> earlier, String script) {
         List<Statement> statements = Script.parse(script);

@@ -14,7 +14,6 @@ import java.util.stream.Collectors;
 public final class Api {
     private static final int READ_SECONDS = 4;
     private static final int CHANGE_SECONDS = 30;
-    private static final int MOST_BODY_BYTES = 4 << 20;
 
     private enum Where {
         HERE,
@@ -68,7 +67,8 @@ public final class Api {
             Route route = find(request);
             if (context.store().encoded() == null)
                 throw new Refusal(503, context.warnings().get().getFirst().problem());
-            if (request.body().length > MOST_BODY_BYTES) throw new Refusal(413, "the body is over 4 MiB");
+            int mostBytes = Control.mostBodyBytes(request.path());
+            if (request.body().length > mostBytes) throw new Refusal(413, "the body is over " + (mostBytes >> 20) + " MiB");
             if (!isRead(request) && staleness.hasJustWoken())
                 throw new Refusal(
                         503,
@@ -177,11 +177,11 @@ public final class Api {
         add("POST nodes/*/release", Where.NAMED_NODE, ingest::releaseHere);
         add("POST nodes/*/stop-waiting", Where.NAMED_NODE, ingest::stopWaiting);
 
-        var catalog = new CatalogChanges(context, scripts, queries);
+        var catalog = new CatalogChanges(context);
         add("POST revocations", Where.PLACER, catalog::revoke);
         add("DELETE revocations/*", Where.PLACER, catalog::reinstate);
         add("PUT retention", Where.PLACER, catalog::setRetention);
-        add("POST catalog/restore", Where.PLACER, catalog::restore);
+        add("POST catalog/restore", Where.PLACER, new Restore(context, scripts, queries, catalog)::restore);
         add("POST catalog/recover", Where.HERE, new Recovery(context, forwarder)::recover);
     }
 

@@ -1,5 +1,7 @@
 package dev.braid.control.api;
 
+import dev.braid.control.catalog.Definitions;
+import dev.braid.wire.Digest;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
@@ -67,14 +69,18 @@ final class CatalogPages {
                 .put("format", BACKUP_FORMAT)
                 .put("version", state.catalog().version());
         page.put("retention_s", state.catalog().keepWindows());
-        ApiJson.putTexts(page, "definitions", state.definitionTexts());
+        ApiJson.putTexts(page, "definitions", state.definitions().texts());
         ArrayNode queries = page.putArray("queries");
-        for (Query query : existing(state))
-            if (query.isOpen() && !query.isRegionalFeed())
-                queries.addObject()
-                        .put("name", query.name())
-                        .put("sql", query.sql())
-                        .put("priority", query.priority().label());
+        for (Query query : existing(state)) {
+            if (query.isRegionalFeed()) continue;
+            Digest key = Definitions.key(query);
+            ObjectNode line = queries.addObject()
+                    .put("name", query.name())
+                    .put("sql", query.sql())
+                    .put("priority", query.priority().label())
+                    .put("plan", BackupSql.fingerprint(key));
+            if (state.definitions().bindings().get(key) instanceof Integer place) line.put("planned_on", place);
+        }
         ArrayNode orders = page.putArray("slices");
         for (SliceOrder order : state.sliceOrders())
             orders.addObject()

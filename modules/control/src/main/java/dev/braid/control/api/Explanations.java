@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import dev.braid.control.catalog.Outliner;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
@@ -50,7 +51,7 @@ final class Explanations {
 
     /** Plans a script and changes nothing. */
     void ofScript(Call call) {
-        scripts.plan(call, declarations -> explain(call, declarations));
+        scripts.plan(call, new Outliner(context.planner()), declarations -> explain(call, declarations));
     }
 
     void explain(Call call, List<Planner.Declaration> declarations) {

@@ -1,5 +1,10 @@
 package dev.braid.control.api;
 
+import java.util.ArrayList;
+import dev.braid.operators.plan.Outline;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
@@ -28,12 +33,30 @@ final class PlanningQueue {
     }
 
     /** Plans the call's body on top of the present definitions. */
-    void plan(Call call, Consumer<List<Planner.Declaration>> then) {
+    void plan(Call call, Outliner outliner, Consumer<List<Planner.Declaration>> then) {
         if (call.request().body().length > MOST_SCRIPT_BYTES) throw new Refusal(413, "a script may have 1 MiB at most");
         String script = new String(call.request().body(), StandardCharsets.UTF_8);
         if (script.isBlank()) throw new Refusal(400, "the body must be SQL");
-        List<String> earlier = context.state().definitionTexts();
-        run(call, () -> context.planner().plan(earlier, script), then);
+        ClusterState state = context.state();
+        run(
+                call,
+                () -> {
+                    outliner.read(state);
+                    List<Planner.Declaration> declarations = context.planner().plan(usedBy(script, state.definitions(), outliner), script);
+                    declarations.forEach(declaration -> outliner.of(declaration.sql()));
+                    return declarations;
+                },
+                then);
+    }
+
+    /** Only these are bound again, since a large table takes seconds. */
+    private List<String> usedBy(String script, Definitions definitions, Outliner outliner) {
+        var names = new ArrayList<String>();
+        for (Outline statement : context.planner().outline(script)) {
+            names.add(statement.name());
+            names.addAll(statement.mentions());
+        }
+        return definitions.texts(definitions.reached(names, definitions.all().size(), outliner));
     }
 
     <T> void run(Call call, Supplier<T> work, Consumer<T> then) {

@@ -1,5 +1,8 @@
 package dev.braid.control.api;
 
+import java.nio.charset.StandardCharsets;
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.Outliner;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -53,21 +56,22 @@ final class QueryChanges {
 
     void apply(Call call, boolean mayDeclareStreams) {
         OptionalLong from = start(call);
-        List<ClusterState.Definition> basis = context.state().definitions();
-        scripts.plan(call, declarations -> {
+        Definitions basis = context.state().definitions();
+        var outliner = new Outliner(context.planner());
+        scripts.plan(call, outliner, declarations -> {
             if (!mayDeclareStreams && declarations.stream().anyMatch(this::isNewStream))
                 throw new Refusal(
                         403,
                         "only an admin may declare or alter a stream: use POST /v1/sql, or `braid query create --streams`");
             List<String> names = queryNames(declarations);
             if ("true".equals(call.parameter("dry_run"))) {
-                declare(new Draft(context.state()), basis, declarations, from);
+                declare(new Draft(context.state()), basis, outliner, declarations, from);
                 explanations.explain(call, declarations);
                 return;
             }
             context.change(
                     call,
-                    draft -> declare(draft, basis, declarations, from),
+                    draft -> declare(draft, basis, outliner, declarations, from),
                     () -> context.await(
                             call, () -> isSettled(names), HANDOVER_SECONDS, () -> report(call, declarations)));
         });
@@ -96,19 +100,22 @@ final class QueryChanges {
                 }));
     }
 
-    /** The basis is what the declarations were planned on. */
-    void declare(
-            Draft draft,
-            List<ClusterState.Definition> basis,
-            List<Planner.Declaration> declarations,
-            OptionalLong from) {
-        if (!draft.definitions.equals(basis))
+    private void declare(Draft draft, Definitions basis, Outliner outliner, List<Planner.Declaration> declarations, OptionalLong from) {
+        edit(draft, basis, outliner, () -> {
+            for (Planner.Declaration declaration : declarations) {
+                if (declaration instanceof Planner.DeclaredQuery query) declareQuery(draft, query, draft.definitions.all().size(), from);
+                else draft.define(declaration, outliner);
+            }
+        });
+    }
+
+    /** Declares something that was planned on the basis, drops the definitions that nothing needs now, and checks the limits. */
+    void edit(Draft draft, Definitions basis, Outliner outliner, Runnable declare) {
+        if (!draft.definitions.all().equals(basis.all()))
             throw new Refusal(409, "the views and streams changed meanwhile; try again");
         List<Query> before = List.copyOf(draft.queries);
-        for (Planner.Declaration declaration : declarations) {
-            if (declaration instanceof Planner.DeclaredQuery query) declareQuery(draft, query, from);
-            else draft.define(declaration);
-        }
+        declare.run();
+        draft.definitions = draft.definitions.keptFor(mayBeBackedUp(draft), outliner);
         if (draft.queries.stream()
                         .filter(query -> query.isOpen() && !query.isRegionalFeed())
                         .count()
@@ -119,7 +126,7 @@ final class QueryChanges {
                 draft.queries.stream().filter(query -> query.id() >= firstNewId).toList());
         if (draft.queries.size() > MOST_VERSIONS || size(draft) > MOST_CATALOG_BYTES)
             throw new Refusal(
-                    422, "the catalog is full of definitions and of past versions, which go when their windows expire");
+                    422, "the catalog is full: its SQL and plans may have 12 MiB, and its queries 2,000 versions. Past versions go when their windows expire");
     }
 
     static void checkSources(Draft draft, Planner.DeclaredQuery declared) {
@@ -145,6 +152,20 @@ final class QueryChanges {
                             + " can't have regional feeds, since no feed could fill its LATEST table of an aggregate, a join or a union");
         if (draft.triosFor(query.plan()).isEmpty())
             throw new Refusal(422, "every site that " + query.name() + " reads is suspended");
+    }
+
+    /** The newest version of each query that exists, and those that may be about to take its place. */
+    private static List<Query> mayBeBackedUp(Draft draft) {
+        var queries = new ArrayList<>(CatalogPages.existing(draft.toState()));
+        for (Handover handover : draft.handovers) if (handover.successor() != null) queries.add(handover.successor());
+        queries.removeIf(Query::isRegionalFeed);
+        return queries;
+    }
+
+    /** The query was planned on the draft's definitions before this place. */
+    void declareQuery(Draft draft, Planner.DeclaredQuery declared, int place, OptionalLong from) {
+        declareQuery(draft, declared, from);
+        for (QueryPlan plan : List.of(declared.plan())) draft.definitions = draft.definitions.binding(Definitions.key(declared.sql(), plan), place);
     }
 
     private void declareQuery(Draft draft, Planner.DeclaredQuery declared, OptionalLong from) {
@@ -364,12 +385,12 @@ final class QueryChanges {
 
     private static long size(Draft draft) {
         long bytes = 0;
-        for (ClusterState.Definition definition : draft.definitions)
-            bytes += definition.sql().length();
+        for (Definitions.Definition definition : draft.definitions.all())
+            bytes += definition.sql().getBytes(StandardCharsets.UTF_8).length;
         var queries = new ArrayList<>(draft.queries);
         for (Handover handover : draft.handovers) if (handover.successor() != null) queries.add(handover.successor());
         for (Query query : queries) {
-            bytes += query.sql().length();
+            bytes += query.sql().getBytes(StandardCharsets.UTF_8).length;
             for (Stage stage : query.plan().stages()) bytes += stage.program().length;
         }
         return bytes;

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * One agreed version: the catalog that every component sees, and what only control needs. Immutable.
  *
  * @param placer the member that places replicas and serves operators
- * @param definitions the streams, views, tables and functions, oldest first
  * @param failureScores the nodes that failed lately, kept here so that a new placer remembers them
  * @param expiredBeforeWindow earlier input may have gone under a shorter retention than today's
  */
@@ -31,7 +30,7 @@ public record ClusterState(
         Catalog catalog,
         NodeId placer,
         long nextQueryId,
-        List<Definition> definitions,
+        Definitions definitions,
         List<NodeId> draining,
         List<String> suspendedSites,
         List<Move> moves,
@@ -39,9 +38,6 @@ public record ClusterState(
         List<FailureScore> failureScores,
         long expiredBeforeWindow,
         List<SliceOrder> sliceOrders) {
-
-    /** A statement that later SQL may use. */
-    public record Definition(String name, String sql) {}
 
     public Topology topology() {
         return catalog.topology();
@@ -137,10 +133,6 @@ public record ClusterState(
                 + " stage " + partition.stage()
                 + (partition.zone().isEmpty() ? "" : " in " + partition.zone())
                 + (partition.slices() == 1 ? "" : ", slice " + (partition.slice() + 1) + " of " + partition.slices());
-    }
-
-    public List<String> definitionTexts() {
-        return definitions.stream().map(Definition::sql).toList();
     }
 
     /** The regions that a query gives a feed for, sorted. */

@@ -34,13 +34,13 @@ public final class Draft {
     public final List<Feed> feeds;
     public final List<Replica> replicas;
     public final SortedSet<String> revokedTokens;
-    public final List<ClusterState.Definition> definitions;
-    public final SortedSet<NodeId> draining;
+        public final SortedSet<NodeId> draining;
     public final SortedSet<String> suspendedSites;
     public final List<Move> moves;
     public final List<Handover> handovers;
     public final List<FailureScore> failureScores;
     public final List<SliceOrder> sliceOrders;
+public Definitions definitions;
     public Topology topology;
     public NodeId placer;
     public Level level;
@@ -70,7 +70,7 @@ public final class Draft {
         level = catalog.level();
         expiredBeforeWindow = base.expiredBeforeWindow();
         nextQueryId = base.nextQueryId();
-        definitions = new ArrayList<>(base.definitions());
+        definitions = base.definitions();
         draining = new TreeSet<>(base.draining());
         suspendedSites = new TreeSet<>(base.suspendedSites());
         moves = new ArrayList<>(base.moves());
@@ -84,7 +84,7 @@ public final class Draft {
         Catalog empty = Catalog.first(topology, List.of(), List.of(), List.of(), firstWindow);
         var draft = new Draft(
                 new ClusterState(
-                        empty, placer, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
+                        empty, placer, 1, Definitions.NONE, List.of(), List.of(), List.of(), List.of(), List.of(), 0,
                         List.of()),
                 1);
         draft.members.addAll(members);
@@ -131,18 +131,18 @@ public final class Draft {
     }
 
     /** Adds a stream, view, table or function, unless it stands so already. A later text shadows an earlier one. */
-    public void define(Planner.Declaration declaration) {
-        var definition = new ClusterState.Definition(declaration.name(), declaration.sql());
-        Optional<ClusterState.Definition> newest = definitions.reversed().stream()
-                .filter(other -> other.name().equals(definition.name()))
-                .findFirst();
+    public void define(Planner.Declaration declaration, Outliner outliner) {
         if (declaration instanceof Planner.DeclaredStream stream) {
             if (streams.contains(stream.stream())) return;
-            int index = streams.stream().map(StreamDefinition::name).toList().indexOf(stream.name());
-            if (index < 0) streams.add(stream.stream());
-            else streams.set(index, stream.stream());
-        }
-        if (!newest.equals(Optional.of(definition))) definitions.add(definition);
+            setStream(stream.stream());
+        } else if (declaration instanceof Planner.DeclaredName name && definitions.hasAlready(name, outliner)) return;
+        definitions = definitions.with(new Definitions.Definition(declaration.name(), declaration.sql()));
+    }
+
+    public void setStream(StreamDefinition stream) {
+        int index = streams.stream().map(StreamDefinition::name).toList().indexOf(stream.name());
+        if (index < 0) streams.add(stream);
+        else streams.set(index, stream);
     }
 
     /** The trios that a new version of a query would count. */
@@ -273,7 +273,7 @@ public final class Draft {
                 catalog,
                 placer,
                 nextQueryId,
-                List.copyOf(definitions),
+                definitions,
                 List.copyOf(draining),
                 List.copyOf(suspendedSites),
                 List.copyOf(moves),

@@ -1,5 +1,7 @@
 package dev.braid.control.catalog;
 
+import java.util.Collections;
+import dev.braid.wire.Digest;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.catalog.Level;
@@ -39,6 +41,7 @@ final class StateCodec {
     private static final String SHARED = "shared";
     private static final String SLICE_ORDERS = "slice-orders";
     private static final String LEVEL = "level";
+    private static final String BINDINGS = "bindings";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
@@ -61,7 +64,7 @@ final class StateCodec {
         }
     }
 
-    private record Streams(List<StreamDefinition> streams, List<ClusterState.Definition> definitions) {}
+    private record Streams(List<StreamDefinition> streams, List<Definitions.Definition> definitions) {}
 
     private record Members(long id, List<Long> all, List<Long> served) {}
 
@@ -93,8 +96,9 @@ final class StateCodec {
         section.apply(STREAMS)
                 .list(catalog.streams(), QueryCodec::writeStream)
                 .list(
-                        state.definitions(),
+                        state.definitions().all(),
                         (out, definition) -> out.text(definition.name()).text(definition.sql()));
+        section.apply(BINDINGS).list(state.definitions().bindings().entrySet(), (out, binding) -> out.digest(binding.getKey()).varint(binding.getValue()));
         Fields.writeTexts(section.apply(REVOKED), catalog.revokedTokens());
         if (!catalog.level().equals(Level.OLDEST))
             section.apply(LEVEL)
@@ -137,7 +141,7 @@ final class StateCodec {
                 STREAMS,
                 in -> new Streams(
                         Fields.readList(in, QueryCodec::readStream),
-                        Fields.readList(in, _ -> new ClusterState.Definition(in.text(), in.text()))));
+                        Fields.readList(in, _ -> new Definitions.Definition(in.text(), in.text()))));
         var catalog = new Catalog(
                 version,
                 sections.read(SITES, TopologyCodec::read),
@@ -155,7 +159,7 @@ final class StateCodec {
                 catalog,
                 head.placer(),
                 head.nextQueryId(),
-                streams.definitions(),
+new Definitions(streams.definitions(), sections.readOr(BINDINGS, StateCodec::readBindings, Collections.emptySortedMap())),
                 head.draining(),
                 head.suspendedSites(),
                 head.moves(),
@@ -172,6 +176,12 @@ final class StateCodec {
                 REPLICAS + id,
                 in -> new Placement.Group(in.list(_ -> readCopy(in).serving(in.bool())))));
         return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
+    }
+
+    private static SortedMap<Digest, Integer> readBindings(WireReader in) {
+        var bindings = new TreeMap<Digest, Integer>();
+        for (int left = in.bounded(in.remaining()); left > 0; left--) bindings.put(in.digest(), Fields.readInt(in));
+        return bindings;
     }
 
     private static Members readMembers(WireReader in) {

@@ -1,5 +1,7 @@
 package dev.braid.control.consensus;
 
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.Outliner;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -22,17 +24,20 @@ import java.util.List;
 public final class InitialCatalog {
     private final ClusterFile file;
     private final List<Planner.Declaration> declarations;
+    private final Outliner outliner;
     private final List<SharedJob> jobs = new ArrayList<>();
     private final List<Replica> replicas = new ArrayList<>();
 
-    private InitialCatalog(ClusterFile file, List<Planner.Declaration> declarations) {
+    private InitialCatalog(ClusterFile file, List<Planner.Declaration> declarations, Outliner outliner) {
+ this.outliner = outliner;
         this.file = file;
         this.declarations = declarations;
     }
 
     /** Throws a {@link MalformedException} that names the script and the place of a mistake. Slow. */
     public static InitialCatalog plan(ClusterFile file, Planner planner, NodeId placer) {
-        var initial = new InitialCatalog(file, declare(file, planner));
+var outliner = new Outliner(planner);
+        var initial = new InitialCatalog(file, declare(file, planner, outliner, placer), outliner);
         ClusterState unplaced = initial.build(List.of(), placer, 0);
         var draft = new Draft(unplaced);
         Families.shareFromTheStart(draft, draft.queries);
@@ -46,10 +51,11 @@ public final class InitialCatalog {
         Draft draft = Draft.first(file.topology(), members, placer, firstWindow);
         draft.keepWindows = file.keepWindows();
         for (Planner.Declaration declaration : declarations) {
-            if (declaration instanceof Planner.DeclaredQuery query)
+            if (declaration instanceof Planner.DeclaredQuery query) {
+                draft.definitions = draft.definitions.binding(Definitions.key(query.sql(), query.plan()), draft.definitions.all().size());
                 draft.queries.add(draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow)
                         .with(Priority.PROTECTED));
-            else draft.define(declaration);
+} else draft.define(declaration, outliner);
         }
         for (SharedJob job : jobs) {
             Query fused = job.query();
@@ -60,16 +66,17 @@ public final class InitialCatalog {
         return draft.toState();
     }
 
-    private static List<Planner.Declaration> declare(ClusterFile file, Planner planner) {
+    private static List<Planner.Declaration> declare(ClusterFile file, Planner planner, Outliner outliner, NodeId placer) {
         var declarations = new ArrayList<Planner.Declaration>();
-        var earlier = new ArrayList<String>();
+        Draft defined = Draft.first(file.topology(), List.of(), placer, 0);
         var queries = new HashMap<String, Planner.Declaration>();
         for (ClusterFile.Script script : file.scripts()) {
             try {
-                for (Planner.Declaration declaration : planner.plan(List.copyOf(earlier), script.text())) {
+                for (Planner.Declaration declaration : planner.plan(defined.definitions.texts(), script.text())) {
                     declarations.add(declaration);
-                    if (!(declaration instanceof Planner.DeclaredQuery query)) earlier.add(declaration.sql());
-                    else if (queries.containsKey(query.name()) && !query.replace())
+                    if (!(declaration instanceof Planner.DeclaredQuery query)) {
+                        defined.define(declaration, outliner);
+                    } else if (queries.containsKey(query.name()) && !query.replace())
                         throw new MalformedException(
                                 script.name() + ": the query " + query.name() + " is declared twice");
                     else declarations.remove(queries.put(query.name(), query));

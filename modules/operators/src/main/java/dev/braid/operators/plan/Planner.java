@@ -15,8 +15,8 @@ public interface Planner {
     /** A stream. */
     record DeclaredStream(String name, String sql, StreamDefinition stream) implements Declaration {}
 
-    /** A view, table or function: something that only later SQL uses. */
-    record DeclaredName(String name, String sql) implements Declaration {}
+    /** A view, table or function: something that only later SQL uses. Without {@code replace}, one that exists stays as it is. */
+    record DeclaredName(String name, String sql, boolean replace) implements Declaration {}
 
     /**
      * A query. If {@code replace}, it may take the place of one with its name.
@@ -36,4 +36,7 @@ public interface Planner {
      * @param earlier the text of the streams, views, tables and functions that exist, oldest first
      */
     List<Declaration> plan(List<String> earlier, String script);
+
+    /** One for each statement. It is much quicker than planning, and throws only for text that has no tokens. */
+    List<Outline> outline(String script);
 }

@@ -1,5 +1,6 @@
 package dev.braid.simulator.cluster;
 
+import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.sql.SqlPlanner;
 import java.util.List;
@@ -10,6 +11,11 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class RememberingPlanner implements Planner {
     private final Planner planner = new SqlPlanner();
     private final Map<List<Object>, List<Declaration>> plans = new ConcurrentHashMap<>();
+
+    @Override
+    public List<Outline> outline(String script) {
+        return planner.outline(script);
+    }
 
     @Override
     public List<Declaration> plan(List<String> earlier, String script) {

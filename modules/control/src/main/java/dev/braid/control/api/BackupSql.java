@@ -1,0 +1,213 @@
+package dev.braid.control.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
+import dev.braid.control.catalog.Outliner;
+import dev.braid.control.catalog.Refusal;
+import dev.braid.frame.Field;
+import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.Outline;
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.SqlException;
+import dev.braid.wire.Digest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** What a cluster lacks of a backup's SQL, with each query planned on the definitions that it was running on. Slow. */
+final class BackupSql {
+    /** A query, and the place among the backup's definitions at which it was planned. */
+    record Planned(Planner.DeclaredQuery query, int place) {}
+
+    /** The most meanings that are tried for a query whose backup doesn't say which it had. */
+    private static final int MOST_GUESSES = 16;
+
+    final Definitions saved;
+
+    /** How many definitions both begin with. The needed ones go after these, and before the cluster's others. */
+    final int shared;
+
+    /** The places of the other definitions that the cluster needs. */
+    final BitSet needed = new BitSet();
+
+    final List<String> newNames = new ArrayList<>();
+
+    /** Streams that the cluster lacks, or has with fewer columns. */
+    final List<StreamDefinition> streams = new ArrayList<>();
+
+    /** The places of the texts of the streams that it has with fewer columns. */
+    final BitSet widening = new BitSet();
+
+    final List<Planned> queries = new ArrayList<>();
+
+    /** Names that mean something else in the cluster, and stay so. */
+    final List<String> kept = new ArrayList<>();
+
+    final List<String> problems = new ArrayList<>();
+
+    private final ClusterState state;
+    private final Planner planner;
+    private final Outliner outliner;
+    private final Set<String> clashingStreams = new HashSet<>();
+
+    BackupSql(JsonNode backup, ClusterState state, Planner planner, Outliner outliner) {
+        this.state = state;
+        this.planner = planner;
+        this.outliner = outliner;
+        saved = new Definitions(
+                ApiJson.texts(backup, "definitions").stream().map(this::definition).toList(),
+                Collections.emptySortedMap());
+        for (int place = 0; place < saved.all().size(); place++)
+            if (isStanding(place) && isStream(place)) compareStream(place);
+        for (int place = 0; place < saved.all().size(); place++)
+            if (isStanding(place) && !isStream(place)) compareName(place);
+        for (JsonNode query : ApiJson.items(backup, "queries")) compareQuery(query);
+        shared = sharedStart();
+        needed.clear(0, shared);
+    }
+
+    /** Where a place among the backup's definitions is among the cluster's, once the needed ones have been added. */
+    int placeInCluster(int place) {
+        return Math.min(place, shared) + needed.get(0, place).cardinality();
+    }
+
+    /** It ends before any name that the backup declares again, since the cluster's text must come after the backup's. */
+    private int sharedStart() {
+        List<Definitions.Definition> ours = state.definitions().all();
+        int count = 0;
+        while (count < Math.min(ours.size(), saved.all().size())
+                && ours.get(count).equals(saved.all().get(count))
+                && isStanding(count)) count++;
+        return count;
+    }
+
+    private boolean isStanding(int place) {
+        return saved.find(saved.all().get(place).name(), saved.all().size()) == place;
+    }
+
+    static String fingerprint(Digest key) {
+        return "%016x".formatted(key.high());
+    }
+
+    private Definitions.Definition definition(String sql) {
+        List<Outline> outlines = planner.outline(sql);
+        if (outlines.size() != 1 || outlines.getFirst().kind() == Outline.Kind.QUERY)
+            throw new Refusal(400, "each of a backup's `definitions` must be one stream, view, table or function");
+        return new Definitions.Definition(outlines.getFirst().name(), sql);
+    }
+
+    private boolean isStream(int place) {
+        return outliner.of(saved.all().get(place).sql()).kind() == Outline.Kind.STREAM;
+    }
+
+    private void compareStream(int place) {
+        String name = saved.all().get(place).name();
+        BitSet texts = saved.reached(List.of(name), place + 1, outliner);
+        StreamDefinition theirs = ((Planner.DeclaredStream)
+                        planner.plan(saved.texts(texts.get(0, place)), saved.all().get(place).sql())
+                                .getFirst())
+                .stream();
+        StreamDefinition ours = state.catalog().findStream(name);
+        if (ours == null ? standing(name) < 0 : theirs.equals(ours.with(theirs.schema())) && extendsColumns(theirs, ours)) {
+            if (theirs.equals(ours)) return;
+            (ours == null ? needed : widening).or(texts);
+            streams.add(theirs);
+            newNames.add(name);
+        } else if (ours != null && extendsColumns(ours, theirs)) kept.add(name);
+        else {
+            clashingStreams.add(name);
+            problems.add("The stream " + name + " was not restored, since the cluster has that name with other columns");
+        }
+    }
+
+    private static boolean extendsColumns(StreamDefinition wider, StreamDefinition stream) {
+        List<Field> all = wider.schema().fields();
+        List<Field> some = stream.schema().fields();
+        return some.size() <= all.size() && all.subList(0, some.size()).equals(some);
+    }
+
+    private void compareName(int place) {
+        Definitions.Definition definition = saved.all().get(place);
+        int standing = standing(definition.name());
+        if (standing >= 0) {
+            if (!state.definitions().all().get(standing).equals(definition)) kept.add(definition.name());
+        } else if (need(definition.name(), saved.reached(List.of(definition.name()), place + 1, outliner)))
+            newNames.add(definition.name());
+    }
+
+    private int standing(String name) {
+        return state.definitions().find(name, state.definitions().all().size());
+    }
+
+    private boolean need(String name, BitSet places) {
+        for (Definitions.Definition definition : saved.at(places))
+            if (clashingStreams.contains(definition.name())) {
+                problems.add(name + " was not restored, since it reads the stream " + definition.name());
+                return false;
+            }
+        needed.or(places);
+        return true;
+    }
+
+    private void compareQuery(JsonNode query) {
+        String name = ApiJson.text(query, "name");
+        String sql = ApiJson.text(query, "sql");
+        String plan = query.path("plan").asText();
+        for (var existing : CatalogPages.existing(state))
+            if (existing.name().equals(name)) {
+                if (!existing.sql().equals(sql) || (!plan.isEmpty() && !plan.equals(fingerprint(Definitions.key(existing)))))
+                    kept.add(name);
+                return;
+            }
+        try {
+            List<Outline> outlines = planner.outline(sql);
+            if (outlines.size() != 1 || outlines.getFirst().kind() != Outline.Kind.QUERY || !outlines.getFirst().name().equals(name))
+                throw new Refusal(400, "the backup's SQL for " + name + " is not that query");
+            Collection<String> names = outlines.getFirst().mentions();
+            List<Planned> meanings = query.has("planned_on")
+                    ? List.of(plan(sql, names, Math.clamp(query.path("planned_on").asInt(), 0, saved.all().size())))
+                    : guess(sql, names, plan);
+            Planned planned = meanings.getFirst();
+            if (!need(name, saved.reached(names, planned.place(), outliner))) return;
+            queries.add(planned);
+            if (meanings.size() > 1)
+                problems.add(name + " may give other rows than it did: something that it reads was changed, and the backup doesn't"
+                        + " say whether before or after it was made. It now reads the newest that fits");
+        } catch (SqlException mistake) {
+            problems.add(name + " was not restored: " + mistake.getMessage());
+        }
+    }
+
+    /** For a query made by 0.3 or earlier: its different plans, newest first, or only the one with its fingerprint. */
+    private List<Planned> guess(String sql, Collection<String> names, String fingerprint) {
+        var tried = new HashSet<BitSet>();
+        var meanings = new LinkedHashMap<Digest, Planned>();
+        SqlException first = null;
+        for (int place = saved.all().size(); place >= 0; place--) {
+            if (!tried.add(saved.reached(names, place, outliner))) continue;
+            if (tried.size() > MOST_GUESSES && meanings.size() > 1) break;
+            try {
+                Planned planned = plan(sql, names, place);
+                Digest key = Definitions.key(sql, planned.query().plan());
+                if (fingerprint(key).equals(fingerprint)) return List.of(planned);
+                meanings.putIfAbsent(key, planned);
+            } catch (SqlException mistake) {
+                if (first == null) first = mistake;
+            }
+        }
+        if (meanings.isEmpty()) throw Objects.requireNonNull(first);
+        return List.copyOf(meanings.values());
+    }
+
+    private Planned plan(String sql, Collection<String> names, int place) {
+        List<String> earlier = saved.texts(saved.reached(names, place, outliner));
+        return new Planned((Planner.DeclaredQuery) planner.plan(earlier, sql).getFirst(), place);
+    }
+}
