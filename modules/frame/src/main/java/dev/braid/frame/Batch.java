@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * relay's batch has other sources' rows too, so that whoever waits for the relay gets them.
  */
 public final class Batch {
+    /** As it is encoded, in which a null takes its column's full width. It must fit into one message between nodes. */
+    public static final int MAX_BYTES = 30 << 20;
+
     /** Bounds what a relay's batch expands to. */
     public static final int MAX_RELAYED_SOURCES = 50_000;
 

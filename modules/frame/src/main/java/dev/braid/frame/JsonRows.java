@@ -1,5 +1,6 @@
 package dev.braid.frame;
 
+import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
@@ -31,26 +32,17 @@ public final class JsonRows {
         return render(json -> writeObject(rows, row, json));
     }
 
-    /** A line of an export, with its line feed: the batch as it was sent, and its late windows. */
+    /** A whole {@link ExportLine}, for a batch that is known to be small. */
     public static byte[] exportLine(Batch batch, Schema schema, List<Long> lateWindows) {
-        var rows = new Rows(schema);
-        batch.appendTo(rows);
-        return render(json -> {
-            json.writeStartObject();
-            json.writeStringField("source", batch.source());
-            json.writeNumberField("from", batch.from());
-            json.writeNumberField("until", batch.until());
-            if (batch.last()) json.writeBooleanField("last", true);
-            OneOff oneOff = batch.oneOff();
-            if (oneOff != null) json.writeStringField("one_off", oneOff.id().toString());
-            json.writeFieldName("rows");
-            writeArray(rows, json);
-            json.writeArrayFieldStart("late_windows");
-            for (long window : lateWindows) json.writeNumber(window);
-            json.writeEndArray();
-            json.writeEndObject();
-            json.writeRaw('\n');
-        });
+        return new ExportLine(batch, schema, lateWindows).next(Integer.MAX_VALUE);
+    }
+
+    static JsonGenerator generator(OutputStream out) {
+        try {
+            return JSON.createGenerator(out);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static byte[] render(Content content) {
@@ -69,7 +61,7 @@ public final class JsonRows {
         json.writeEndArray();
     }
 
-    private static void writeObject(Rows rows, int row, JsonGenerator json) throws IOException {
+    static void writeObject(Rows rows, int row, JsonGenerator json) throws IOException {
         json.writeStartObject();
         for (int c = 0; c < rows.schema().size(); c++) {
             Field field = rows.schema().field(c);

@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import dev.braid.frame.ExportLine;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
 import dev.braid.frame.Schema;
@@ -18,23 +19,31 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/streams/STREAM/batches}: saved batches, a line each, read only as fast as the client takes them. */
 final class ExportEndpoint {
-    /** Each holds a page of batches and some lines, under 1 MiB. They share the background's CPU, however many they are. */
+    /** They share the background's CPU, however many they are. */
     private static final int MOST_AT_ONCE = 16;
 
     private static final int STEP_BYTES = 256 << 10;
-    private static final int GUESSED_JSON_BYTES_PER_ROW = 64;
-    private static final long TURN_WAIT_NANOS = 50_000_000;
 
-    /** For the lines larger than a step that exports hold together. One line may take 100 MiB, and is then held alone. */
-    private static final long LARGE_LINES_BYTES = 16 << 20;
+    /** The most that a decoded value takes, apart from a text's own bytes. */
+    private static final int BYTES_PER_VALUE = 20;
 
     private final Backend backend;
+    private final Doorkeeper doorkeeper;
     private final Loop loop;
-    private int running;
-    private long heldBytes;
 
-    ExportEndpoint(Backend backend) {
+    /** A page's size is known only once it is here, and it may be one batch of the largest size. */
+    private final ExportBudget fetches = new ExportBudget(2);
+
+    private final ExportBudget pageBytes = new ExportBudget(32 << 20);
+
+    /** For the rows of the lines that take several steps. */
+    private final ExportBudget rowBytes = new ExportBudget(16 << 20);
+
+    private int running;
+
+    ExportEndpoint(Backend backend, Doorkeeper doorkeeper) {
         this.backend = backend;
+        this.doorkeeper = doorkeeper;
         loop = backend.loop();
     }
 
@@ -48,7 +57,7 @@ final class ExportEndpoint {
         String sealed = parameters.getOrDefault("sealed", "false");
         if (!sealed.equals("true") && !sealed.equals("false")) throw new Refusal(400, "sealed must be true or false");
         if (running == MOST_AT_ONCE) throw new Refusal(429, "this node is running " + running + " exports already");
-        var export = new Export(exchange, target.stream().schema());
+        var export = new Export(exchange, pass, target.stream().schema());
         Consumer<ExportOutcome> begin =
                 outcome -> export.begin(sealed.equals("true") ? ifSealed(outcome, last) : outcome);
         loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, begin));
@@ -61,20 +70,23 @@ final class ExportEndpoint {
                 : outcome;
     }
 
-    private static long guessJsonBytes(ExportOutcome.SavedBatch saved) {
-        return saved.batch().bytes().length + (saved.batch().rowCount() + 1L) * GUESSED_JSON_BYTES_PER_ROW;
-    }
-
     private final class Export implements ReplyStream.Listener {
+private final Doorkeeper.Pass pass;
         private final Schema schema;
         private final ReplyStream reply;
         private final Queue<ExportOutcome.SavedBatch> page = new ArrayDeque<>();
         private ExportOutcome.@Nullable Pages pages;
-        private long ownHeldBytes;
+
+        /** The rest of the line that is being sent. */
+        private @Nullable ExportLine line;
+
+        private long ownPageBytes;
+        private long ownRowBytes;
         private boolean working;
         private boolean closed;
 
-        Export(Exchange exchange, Schema schema) {
+        Export(Exchange exchange, Doorkeeper.Pass pass, Schema schema) {
+ this.pass = pass;
             this.schema = schema;
             running++;
             reply = exchange.stream("application/x-ndjson", this);
@@ -104,24 +116,60 @@ final class ExportEndpoint {
 
         private void step() {
             if (working || !(closed || reply.ready())) return;
-            heldBytes -= ownHeldBytes;
-            ownHeldBytes = 0;
-            if (closed || pages == null) return;
+            if (closed) {
+                page.clear();
+                line = null;
+            }
             working = true;
-            if (page.isEmpty()) pages.next(this::onPage, this::onFailure);
-            else if (hold(guessJsonBytes(page.element()))) encodeSome();
-            else loop.schedule(TURN_WAIT_NANOS, this::carryOn);
+            giveBack();
+            if (closed || pages == null) working = false;
+            else if (!doorkeeper.stillAdmits(pass)) fail(new Refusal(401, "the export is incomplete: the token is no longer valid"));
+            else if (line != null) encodeSome();
+            else if (page.isEmpty()) fetch(pages);
+            else beginLine();
         }
 
-        private boolean hold(long bytes) {
-            if (bytes <= STEP_BYTES) return true;
-            if (heldBytes > 0 && heldBytes + bytes > LARGE_LINES_BYTES) return false;
-            heldBytes += bytes;
-            ownHeldBytes = bytes;
-            return true;
+        private void giveBack() {
+            if (line != null) return;
+            long rows = ownRowBytes;
+            long batches = page.isEmpty() ? ownPageBytes : 0;
+            ownRowBytes = 0;
+            ownPageBytes -= batches;
+            rowBytes.giveBack(rows);
+            pageBytes.giveBack(batches);
+        }
+
+        private void fetch(ExportOutcome.Pages from) {
+            if (!pageBytes.hasRoom(STEP_BYTES, this::carryOnSoon) || !fetches.hasRoom(1, this::carryOnSoon)) return;
+            fetches.take(1);
+            from.next(
+                    batches -> {
+                        fetches.giveBack(1);
+                        onPage(batches);
+                    },
+                    reason -> {
+                        fetches.giveBack(1);
+                        fail(new Refusal(503, "the export is incomplete: " + reason));
+                    });
+        }
+
+        private void beginLine() {
+            long bytes = decodedBytes(page.element());
+            if (bytes > STEP_BYTES) {
+                if (!rowBytes.hasRoom(bytes, this::carryOnSoon)) return;
+                rowBytes.take(bytes);
+                ownRowBytes = bytes;
+            }
+            encodeSome();
+        }
+
+        private long decodedBytes(ExportOutcome.SavedBatch saved) {
+            return saved.batch().bytes().length + (long) saved.batch().rowCount() * schema.size() * BYTES_PER_VALUE;
         }
 
         private void onPage(List<ExportOutcome.SavedBatch> batches) {
+            ownPageBytes = batches.stream().mapToLong(saved -> saved.batch().bytes().length).sum();
+            pageBytes.take(ownPageBytes);
             // A late try at stamping a one-off got no receipt, and another took its place.
             for (ExportOutcome.SavedBatch saved : batches)
                 if (!saved.batch().isStamped() || saved.lateWindows().isEmpty())
@@ -132,9 +180,9 @@ final class ExportEndpoint {
         }
 
         /** The line is for clients behind a proxy, which may hide that the connection was reset. */
-        private void onFailure(String reason) {
-            var refusal = new Refusal(503, "the export is incomplete: " + reason);
+        private void fail(Refusal refusal) {
             if (reply.begun()) {
+                if (line != null) reply.write(new byte[] {'\n'});
                 reply.write(refusal.json());
                 reply.flush();
             }
@@ -144,24 +192,32 @@ final class ExportEndpoint {
         }
 
         private void encodeSome() {
-            var batches = new ArrayList<ExportOutcome.SavedBatch>();
-            long bytes = 0;
-            do {
-                bytes += guessJsonBytes(page.element());
-                batches.add(page.remove());
-            } while (!page.isEmpty() && bytes + guessJsonBytes(page.element()) <= STEP_BYTES);
-            loop.offload(
-                    Loop.Priority.BACKGROUND,
-                    () -> batches.stream().map(this::line).toList(),
-                    lines -> {
-                        lines.forEach(reply::write);
-                        reply.flush();
-                        carryOn();
-                    });
+            loop.offload(Loop.Priority.BACKGROUND, this::encode, pieces -> {
+                pieces.forEach(reply::write);
+                reply.flush();
+                carryOn();
+            });
         }
 
-        private byte[] line(ExportOutcome.SavedBatch saved) {
-            return JsonRows.exportLine(saved.batch(), schema, saved.lateWindows());
+        /** Off the loop, which leaves the page and the line alone while this export is working. */
+        private List<byte[]> encode() {
+            var pieces = new ArrayList<byte[]>();
+            int bytes = 0;
+            do {
+                ExportLine current = line;
+                if (current == null) {
+                    ExportOutcome.SavedBatch saved = page.remove();
+                    current = new ExportLine(saved.batch(), schema, saved.lateWindows());
+                }
+                pieces.add(current.next(STEP_BYTES));
+                bytes += pieces.getLast().length;
+                line = current.isDone() ? null : current;
+            } while (line == null && bytes < STEP_BYTES && !page.isEmpty() && decodedBytes(page.element()) <= STEP_BYTES);
+            return pieces;
+        }
+
+        private void carryOnSoon() {
+            loop.defer(this::carryOn);
         }
 
         private void carryOn() {

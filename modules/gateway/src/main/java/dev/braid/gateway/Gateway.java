@@ -30,7 +30,7 @@ public final class Gateway implements HttpServer.Handler {
         doorkeeper = new Doorkeeper(backend, secrets);
         sessions = new Sessions(backend, doorkeeper);
         intake = new BatchIntake(backend, metrics);
-        exports = new ExportEndpoint(backend);
+        exports = new ExportEndpoint(backend, doorkeeper);
         eventStreams = new EventStreams(backend, doorkeeper, metrics);
         metricsPage = new MetricsPage(backend, metrics);
         consoleFiles = new ConsoleFiles(backend.loop());

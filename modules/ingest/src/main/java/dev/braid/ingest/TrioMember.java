@@ -160,7 +160,7 @@ final class TrioMember implements Peer.Handler {
         intake = new Intake(loop, pulse, disputes, peers, store, ledger, roster, admission, history, receipts);
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes);
         stamper = new Stamper(loop, peers, ledger, fetcher);
-        sealed = new SealedWindows(store, ledger, fetcher);
+        sealed = new SealedWindows(platform.loop(), store, ledger, fetcher);
         pages = new PageServer(store);
         retention = new Retention(platform.disk(), store, ledger, sealed);
         scrubber = new Scrubber(loop, store);
@@ -194,6 +194,7 @@ final class TrioMember implements Peer.Handler {
         catalog = newCatalog;
         roster.configure(catalog::findStream);
         intake.configure(catalog::findStream);
+        sealed.configure(catalog::findStream);
         stamper.configure(catalog.level().fromWindow());
         agreement.configure(trio.members());
         recovery.configure(trio.members());

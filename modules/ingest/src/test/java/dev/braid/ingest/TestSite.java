@@ -62,6 +62,9 @@ final class TestSite {
     long safeBeforeWindow = Long.MAX_VALUE;
     long version = 1;
     Level level = Level.OF_NEW_CLUSTER;
+    /** Whether every member reads every window, and compares its batches with the others'. */
+    boolean follows = true;
+
     OptionalLong retentionBytes = OptionalLong.empty();
     /** Which node has been sent which batch. */
     final Set<Map.Entry<Integer, Digest>> handovers = new HashSet<>();
@@ -164,7 +167,7 @@ final class TestSite {
                         level));
         for (Trio trio : trios) {
             SealedLog log = ingest(node).sealedLog(trio.name());
-            if (log != null && reading.get(node).add(trio.name())) follow(trio.name(), log);
+            if (follows && log != null && reading.get(node).add(trio.name())) follow(trio.name(), log);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.braid.node;
 
+import java.util.ArrayDeque;
+import java.util.StringJoiner;
 import static dev.braid.node.TestNode.BATCHES;
 import static dev.braid.node.TestNode.INGEST;
 import static dev.braid.node.TestNode.READ;
@@ -181,6 +183,65 @@ class BatchesTest {
             }
             assertThat(asked.get()).isLessThan(30);
             assertThat(wire.reply().body().lines()).hasSize(100);
+        }
+    }
+
+    /** Each row gives one column, so the batch takes 325 bytes a row, and its line 2,800. */
+    private Wire.Reply postSparse(int rows) throws IOException {
+        var body = new StringJoiner(",", "{\"source\":\"p\",\"from\":1000,\"until\":2000,\"rows\":[", "]}");
+        for (int row = 0; row < rows; row++)
+            body.add("{\"ts\":1500,\"" + ScriptedMember.WIDE.schema().field(1 + row % 40).name() + "\":1.5}");
+        return node.call("POST", "/v1/streams/wide/batches", TestNode.INGEST, body.toString());
+    }
+
+    @Test
+    void aSmallBodyThatIsTooLargeToStoreIsRefusedBeforeIngestSeesIt() throws IOException {
+        Wire.Reply refused = postSparse(97_000);
+        assertThat(refused.status()).isEqualTo(413);
+        assertThat(refused.body()).contains("30 MiB");
+        assertThat(node.member.saved).isEmpty();
+        assertThat(postSparse(96_000).status()).isEqualTo(200);
+    }
+
+    @Test
+    void exportsOfTheWidestBatchTakeTurnsAndComeInPieces() throws Exception {
+        postSparse(96_000);
+        var readers = new ArrayList<Wire>();
+        var asked = new AtomicInteger();
+        node.member.exportOutcome = pages(1000, asked, null);
+        for (int i = 0; i < 16; i++) {
+            readers.add(node.connect().request("GET", EXPORT.replace("pings", "wide"), READ, ""));
+            if (i == 0) assertThat(readers.getFirst().replyHead().status()).isEqualTo(200);
+        }
+        TestNode.await("sixteen exports", () -> node.member.exportsOpened.get() == 16);
+        node.onLoop(() -> {});
+        assertThat(asked.get()).isLessThan(5);
+        for (Wire reader : readers) reader.close();
+
+        TestNode.await("a free place", () -> postSparse(2_000).status() == 200 && exportsLastBatch());
+    }
+
+    private boolean exportsLastBatch() throws IOException {
+        Batch batch = node.member.saved.getLast();
+        var pages = new ArrayDeque<>(List.of(List.of(new ExportOutcome.SavedBatch(batch, List.of())), List.<ExportOutcome.SavedBatch>of()));
+        node.member.exportOutcome = (ExportOutcome.Pages) (page, _) -> page.accept(pages.remove());
+        Wire.Reply reply = node.call("GET", EXPORT.replace("pings", "wide"), READ, "");
+        if (reply.status() == 429) return false;
+        assertThat(reply.body()).hasSizeGreaterThan(5_000_000).endsWith("\n");
+        assertThat(reply.json().get("rows")).hasSize(2_000);
+        return true;
+    }
+
+    @Test
+    void anExportEndsWhenItsTokenIsRevoked() throws Exception {
+        post(batch(10_000));
+        var asked = new AtomicInteger();
+        node.member.exportOutcome = pages(1000, asked, null);
+        try (Wire wire = node.connect().request("GET", EXPORT, READ, "")) {
+            assertThat(wire.replyHead().status()).isEqualTo(200);
+            node.onLoop(() -> node.member.revoke("read"));
+            assertThatThrownBy(() -> wire.socket.getInputStream().readAllBytes()).isInstanceOf(SocketException.class);
+            assertThat(asked.get()).isLessThan(100);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.braid.node;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Level;
 import dev.braid.catalog.Query;
@@ -37,6 +39,10 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     static final StreamDefinition PINGS = StreamDefinition.withDefaultGraces(
             "pings", Schema.of(new Field("ts", Type.TIMESTAMP, false), new Field("rtt_us", Type.BIGINT, true)));
 
+    /** Long names, and room for a null in all but the first of its 41 columns. */
+    static final StreamDefinition WIDE = StreamDefinition.withDefaultGraces("wide", new Schema(IntStream.rangeClosed(0, 40)
+        .mapToObj(i -> i == 0 ? new Field("ts", Type.TIMESTAMP, false) : new Field("d" + i + "_".repeat(60), Type.DOUBLE, true)).toList()));
+
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<String> savedAtSites = new CopyOnWriteArrayList<>();
     private final Map<Digest, Batch> parsed = new HashMap<>();
@@ -45,6 +51,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     final long firstWindow = Windows.of(System.currentTimeMillis()) - 100;
     volatile SaveOutcome saveOutcome = new SaveOutcome.Saved(List.of(7L), 8000);
     volatile ExportOutcome exportOutcome;
+    final AtomicInteger exportsOpened = new AtomicInteger();
     volatile List<byte[]> secrets;
     volatile boolean ready = true;
     volatile boolean current = true;
@@ -59,7 +66,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     private Catalog catalog;
 
     ScriptedMember(Topology topology) {
-        catalog = Catalog.first(topology, List.of(PINGS), List.of(), List.of(), firstWindow);
+        catalog = Catalog.first(topology, List.of(PINGS, WIDE), List.of(), List.of(), firstWindow);
     }
 
     Member asMember() {
@@ -134,7 +141,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
 
     @Override
     public void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply) {
-        reply.accept(exportOutcome);
+        exportsOpened.incrementAndGet();
+reply.accept(exportOutcome);
     }
 
     @Override

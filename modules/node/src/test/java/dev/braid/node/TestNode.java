@@ -70,7 +70,7 @@ public final class TestNode implements AutoCloseable {
                 sites:
                   - name: ams
                     region: europe
-                    streams: [pings]
+                    streams: [pings, wide]
                     consoles: true
                     nodes:
                       - {name: ams-1, peer: "127.0.0.1:%d", %s}

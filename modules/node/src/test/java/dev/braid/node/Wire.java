@@ -26,7 +26,7 @@ final class Wire implements AutoCloseable {
         }
     }
 
-    private final Socket socket;
+    final Socket socket;
     private final InputStream in;
     private boolean chunked;
     private long left;

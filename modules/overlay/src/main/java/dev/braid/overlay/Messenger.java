@@ -8,7 +8,8 @@ import dev.braid.cluster.NodeId;
  * works for some seconds, so protocols must ask again.
  */
 public interface Messenger {
-    int MAX_MESSAGE_BYTES = 32 << 20;
+    /** Release 0.3 takes half as much, but may have stored a batch of up to 57 MB. */
+    int MAX_MESSAGE_BYTES = 64 << 20;
 
     /** Whom a message is for. Sent by ordinal: add at the end. */
     enum Channel {
@@ -33,7 +34,7 @@ public interface Messenger {
 
     void listen(Channel channel, Handler handler);
 
-    /** Queues a message, which the caller must not change afterwards. False if the peer's queue is full. */
+    /** Queues a message, which the caller must not change afterwards. False if it is too large, or the peer's queue is full. */
     boolean send(NodeId to, Channel channel, Priority priority, byte[] message);
 
     /** The measured round trip, or a guess for a peer that has not answered yet. */

@@ -64,6 +64,19 @@ class MessengerTest {
     }
 
     @Test
+    void aMessageThatIsTooLargeIsRefusedAndTheLargestRecordOfAnEarlierReleaseIsNot() {
+        listen("ams-2");
+        globe.on("ams-1", overlay -> {
+            for (int bytes : new int[] {Messenger.MAX_MESSAGE_BYTES + 1, 58_000_000})
+                assertThat(overlay.send(new NodeId("ams-2"), Channel.INGEST, Priority.LIVE, new byte[bytes]))
+                        .isEqualTo(bytes == 58_000_000);
+        });
+        globe.run(5);
+        assertThat(globe.count("too_large")).isOne();
+        assertThat(received).extracting(message -> message.length).containsExactly(58_000_000);
+    }
+
+    @Test
     void theLargestMessageCrossesASiteWithoutHoldingUpASmallOne() {
         listen("ams-2");
         byte[] large = Globe.noise(1, Messenger.MAX_MESSAGE_BYTES);

@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 final class RpcForwarder {
     private static final long RESEND_NANOS = Seconds.nanos(1);
     private static final int MOST_OPEN = 64;
+    private static final int MOST_ANSWER_BYTES = 24 << 20;
     private static final int REMEMBERED = 256;
 
     /** Serves a request from another node, unless this one is not the right one just now. */
@@ -102,7 +103,10 @@ final class RpcForwarder {
         if (!taken) served.remove(id);
     }
 
-    private void answer(NodeId to, long id, Control.Response response) {
+    private void answer(NodeId to, long id, Control.Response whole) {
+        Control.Response response = whole.json().length <= MOST_ANSWER_BYTES
+                ? whole
+                : ApiJson.response(422, ApiJson.object().put("error", "the answer is over 24 MiB, which can't be passed on"));
         channel.send(
                 to,
                 channel.start(MessageKind.ANSWER)

@@ -1,5 +1,7 @@
 package dev.braid.ingest.serve;
 
+import dev.braid.frame.StreamDefinition;
+import java.util.function.Function;
 import dev.braid.frame.Batch;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.copy.Fetcher;
@@ -22,22 +24,32 @@ import org.jspecify.annotations.Nullable;
 public final class SealedWindows implements SealedLog {
     private static final int MAX_FETCHING_READS = 8;
 
+    /** A window's batches are loaded this much at a time, and if there is more, long ones keep only the window's rows. */
+    private static final int PIECE_BYTES = 8 << 20;
+
     private record Read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {}
 
+    private final Loop loop;
     private final Store store;
     private final Ledger ledger;
     private final Fetcher fetcher;
     private final List<Runnable> listeners = new ArrayList<>();
     private final ArrayDeque<Read> waiting = new ArrayDeque<>();
     private LongUnaryOperator neededFrom = wish -> wish;
+    private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private long announcedBefore;
     private long retriedAt;
     private boolean retired;
 
-    public SealedWindows(Store store, Ledger ledger, Fetcher fetcher) {
+    public SealedWindows(Loop loop, Store store, Ledger ledger, Fetcher fetcher) {
+ this.loop = loop;
         this.store = store;
         this.ledger = ledger;
         this.fetcher = fetcher;
+    }
+
+    public void configure(Function<String, @Nullable StreamDefinition> definitions) {
+        streams = definitions;
     }
 
     @Override
@@ -68,14 +80,11 @@ public final class SealedWindows implements SealedLog {
     @Override
     public void read(long window, String stream, Consumer<SealedWindow> reply, Runnable gone) {
         if (window >= ledger.sealedBefore()) throw new IllegalArgumentException("window " + window + " is not sealed");
-        var read = new Read(window, stream, reply, gone);
-        var entries = new ArrayList<Entry>();
-        if (!store.isAtHand(window))
-            for (Entry entry : store.batchesIn(window))
-                if (entry.label().source().stream().equals(stream)) entries.add(entry);
-        store.preload(entries, Long.MAX_VALUE, Loop.Priority.PROTECTED_QUERY, () -> {
-            if (!attempt(read)) waiting.add(read);
-        });
+        start(new Read(window, stream, reply, gone));
+    }
+
+    private void start(Read read) {
+        if (!attempt(read)) waiting.add(read);
     }
 
     /** This node has left the trio, and answers no more reads. */
@@ -101,14 +110,10 @@ public final class SealedWindows implements SealedLog {
 
     /** False if the read has to wait for a peer. */
     private boolean attempt(Read read) {
-        if (retired) return true;
-        if (read.window < oldestKept()) {
-            read.gone.run();
-            return true;
-        }
+        if (isOver(read)) return true;
         Seal seal = ledger.seal(read.window);
-        List<Batch> batches = seal == null ? null : batches(read, seal.batches());
-        if (seal == null || batches == null) {
+        List<Entry> entries = seal == null ? null : entries(read, seal.batches());
+        if (seal == null || entries == null) {
             if (seal == null) fetcher.wantSeal(read.window);
             else if (!fetcher.isFetching(read.window))
                 fetcher.want(read.window, seal.batches().keys());
@@ -116,25 +121,65 @@ public final class SealedWindows implements SealedLog {
         }
         int missing = 0;
         for (SourceId source : seal.missing()) if (source.stream().equals(read.stream)) missing++;
-        read.reply.accept(new SealedWindow(read.window, batches, missing));
+        load(read, entries, new SealedWindow(read.window, new ArrayList<>(entries.size()), missing));
+        return true;
+    }
+
+    private boolean isOver(Read read) {
+        if (retired) return true;
+        if (read.window >= oldestKept()) return false;
+        read.gone.run();
         return true;
     }
 
     /** In the order of the log, which is the cheapest to read. Null if some are missing or damaged. */
-    private @Nullable List<Batch> batches(Read read, BatchSet sealed) {
+    private @Nullable List<Entry> entries(Read read, BatchSet sealed) {
         List<Entry> held = store.batchesIn(read.window);
         if (held.size() < sealed.size()) return null;
-        var batches = new ArrayList<Batch>(sealed.size());
+        var entries = new ArrayList<Entry>(sealed.size());
         int found = 0;
         for (Entry entry : held) {
             Label label = entry.label();
             if (!sealed.contains(label.key())) continue;
             found++;
             if (!label.source().stream().equals(read.stream)) continue;
-            byte[] bytes = store.read(entry);
-            if (bytes == null) return null;
-            batches.addAll(Batch.decode(bytes).parts());
+            if (store.isDamaged(label.key())) return null;
+            entries.add(entry);
         }
-        return found == sealed.size() ? batches : null;
+        return found == sealed.size() ? entries : null;
+    }
+
+    private void load(Read read, List<Entry> entries, SealedWindow sealed) {
+        List<Entry> cold = store.isAtHand(read.window) ? List.of() : entries;
+        store.preload(cold, PIECE_BYTES, Loop.Priority.PROTECTED_QUERY, () -> {
+            if (isOver(read)) return;
+            var piece = new ArrayList<Batch>();
+            int count = 0;
+            for (long size = 0; count < entries.size() && size < PIECE_BYTES; count++) {
+                byte[] bytes = store.read(entries.get(count));
+                if (bytes == null) {
+                    // The store now knows that it is damaged.
+                    start(read);
+                    return;
+                }
+                size += bytes.length;
+                piece.addAll(Batch.decode(bytes).parts());
+            }
+            List<Entry> rest = entries.subList(count, entries.size());
+            Consumer<List<Batch>> goOn = batches -> {
+                sealed.batches().addAll(batches);
+                if (rest.isEmpty()) read.reply.accept(sealed);
+                else if (!isOver(read)) load(read, rest, sealed);
+            };
+            boolean isAll = rest.isEmpty() && sealed.batches().isEmpty();
+            if (!isAll && piece.stream().anyMatch(WindowRows::isLong) && streams.apply(read.stream) instanceof StreamDefinition stream)
+                loop.offload(
+                        Loop.Priority.PROTECTED_QUERY,
+                        () -> piece.stream()
+                                .map(batch -> WindowRows.isLong(batch) ? WindowRows.of(batch, read.window, stream.schema()) : batch)
+                                .toList(),
+                        goOn);
+            else goOn.accept(piece);
+        });
     }
 }

@@ -43,6 +43,7 @@ public final class Messages implements Messenger {
     private final Int2ObjectLinkedOpenHashMap<Correspondence> peers = new Int2ObjectLinkedOpenHashMap<>();
     private final Map<Channel, Handler> handlers = new EnumMap<>(Channel.class);
     private final Metrics.Counter refused;
+    private final Metrics.Counter oversized;
     private final Metrics.Counter abandoned;
     private final Metrics.Counter malformed;
 
@@ -51,6 +52,7 @@ public final class Messages implements Messenger {
         this.links = links;
         this.geography = geography;
         refused = dropped(platform.metrics(), "queue_full");
+        oversized = dropped(platform.metrics(), "too_large");
         abandoned = dropped(platform.metrics(), "peer_lost");
         malformed = dropped(platform.metrics(), "malformed");
         links.read(PacketChunk.Type.MESSAGE, this::read);
@@ -68,8 +70,8 @@ public final class Messages implements Messenger {
 
     @Override
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
-        if (message.length > MAX_MESSAGE_BYTES)
-            throw new IllegalArgumentException("a message of " + message.length + " bytes is too large");
+        if (message.length > MAX_MESSAGE_BYTES) {
+ oversized.add(1); return false; }
         if (to.code() == geography.self().id().code()) {
             loop.defer(() -> deliver(to, channel, message));
             return true;

@@ -8,22 +8,29 @@ import java.util.function.Predicate;
 /** The unacknowledged messages of one priority for one peer, oldest first. */
 final class Outgoing {
     static final int MAX_MESSAGES = 1 << 16;
-    private static final long MAX_BYTES = Messenger.MAX_MESSAGE_BYTES * 3L / 2;
+    private static final long MAX_BYTES = 48 << 20;
+
+ /** A larger message counts as this much, or it would never get room, and then leave none for small ones. */
+ private static final int MOST_COUNTED_BYTES = 32 << 20;
 
     private final ArrayDeque<OutgoingMessage> messages = new ArrayDeque<>();
     private long nextId;
     private long bytes;
 
     boolean hasRoom(int length) {
-        return messages.size() < MAX_MESSAGES && bytes + length <= MAX_BYTES;
+        return messages.size() < MAX_MESSAGES && bytes + counted(length) <= MAX_BYTES;
     }
 
     OutgoingMessage add(Messenger.Channel channel, Messenger.Priority priority, byte[] message, long now) {
         var outgoing = new OutgoingMessage(this, nextId++, channel, priority, message, now);
         messages.add(outgoing);
-        bytes += message.length;
+        bytes += counted(message.length);
         return outgoing;
     }
+
+    private static int counted(int length) {
+ return Math.min(length, MOST_COUNTED_BYTES);
+ }
 
     boolean isEmpty() {
         return messages.isEmpty();
@@ -35,7 +42,7 @@ final class Outgoing {
     }
 
     void finished(OutgoingMessage outgoing) {
-        bytes -= outgoing.length;
+        bytes -= counted(outgoing.length);
         while (!messages.isEmpty() && messages.element().finished()) messages.remove();
     }
 

@@ -1,0 +1,68 @@
+package dev.braid.frame;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * A line of an export, with its line feed: the batch as it was sent, and its late windows. It comes in pieces, since it
+ * spells out every null and can be a hundred times as long as the batch.
+ */
+public final class ExportLine {
+    private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+    private final Batch batch;
+    private final List<Long> lateWindows;
+    private final Rows rows;
+    private final JsonGenerator json = JsonRows.generator(out);
+    private int nextRow;
+
+    public ExportLine(Batch batch, Schema schema, List<Long> lateWindows) {
+        this.batch = batch;
+        this.lateWindows = lateWindows;
+        rows = new Rows(schema);
+        batch.appendTo(rows);
+    }
+
+    public boolean isDone() {
+        return json.isClosed();
+    }
+
+    /** The next piece, which ends with the row that takes it past so many bytes. */
+    public byte[] next(int bytes) {
+        try {
+            if (nextRow == 0) writeStart();
+            while (nextRow < rows.size()) {
+                JsonRows.writeObject(rows, nextRow++, json);
+                if (out.size() >= bytes) break;
+            }
+            if (nextRow == rows.size()) writeEnd();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        byte[] piece = out.toByteArray();
+        out.reset();
+        return piece;
+    }
+
+    private void writeStart() throws IOException {
+        json.writeStartObject();
+        json.writeStringField("source", batch.source());
+        json.writeNumberField("from", batch.from());
+        json.writeNumberField("until", batch.until());
+        if (batch.last()) json.writeBooleanField("last", true);
+        if (batch.oneOff() instanceof OneOff oneOff) json.writeStringField("one_off", oneOff.id().toString());
+        json.writeArrayFieldStart("rows");
+    }
+
+    private void writeEnd() throws IOException {
+        json.writeEndArray();
+        json.writeArrayFieldStart("late_windows");
+        for (long window : lateWindows) json.writeNumber(window);
+        json.writeEndArray();
+        json.writeEndObject();
+        json.writeRaw('\n');
+        json.close();
+    }
+}
