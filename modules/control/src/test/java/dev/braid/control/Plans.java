@@ -1,17 +1,17 @@
 package dev.braid.control;
 
-import java.util.Set;
-import dev.braid.operators.plan.Outline;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
+import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.operators.plan.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Stands in for the SQL planner. Each word of a script is one statement: {@code shape:name}, or {@code shape:name!} to replace. */
 final class Plans implements Planner {

@@ -52,7 +52,8 @@ public final class ExportLine {
         json.writeNumberField("from", batch.from());
         json.writeNumberField("until", batch.until());
         if (batch.last()) json.writeBooleanField("last", true);
-        if (batch.oneOff() instanceof OneOff oneOff) json.writeStringField("one_off", oneOff.id().toString());
+        if (batch.oneOff() instanceof OneOff oneOff)
+            json.writeStringField("one_off", oneOff.id().toString());
         json.writeArrayFieldStart("rows");
     }
 

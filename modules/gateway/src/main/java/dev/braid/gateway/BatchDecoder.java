@@ -77,9 +77,14 @@ final class BatchDecoder {
     private static Outcome parse(Supplier<ParsedBatch> read) {
         try {
             ParsedBatch parsed = read.get();
-            long bytes = parsed.batch().bytes().length + (parsed.untimed() instanceof Batch untimed ? untimed.bytes().length : 0L);
+            long bytes = parsed.batch().bytes().length
+                    + (parsed.untimed() instanceof Batch untimed ? untimed.bytes().length : 0L);
             if (bytes > Batch.MAX_BYTES)
-                return new Outcome.Bad(new Refusal(413, "the batch would take " + bytes + " bytes to store, and may take 30 MiB. A null takes as much as a value, so send fewer rows in each"));
+                return new Outcome.Bad(
+                        new Refusal(
+                                413,
+                                "the batch would take " + bytes
+                                        + " bytes to store, and may take 30 MiB. A null takes as much as a value, so send fewer rows in each"));
             // The batch remembers it, which spares the loop.
             Objects.requireNonNull(parsed.batch().digest());
             return new Outcome.Good(parsed);

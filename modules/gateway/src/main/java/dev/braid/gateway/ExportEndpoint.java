@@ -1,8 +1,7 @@
 package dev.braid.gateway;
 
-import dev.braid.frame.ExportLine;
 import dev.braid.frame.Batch;
-import dev.braid.frame.JsonRows;
+import dev.braid.frame.ExportLine;
 import dev.braid.frame.Schema;
 import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Refusal;
@@ -71,7 +70,7 @@ final class ExportEndpoint {
     }
 
     private final class Export implements ReplyStream.Listener {
-private final Doorkeeper.Pass pass;
+        private final Doorkeeper.Pass pass;
         private final Schema schema;
         private final ReplyStream reply;
         private final Queue<ExportOutcome.SavedBatch> page = new ArrayDeque<>();
@@ -86,7 +85,7 @@ private final Doorkeeper.Pass pass;
         private boolean closed;
 
         Export(Exchange exchange, Doorkeeper.Pass pass, Schema schema) {
- this.pass = pass;
+            this.pass = pass;
             this.schema = schema;
             running++;
             reply = exchange.stream("application/x-ndjson", this);
@@ -123,7 +122,8 @@ private final Doorkeeper.Pass pass;
             working = true;
             giveBack();
             if (closed || pages == null) working = false;
-            else if (!doorkeeper.stillAdmits(pass)) fail(new Refusal(401, "the export is incomplete: the token is no longer valid"));
+            else if (!doorkeeper.stillAdmits(pass))
+                fail(new Refusal(401, "the export is incomplete: the token is no longer valid"));
             else if (line != null) encodeSome();
             else if (page.isEmpty()) fetch(pages);
             else beginLine();
@@ -168,7 +168,9 @@ private final Doorkeeper.Pass pass;
         }
 
         private void onPage(List<ExportOutcome.SavedBatch> batches) {
-            ownPageBytes = batches.stream().mapToLong(saved -> saved.batch().bytes().length).sum();
+            ownPageBytes = batches.stream()
+                    .mapToLong(saved -> saved.batch().bytes().length)
+                    .sum();
             pageBytes.take(ownPageBytes);
             // A late try at stamping a one-off got no receipt, and another took its place.
             for (ExportOutcome.SavedBatch saved : batches)
@@ -212,7 +214,10 @@ private final Doorkeeper.Pass pass;
                 pieces.add(current.next(STEP_BYTES));
                 bytes += pieces.getLast().length;
                 line = current.isDone() ? null : current;
-            } while (line == null && bytes < STEP_BYTES && !page.isEmpty() && decodedBytes(page.element()) <= STEP_BYTES);
+            } while (line == null
+                    && bytes < STEP_BYTES
+                    && !page.isEmpty()
+                    && decodedBytes(page.element()) <= STEP_BYTES);
             return pieces;
         }
 

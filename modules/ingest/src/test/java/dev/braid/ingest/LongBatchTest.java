@@ -26,12 +26,16 @@ class LongBatchTest {
         site.run(from - site.world.millis() + SECONDS * 1000);
         for (int i = 0; i < SOURCES; i++)
             assertThat(site.save(0, TestSite.batch("p" + i, from, from + SECONDS * 1000, true, ROWS)))
-                    .isInstanceOfSatisfying(SaveOutcome.Saved.class, saved -> assertThat(saved.lateWindows()).isEmpty());
+                    .isInstanceOfSatisfying(
+                            SaveOutcome.Saved.class,
+                            saved -> assertThat(saved.lateWindows()).isEmpty());
         site.run(3000);
 
         long window = first + 7;
         var replies = new ArrayList<SealedLog.SealedWindow>();
-        site.machine(1).run(() -> site.ingest(1).sealedLog(TestSite.SITE).read(window, STREAM, replies::add, () -> fail("gone")));
+        site.machine(1)
+                .run(() ->
+                        site.ingest(1).sealedLog(TestSite.SITE).read(window, STREAM, replies::add, () -> fail("gone")));
         site.run(1000);
         var rowsBySource = new TreeMap<String, Integer>();
         long bytes = 0;

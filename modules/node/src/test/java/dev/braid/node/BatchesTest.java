@@ -1,7 +1,5 @@
 package dev.braid.node;
 
-import java.util.ArrayDeque;
-import java.util.StringJoiner;
 import static dev.braid.node.TestNode.BATCHES;
 import static dev.braid.node.TestNode.INGEST;
 import static dev.braid.node.TestNode.READ;
@@ -16,8 +14,10 @@ import java.io.IOException;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -190,7 +190,8 @@ class BatchesTest {
     private Wire.Reply postSparse(int rows) throws IOException {
         var body = new StringJoiner(",", "{\"source\":\"p\",\"from\":1000,\"until\":2000,\"rows\":[", "]}");
         for (int row = 0; row < rows; row++)
-            body.add("{\"ts\":1500,\"" + ScriptedMember.WIDE.schema().field(1 + row % 40).name() + "\":1.5}");
+            body.add("{\"ts\":1500,\""
+                    + ScriptedMember.WIDE.schema().field(1 + row % 40).name() + "\":1.5}");
         return node.call("POST", "/v1/streams/wide/batches", TestNode.INGEST, body.toString());
     }
 
@@ -223,7 +224,8 @@ class BatchesTest {
 
     private boolean exportsLastBatch() throws IOException {
         Batch batch = node.member.saved.getLast();
-        var pages = new ArrayDeque<>(List.of(List.of(new ExportOutcome.SavedBatch(batch, List.of())), List.<ExportOutcome.SavedBatch>of()));
+        var pages = new ArrayDeque<>(
+                List.of(List.of(new ExportOutcome.SavedBatch(batch, List.of())), List.<ExportOutcome.SavedBatch>of()));
         node.member.exportOutcome = (ExportOutcome.Pages) (page, _) -> page.accept(pages.remove());
         Wire.Reply reply = node.call("GET", EXPORT.replace("pings", "wide"), READ, "");
         if (reply.status() == 429) return false;
@@ -240,7 +242,8 @@ class BatchesTest {
         try (Wire wire = node.connect().request("GET", EXPORT, READ, "")) {
             assertThat(wire.replyHead().status()).isEqualTo(200);
             node.onLoop(() -> node.member.revoke("read"));
-            assertThatThrownBy(() -> wire.socket.getInputStream().readAllBytes()).isInstanceOf(SocketException.class);
+            assertThatThrownBy(() -> wire.socket.getInputStream().readAllBytes())
+                    .isInstanceOf(SocketException.class);
             assertThat(asked.get()).isLessThan(100);
         }
     }

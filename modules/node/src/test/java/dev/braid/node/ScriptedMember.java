@@ -1,7 +1,5 @@
 package dev.braid.node;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Level;
 import dev.braid.catalog.Query;
@@ -32,7 +30,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Stands in for a node's state machines, so that a test decides what the gateway has to tell. */
 final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Control, Routes {
@@ -40,8 +40,13 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
             "pings", Schema.of(new Field("ts", Type.TIMESTAMP, false), new Field("rtt_us", Type.BIGINT, true)));
 
     /** Long names, and room for a null in all but the first of its 41 columns. */
-    static final StreamDefinition WIDE = StreamDefinition.withDefaultGraces("wide", new Schema(IntStream.rangeClosed(0, 40)
-        .mapToObj(i -> i == 0 ? new Field("ts", Type.TIMESTAMP, false) : new Field("d" + i + "_".repeat(60), Type.DOUBLE, true)).toList()));
+    static final StreamDefinition WIDE = StreamDefinition.withDefaultGraces(
+            "wide",
+            new Schema(IntStream.rangeClosed(0, 40)
+                    .mapToObj(i -> i == 0
+                            ? new Field("ts", Type.TIMESTAMP, false)
+                            : new Field("d" + i + "_".repeat(60), Type.DOUBLE, true))
+                    .toList()));
 
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<String> savedAtSites = new CopyOnWriteArrayList<>();
@@ -142,7 +147,7 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     @Override
     public void export(String site, String stream, long first, long last, Consumer<ExportOutcome> reply) {
         exportsOpened.incrementAndGet();
-reply.accept(exportOutcome);
+        reply.accept(exportOutcome);
     }
 
     @Override

@@ -82,7 +82,8 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
 
         void createAndCompare(String name) {
             apply(query(name));
-            var asOneScript = (Planner.DeclaredQuery) PLANNER.plan(List.of(), history).getLast();
+            var asOneScript =
+                    (Planner.DeclaredQuery) PLANNER.plan(List.of(), history).getLast();
             assertSame(plan(name), asOneScript.plan());
         }
     }
@@ -93,7 +94,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
 
     @Test
     void onlyOrReplaceMakesAViewPickUpWhatItReads() {
- String plain = OUTER.replace("OR REPLACE ", "");
+        String plain = OUTER.replace("OR REPLACE ", "");
         var cluster = new Cluster(STREAMS + slow(1) + plain + query("before"));
         cluster.apply(slow(2), plain + query("unchanged"));
         assertSame(cluster.plan("unchanged"), cluster.plan("before"));
@@ -109,13 +110,17 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
     void aReplacedTableGoesWithTheLastQueryThatReadsIt() {
         var cluster = new Cluster(STREAMS);
         for (int day = 0; day < 15; day++) {
-            cluster.apply("CREATE OR REPLACE TABLE limits (rtt_us BIGINT) AS VALUES /*" + "x".repeat(950_000) + "*/ (" + day + ");");
-            if (day == 3) cluster.apply("CREATE QUERY q AS SELECT COUNT(*) AS n FROM measurements JOIN limits USING (rtt_us);");
+            cluster.apply("CREATE OR REPLACE TABLE limits (rtt_us BIGINT) AS VALUES /*" + "x".repeat(950_000) + "*/ ("
+                    + day + ");");
+            if (day == 3)
+                cluster.apply("CREATE QUERY q AS SELECT COUNT(*) AS n FROM measurements JOIN limits USING (rtt_us);");
         }
         assertThat(cluster.backup().get("definitions")).hasSize(4);
         cluster.call("DELETE queries/q", "");
         cluster.apply(slow(1));
-        assertThat(cluster.backup().get("definitions").toString()).contains("(14)").doesNotContain("(3)");
+        assertThat(cluster.backup().get("definitions").toString())
+                .contains("(14)")
+                .doesNotContain("(3)");
     }
 
     @ParameterizedTest
@@ -140,11 +145,16 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
         // The second generation shows that a restored cluster knows what its queries were planned on.
         for (String fresh : List.of(STREAMS + slow(7) + OUTER, seed % 2 == 0 ? file : STREAMS)) {
             var restored = new Cluster(fresh);
-            assertThat(restored.call("POST catalog/restore", backup).get("problems")).isEmpty();
+            assertThat(restored.call("POST catalog/restore", backup).get("problems"))
+                    .isEmpty();
             for (String name : names) assertSame(restored.plan(name), cluster.plan(name));
-            assertThat(restored.nodes.catalog().streams()).isEqualTo(cluster.nodes.catalog().streams());
+            assertThat(restored.nodes.catalog().streams())
+                    .isEqualTo(cluster.nodes.catalog().streams());
             JsonNode again = restored.backup();
-            assertThat(restored.call("POST catalog/restore", backup).get("result").asText()).startsWith("Restored no SQL");
+            assertThat(restored.call("POST catalog/restore", backup)
+                            .get("result")
+                            .asText())
+                    .startsWith("Restored no SQL");
             assertThat(restored.backup().get("definitions")).isEqualTo(again.get("definitions"));
             backup = again.toString();
         }
@@ -168,7 +178,8 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
         // As this release backs up a query that 0.3 made.
         backup.get("queries").forEach(query -> ((ObjectNode) query).remove("planned_on"));
         var restored = new Cluster(STREAMS);
-        assertThat(restored.call("POST catalog/restore", backup.toString()).get("problems")).isEmpty();
+        assertThat(restored.call("POST catalog/restore", backup.toString()).get("problems"))
+                .isEmpty();
         assertSame(restored.plan("doubtful"), cluster.plan("doubtful"));
 
         // As 0.3 does, and then as 0.2 does.
@@ -184,15 +195,19 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
 
     @Test
     void whatCanNotRunIsNamedAndTheRestIsRestored() {
-        var cluster = new Cluster(STREAMS + slow(1) + OUTER + query("sound")
-                + "CREATE QUERY kinds AS SELECT kind FROM route_changes;");
+        var cluster = new Cluster(
+                STREAMS + slow(1) + OUTER + query("sound") + "CREATE QUERY kinds AS SELECT kind FROM route_changes;");
         cluster.call("POST revocations", "{\"token\": \"leaked\"}");
         ObjectNode backup = (ObjectNode) cluster.backup();
-        backup.withArray("queries").addObject().put("name", "retired")
+        backup.withArray("queries")
+                .addObject()
+                .put("name", "retired")
                 .put("sql", "CREATE QUERY retired AS SELECT COUNT(*) AS n FROM measurements WHERE site = 'gone'");
 
         var restored = new Cluster(STREAMS.replace("kind VARCHAR", "kind BIGINT"));
-        assertThat(restored.call("POST catalog/restore", backup.toString()).get("problems").toString())
+        assertThat(restored.call("POST catalog/restore", backup.toString())
+                        .get("problems")
+                        .toString())
                 .contains("The stream route_changes was not", "kinds was not", "retired was not");
         assertSame(restored.plan("sound"), cluster.plan("sound"));
         assertThat(restored.nodes.catalog().revokedTokens()).containsExactly("leaked");

@@ -1,11 +1,11 @@
 package dev.braid.simulator;
 
-import dev.braid.operators.plan.Outline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Site;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
@@ -57,14 +57,21 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     @Test
     void regionsOnEitherSideOfTheLimitGiveTheSameResultsThroughACrash() {
         Planner lowLimit = new Planner() {
- @Override public List<Outline> outline(String script) { return PLANNER.outline(script); }
+            @Override
+            public List<Outline> outline(String script) {
+                return PLANNER.outline(script);
+            }
 
- @Override public List<Declaration> plan(List<String> earlier, String script) { return PLANNER.plan(earlier, script).stream()
-                .map(it -> it instanceof Planner.DeclaredQuery query
-                        ? new Planner.DeclaredQuery(
-                                query.name(), query.sql(), withFewGroups(query.plan(), 8), query.replace())
-                        : it)
-                .toList(); } };
+            @Override
+            public List<Declaration> plan(List<String> earlier, String script) {
+                return PLANNER.plan(earlier, script).stream()
+                        .map(it -> it instanceof Planner.DeclaredQuery query
+                                ? new Planner.DeclaredQuery(
+                                        query.name(), query.sql(), withFewGroups(query.plan(), 8), query.replace())
+                                : it)
+                        .toList();
+            }
+        };
         start(lowLimit, query("a", "auto", "MAX") + query("b", "auto", "MIN"));
         assertThat(cluster.catalog().sharedJobs()).hasSize(1);
         var deliveries = new Deliveries();

@@ -1,10 +1,10 @@
 package dev.braid.sql;
 
-import dev.braid.sql.script.Outlines;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Lists;
+import dev.braid.sql.script.Outlines;
 import dev.braid.sql.script.Script;
 import dev.braid.sql.script.Statement;
 import java.util.List;

@@ -68,7 +68,8 @@ public final class Api {
             if (context.store().encoded() == null)
                 throw new Refusal(503, context.warnings().get().getFirst().problem());
             int mostBytes = Control.mostBodyBytes(request.path());
-            if (request.body().length > mostBytes) throw new Refusal(413, "the body is over " + (mostBytes >> 20) + " MiB");
+            if (request.body().length > mostBytes)
+                throw new Refusal(413, "the body is over " + (mostBytes >> 20) + " MiB");
             if (!isRead(request) && staleness.hasJustWoken())
                 throw new Refusal(
                         503,

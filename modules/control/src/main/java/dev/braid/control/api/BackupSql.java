@@ -62,7 +62,9 @@ final class BackupSql {
         this.planner = planner;
         this.outliner = outliner;
         saved = new Definitions(
-                ApiJson.texts(backup, "definitions").stream().map(this::definition).toList(),
+                ApiJson.texts(backup, "definitions").stream()
+                        .map(this::definition)
+                        .toList(),
                 Collections.emptySortedMap());
         for (int place = 0; place < saved.all().size(); place++)
             if (isStanding(place) && isStream(place)) compareStream(place);
@@ -110,12 +112,15 @@ final class BackupSql {
     private void compareStream(int place) {
         String name = saved.all().get(place).name();
         BitSet texts = saved.reached(List.of(name), place + 1, outliner);
-        StreamDefinition theirs = ((Planner.DeclaredStream)
-                        planner.plan(saved.texts(texts.get(0, place)), saved.all().get(place).sql())
-                                .getFirst())
+        StreamDefinition theirs = ((Planner.DeclaredStream) planner.plan(
+                                saved.texts(texts.get(0, place)),
+                                saved.all().get(place).sql())
+                        .getFirst())
                 .stream();
         StreamDefinition ours = state.catalog().findStream(name);
-        if (ours == null ? standing(name) < 0 : theirs.equals(ours.with(theirs.schema())) && extendsColumns(theirs, ours)) {
+        if (ours == null
+                ? standing(name) < 0
+                : theirs.equals(ours.with(theirs.schema())) && extendsColumns(theirs, ours)) {
             if (theirs.equals(ours)) return;
             (ours == null ? needed : widening).or(texts);
             streams.add(theirs);
@@ -123,7 +128,8 @@ final class BackupSql {
         } else if (ours != null && extendsColumns(ours, theirs)) kept.add(name);
         else {
             clashingStreams.add(name);
-            problems.add("The stream " + name + " was not restored, since the cluster has that name with other columns");
+            problems.add(
+                    "The stream " + name + " was not restored, since the cluster has that name with other columns");
         }
     }
 
@@ -162,23 +168,32 @@ final class BackupSql {
         String plan = query.path("plan").asText();
         for (var existing : CatalogPages.existing(state))
             if (existing.name().equals(name)) {
-                if (!existing.sql().equals(sql) || (!plan.isEmpty() && !plan.equals(fingerprint(Definitions.key(existing)))))
-                    kept.add(name);
+                if (!existing.sql().equals(sql)
+                        || (!plan.isEmpty() && !plan.equals(fingerprint(Definitions.key(existing))))) kept.add(name);
                 return;
             }
         try {
             List<Outline> outlines = planner.outline(sql);
-            if (outlines.size() != 1 || outlines.getFirst().kind() != Outline.Kind.QUERY || !outlines.getFirst().name().equals(name))
+            if (outlines.size() != 1
+                    || outlines.getFirst().kind() != Outline.Kind.QUERY
+                    || !outlines.getFirst().name().equals(name))
                 throw new Refusal(400, "the backup's SQL for " + name + " is not that query");
             Collection<String> names = outlines.getFirst().mentions();
             List<Planned> meanings = query.has("planned_on")
-                    ? List.of(plan(sql, names, Math.clamp(query.path("planned_on").asInt(), 0, saved.all().size())))
+                    ? List.of(plan(
+                            sql,
+                            names,
+                            Math.clamp(
+                                    query.path("planned_on").asInt(),
+                                    0,
+                                    saved.all().size())))
                     : guess(sql, names, plan);
             Planned planned = meanings.getFirst();
             if (!need(name, saved.reached(names, planned.place(), outliner))) return;
             queries.add(planned);
             if (meanings.size() > 1)
-                problems.add(name + " may give other rows than it did: something that it reads was changed, and the backup doesn't"
+                problems.add(name
+                        + " may give other rows than it did: something that it reads was changed, and the backup doesn't"
                         + " say whether before or after it was made. It now reads the newest that fits");
         } catch (SqlException mistake) {
             problems.add(name + " was not restored: " + mistake.getMessage());
@@ -196,7 +211,9 @@ final class BackupSql {
             try {
                 Planned planned = plan(sql, names, place);
                 Digest key = Definitions.key(sql, planned.query().plan());
-                if (fingerprint(key).equals(fingerprint)) return List.of(planned);
+                Digest formerKey = Definitions.key(sql, planned.query().formerPlan());
+                if (fingerprint(key).equals(fingerprint)
+                        || fingerprint(formerKey).equals(fingerprint)) return List.of(planned);
                 meanings.putIfAbsent(key, planned);
             } catch (SqlException mistake) {
                 if (first == null) first = mistake;

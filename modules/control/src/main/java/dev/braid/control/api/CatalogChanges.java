@@ -1,20 +1,11 @@
 package dev.braid.control.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.braid.catalog.Priority;
-import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.TokenNames;
-import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
-import dev.braid.control.catalog.SliceOrder;
-import dev.braid.control.placer.Sizing;
-import dev.braid.operators.plan.Planner;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
-import java.util.stream.Collectors;
 
 /** Revokes tokens, and sets the retention. */
 final class CatalogChanges {

@@ -1,7 +1,5 @@
 package dev.braid.control.api;
 
-import dev.braid.control.catalog.Definitions;
-import dev.braid.wire.Digest;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
@@ -11,12 +9,14 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeMap;

@@ -1,6 +1,5 @@
 package dev.braid.control.api;
 
-import dev.braid.control.catalog.Outliner;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.catalog.Query;
@@ -10,6 +9,7 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;

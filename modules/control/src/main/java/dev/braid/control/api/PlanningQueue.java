@@ -1,16 +1,16 @@
 package dev.braid.control.api;
 
-import java.util.ArrayList;
-import dev.braid.operators.plan.Outline;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.platform.Loop;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,7 +42,8 @@ final class PlanningQueue {
                 call,
                 () -> {
                     outliner.read(state);
-                    List<Planner.Declaration> declarations = context.planner().plan(usedBy(script, state.definitions(), outliner), script);
+                    List<Planner.Declaration> declarations =
+                            context.planner().plan(usedBy(script, state.definitions(), outliner), script);
                     declarations.forEach(declaration -> outliner.of(declaration.sql()));
                     return declarations;
                 },

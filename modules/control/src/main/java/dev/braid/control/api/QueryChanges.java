@@ -1,8 +1,5 @@
 package dev.braid.control.api;
 
-import java.nio.charset.StandardCharsets;
-import dev.braid.control.catalog.Definitions;
-import dev.braid.control.catalog.Outliner;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,8 +9,10 @@ import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
+import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.QueryCodec;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.SliceOrder;
@@ -26,6 +25,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -100,10 +100,16 @@ final class QueryChanges {
                 }));
     }
 
-    private void declare(Draft draft, Definitions basis, Outliner outliner, List<Planner.Declaration> declarations, OptionalLong from) {
+    private void declare(
+            Draft draft,
+            Definitions basis,
+            Outliner outliner,
+            List<Planner.Declaration> declarations,
+            OptionalLong from) {
         edit(draft, basis, outliner, () -> {
             for (Planner.Declaration declaration : declarations) {
-                if (declaration instanceof Planner.DeclaredQuery query) declareQuery(draft, query, draft.definitions.all().size(), from);
+                if (declaration instanceof Planner.DeclaredQuery query)
+                    declareQuery(draft, query, draft.definitions.all().size(), from);
                 else draft.define(declaration, outliner);
             }
         });
@@ -126,7 +132,8 @@ final class QueryChanges {
                 draft.queries.stream().filter(query -> query.id() >= firstNewId).toList());
         if (draft.queries.size() > MOST_VERSIONS || size(draft) > MOST_CATALOG_BYTES)
             throw new Refusal(
-                    422, "the catalog is full: its SQL and plans may have 12 MiB, and its queries 2,000 versions. Past versions go when their windows expire");
+                    422,
+                    "the catalog is full: its SQL and plans may have 12 MiB, and its queries 2,000 versions. Past versions go when their windows expire");
     }
 
     static void checkSources(Draft draft, Planner.DeclaredQuery declared) {
@@ -165,7 +172,8 @@ final class QueryChanges {
     /** The query was planned on the draft's definitions before this place. */
     void declareQuery(Draft draft, Planner.DeclaredQuery declared, int place, OptionalLong from) {
         declareQuery(draft, declared, from);
-        for (QueryPlan plan : List.of(declared.plan())) draft.definitions = draft.definitions.binding(Definitions.key(declared.sql(), plan), place);
+        for (QueryPlan plan : List.of(declared.plan(), declared.formerPlan()))
+            draft.definitions = draft.definitions.binding(Definitions.key(declared.sql(), plan), place);
     }
 
     private void declareQuery(Draft draft, Planner.DeclaredQuery declared, OptionalLong from) {

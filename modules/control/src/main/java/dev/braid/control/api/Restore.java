@@ -77,7 +77,8 @@ final class Restore {
         for (BackupSql.Planned planned : sql.queries) {
             String name = planned.query().name();
             // It was created while the backup was being planned.
-            if (CatalogPages.existing(context.state()).stream().anyMatch(query -> query.name().equals(name))) continue;
+            if (CatalogPages.existing(context.state()).stream()
+                    .anyMatch(query -> query.name().equals(name))) continue;
             try {
                 queries.declareQuery(draft, planned.query(), sql.placeInCluster(planned.place()), OptionalLong.empty());
                 restored.add(name);
@@ -109,12 +110,16 @@ final class Restore {
     /** A view and a query may share a name. */
     private boolean isNew(String query, List<String> restored) {
         return restored.contains(query)
-                && CatalogPages.existing(context.state()).stream().map(Query::name).noneMatch(query::equals);
+                && CatalogPages.existing(context.state()).stream()
+                        .map(Query::name)
+                        .noneMatch(query::equals);
     }
 
     private static String summary(List<String> restored, List<String> kept, int revoked) {
         return "Restored " + (restored.isEmpty() ? "no SQL" : String.join(", ", restored))
-                + (kept.isEmpty() ? "" : "; kept the cluster's own " + String.join(", ", kept) + ", which the backup has otherwise")
+                + (kept.isEmpty()
+                        ? ""
+                        : "; kept the cluster's own " + String.join(", ", kept) + ", which the backup has otherwise")
                 + "; " + revoked + " tokens stay revoked";
     }
 }

@@ -106,7 +106,8 @@ final class RpcForwarder {
     private void answer(NodeId to, long id, Control.Response whole) {
         Control.Response response = whole.json().length <= MOST_ANSWER_BYTES
                 ? whole
-                : ApiJson.response(422, ApiJson.object().put("error", "the answer is over 24 MiB, which can't be passed on"));
+                : ApiJson.response(
+                        422, ApiJson.object().put("error", "the answer is over 24 MiB, which can't be passed on"));
         channel.send(
                 to,
                 channel.start(MessageKind.ANSWER)

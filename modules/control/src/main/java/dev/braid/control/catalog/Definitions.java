@@ -1,20 +1,20 @@
 package dev.braid.control.catalog;
 
-import java.util.ArrayList;
-import java.util.Locale;
-import java.util.TreeSet;
 import dev.braid.catalog.Query;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import dev.braid.wire.Digest;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +33,8 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
     public static Digest key(String sql, QueryPlan plan) {
         var out = new WireWriter().text(sql);
         // A stage that has taken over a checkpointed table has a longer history than was planned.
-        List<Stage> stages = plan.stages().stream().map(Stage::withUnboundedHistory).toList();
+        List<Stage> stages =
+                plan.stages().stream().map(Stage::withUnboundedHistory).toList();
         QueryCodec.writePlan(out, new QueryPlan(plan.encodingVersion(), plan.output(), stages, plan.options()));
         return Digest.of(out.toBytes());
     }
@@ -57,8 +58,8 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
     }
 
     public List<String> texts() {
- return all.stream().map(Definition::sql).toList();
- }
+        return all.stream().map(Definition::sql).toList();
+    }
 
     public List<String> texts(BitSet places) {
         return places.stream().mapToObj(place -> all.get(place).sql()).toList();
@@ -75,7 +76,8 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
     }
 
     public Definitions with(Definition definition) {
-        return new Definitions(Stream.concat(all.stream(), Stream.of(definition)).toList(), bindings);
+        return new Definitions(
+                Stream.concat(all.stream(), Stream.of(definition)).toList(), bindings);
     }
 
     /** Notes that a query was planned on the definitions before a place, unless that is known already. */
@@ -115,7 +117,7 @@ public record Definitions(List<Definition> all, SortedMap<Digest, Integer> bindi
     }
 
     public List<Definition> at(BitSet places) {
-return places.stream().mapToObj(all::get).toList();
+        return places.stream().mapToObj(all::get).toList();
     }
 
     private void mark(BitSet places, Collection<String> names, int place) {

@@ -17,7 +17,6 @@ import dev.braid.operators.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -34,13 +33,13 @@ public final class Draft {
     public final List<Feed> feeds;
     public final List<Replica> replicas;
     public final SortedSet<String> revokedTokens;
-        public final SortedSet<NodeId> draining;
+    public final SortedSet<NodeId> draining;
     public final SortedSet<String> suspendedSites;
     public final List<Move> moves;
     public final List<Handover> handovers;
     public final List<FailureScore> failureScores;
     public final List<SliceOrder> sliceOrders;
-public Definitions definitions;
+    public Definitions definitions;
     public Topology topology;
     public NodeId placer;
     public Level level;
@@ -84,7 +83,16 @@ public Definitions definitions;
         Catalog empty = Catalog.first(topology, List.of(), List.of(), List.of(), firstWindow);
         var draft = new Draft(
                 new ClusterState(
-                        empty, placer, 1, Definitions.NONE, List.of(), List.of(), List.of(), List.of(), List.of(), 0,
+                        empty,
+                        placer,
+                        1,
+                        Definitions.NONE,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        0,
                         List.of()),
                 1);
         draft.members.addAll(members);

@@ -1,7 +1,5 @@
 package dev.braid.control.catalog;
 
-import java.util.Collections;
-import dev.braid.wire.Digest;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.catalog.Level;
@@ -12,10 +10,12 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.TokenNames;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -98,7 +98,10 @@ final class StateCodec {
                 .list(
                         state.definitions().all(),
                         (out, definition) -> out.text(definition.name()).text(definition.sql()));
-        section.apply(BINDINGS).list(state.definitions().bindings().entrySet(), (out, binding) -> out.digest(binding.getKey()).varint(binding.getValue()));
+        section.apply(BINDINGS)
+                .list(
+                        state.definitions().bindings().entrySet(),
+                        (out, binding) -> out.digest(binding.getKey()).varint(binding.getValue()));
         Fields.writeTexts(section.apply(REVOKED), catalog.revokedTokens());
         if (!catalog.level().equals(Level.OLDEST))
             section.apply(LEVEL)
@@ -159,7 +162,9 @@ final class StateCodec {
                 catalog,
                 head.placer(),
                 head.nextQueryId(),
-new Definitions(streams.definitions(), sections.readOr(BINDINGS, StateCodec::readBindings, Collections.emptySortedMap())),
+                new Definitions(
+                        streams.definitions(),
+                        sections.readOr(BINDINGS, StateCodec::readBindings, Collections.emptySortedMap())),
                 head.draining(),
                 head.suspendedSites(),
                 head.moves(),

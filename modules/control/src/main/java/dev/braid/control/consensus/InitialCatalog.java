@@ -1,7 +1,5 @@
 package dev.braid.control.consensus;
 
-import dev.braid.control.catalog.Definitions;
-import dev.braid.control.catalog.Outliner;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -9,7 +7,9 @@ import dev.braid.catalog.SharedJob;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
+import dev.braid.control.catalog.Outliner;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placement.WorkingPlacement;
@@ -29,14 +29,14 @@ public final class InitialCatalog {
     private final List<Replica> replicas = new ArrayList<>();
 
     private InitialCatalog(ClusterFile file, List<Planner.Declaration> declarations, Outliner outliner) {
- this.outliner = outliner;
+        this.outliner = outliner;
         this.file = file;
         this.declarations = declarations;
     }
 
     /** Throws a {@link MalformedException} that names the script and the place of a mistake. Slow. */
     public static InitialCatalog plan(ClusterFile file, Planner planner, NodeId placer) {
-var outliner = new Outliner(planner);
+        var outliner = new Outliner(planner);
         var initial = new InitialCatalog(file, declare(file, planner, outliner, placer), outliner);
         ClusterState unplaced = initial.build(List.of(), placer, 0);
         var draft = new Draft(unplaced);
@@ -52,10 +52,12 @@ var outliner = new Outliner(planner);
         draft.keepWindows = file.keepWindows();
         for (Planner.Declaration declaration : declarations) {
             if (declaration instanceof Planner.DeclaredQuery query) {
-                draft.definitions = draft.definitions.binding(Definitions.key(query.sql(), query.plan()), draft.definitions.all().size());
+                draft.definitions = draft.definitions.binding(
+                        Definitions.key(query.sql(), query.plan()),
+                        draft.definitions.all().size());
                 draft.queries.add(draft.newVersion(query.name(), query.sql(), query.plan(), firstWindow, firstWindow)
                         .with(Priority.PROTECTED));
-} else draft.define(declaration, outliner);
+            } else draft.define(declaration, outliner);
         }
         for (SharedJob job : jobs) {
             Query fused = job.query();
@@ -66,7 +68,8 @@ var outliner = new Outliner(planner);
         return draft.toState();
     }
 
-    private static List<Planner.Declaration> declare(ClusterFile file, Planner planner, Outliner outliner, NodeId placer) {
+    private static List<Planner.Declaration> declare(
+            ClusterFile file, Planner planner, Outliner outliner, NodeId placer) {
         var declarations = new ArrayList<Planner.Declaration>();
         Draft defined = Draft.first(file.topology(), List.of(), placer, 0);
         var queries = new HashMap<String, Planner.Declaration>();

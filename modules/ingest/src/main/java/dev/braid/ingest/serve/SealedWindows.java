@@ -1,8 +1,7 @@
 package dev.braid.ingest.serve;
 
-import dev.braid.frame.StreamDefinition;
-import java.util.function.Function;
 import dev.braid.frame.Batch;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.copy.Fetcher;
 import dev.braid.ingest.seal.BatchSet;
@@ -17,6 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +42,7 @@ public final class SealedWindows implements SealedLog {
     private boolean retired;
 
     public SealedWindows(Loop loop, Store store, Ledger ledger, Fetcher fetcher) {
- this.loop = loop;
+        this.loop = loop;
         this.store = store;
         this.ledger = ledger;
         this.fetcher = fetcher;
@@ -172,11 +172,15 @@ public final class SealedWindows implements SealedLog {
                 else if (!isOver(read)) load(read, rest, sealed);
             };
             boolean isAll = rest.isEmpty() && sealed.batches().isEmpty();
-            if (!isAll && piece.stream().anyMatch(WindowRows::isLong) && streams.apply(read.stream) instanceof StreamDefinition stream)
+            if (!isAll
+                    && piece.stream().anyMatch(WindowRows::isLong)
+                    && streams.apply(read.stream) instanceof StreamDefinition stream)
                 loop.offload(
                         Loop.Priority.PROTECTED_QUERY,
                         () -> piece.stream()
-                                .map(batch -> WindowRows.isLong(batch) ? WindowRows.of(batch, read.window, stream.schema()) : batch)
+                                .map(batch -> WindowRows.isLong(batch)
+                                        ? WindowRows.of(batch, read.window, stream.schema())
+                                        : batch)
                                 .toList(),
                         goOn);
             else goOn.accept(piece);

@@ -17,7 +17,8 @@ final class WindowRows {
         var all = new Rows(schema);
         batch.appendTo(all);
         var own = new Rows(schema);
-        for (int row = 0; row < all.size(); row++) if (Windows.of(all.longs(0).get(row)) == window) own.addFrom(all, row);
+        for (int row = 0; row < all.size(); row++)
+            if (Windows.of(all.longs(0).get(row)) == window) own.addFrom(all, row);
         return Batch.of(batch.source(), Windows.startMillis(window), Windows.endMillis(window), false, own);
     }
 }

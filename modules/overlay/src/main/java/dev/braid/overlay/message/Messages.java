@@ -71,7 +71,9 @@ public final class Messages implements Messenger {
     @Override
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
         if (message.length > MAX_MESSAGE_BYTES) {
- oversized.add(1); return false; }
+            oversized.add(1);
+            return false;
+        }
         if (to.code() == geography.self().id().code()) {
             loop.defer(() -> deliver(to, channel, message));
             return true;

@@ -10,8 +10,8 @@ final class Outgoing {
     static final int MAX_MESSAGES = 1 << 16;
     private static final long MAX_BYTES = 48 << 20;
 
- /** A larger message counts as this much, or it would never get room, and then leave none for small ones. */
- private static final int MOST_COUNTED_BYTES = 32 << 20;
+    /** A larger message counts as this much, or it would never get room, and then leave none for small ones. */
+    private static final int MOST_COUNTED_BYTES = 32 << 20;
 
     private final ArrayDeque<OutgoingMessage> messages = new ArrayDeque<>();
     private long nextId;
@@ -29,8 +29,8 @@ final class Outgoing {
     }
 
     private static int counted(int length) {
- return Math.min(length, MOST_COUNTED_BYTES);
- }
+        return Math.min(length, MOST_COUNTED_BYTES);
+    }
 
     boolean isEmpty() {
         return messages.isEmpty();
