@@ -6,6 +6,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
+import dev.braid.sql.algebra.Budget;
 import dev.braid.sql.algebra.Costs;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Optimizer;
@@ -30,6 +31,7 @@ import java.util.TreeSet;
 
 /** What the statements so far have declared. */
 final class Declarations {
+    private final Budget budget = new Budget();
     private final Namespace names = new Namespace();
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, StreamDefinition> streams = new TreeMap<>();
@@ -54,6 +56,14 @@ final class Declarations {
         return restore(statement);
     }
 
+    /** A stored definition that can't be bound keeps its name, lest an older one be used in its place. */
+    void hide(Statement statement) {
+        if (statement.body() instanceof Statement.Stream || statement.body() instanceof Statement.AddedColumn) return;
+        names.relations().remove(statement.name());
+        names.functions().remove(statement.name());
+        byName.put(statement.name(), statement);
+    }
+
     private static void checkReplacement(Statement old, Statement next) {
         if (!old.name().equals(next.name())
                 || old.body().getClass() != next.body().getClass())
@@ -70,7 +80,7 @@ final class Declarations {
     /** Declares something whether or not its name is taken. */
     Planner.Declaration restore(Statement statement) {
         try {
-            Planner.Declaration declaration = declare(statement);
+            Planner.Declaration declaration = budget.statement(() -> declare(statement));
             if (!(declaration instanceof Planner.DeclaredQuery || statement.body() instanceof Statement.AddedColumn))
                 byName.put(statement.name(), statement);
             return declaration;

@@ -5,9 +5,13 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.script.Outlines;
+import dev.braid.sql.script.Position;
 import dev.braid.sql.script.Script;
 import dev.braid.sql.script.Statement;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 
 /** Plans SQL scripts. Calcite is loaded when the first {@code SELECT} is met. */
 public final class SqlPlanner implements Planner {
@@ -20,13 +24,39 @@ public final class SqlPlanner implements Planner {
     public List<Declaration> plan(List<String> earlier, String script) {
         List<Statement> statements = Script.parse(script);
         var declarations = new Declarations();
+        var unusable = new LinkedHashMap<String, String>();
         for (String text : earlier)
             for (Statement statement : Script.parse(text))
                 try {
                     declarations.restore(statement);
-                } catch (SqlException _) {
-                    // A function whose class this node lacks stops only the statements that use it.
+                    unusable.remove(statement.name());
+                } catch (SqlException e) {
+                    // A function whose class this node lacks, or a view past a newer limit, stops only what uses it.
+                    declarations.hide(statement);
+                    unusable.put(statement.name(), reason(e, statement, unusable));
                 }
-        return Lists.map(statements, declarations::add);
+        return Lists.map(statements, statement -> {
+            try {
+                Declaration declared = declarations.add(statement);
+                if (statement.replace()) unusable.remove(statement.name());
+                return declared;
+            } catch (SqlException e) {
+                throw (SqlException) new Position(e.line(), e.column())
+                        .refuse(reason(e, statement, unusable))
+                        .initCause(e);
+            }
+        });
+    }
+
+    /** With why a stored definition that the statement names is missing. */
+    private static String reason(SqlException refusal, Statement statement, Map<String, String> unusable) {
+        String reason = String.valueOf(refusal.getMessage()).replaceFirst("^.*?: ", "");
+        for (Map.Entry<String, String> stored : unusable.entrySet())
+            if (!stored.getKey().equals(statement.name())
+                    && Pattern.compile("(?i)\\b" + stored.getKey() + "\\b")
+                            .matcher(reason)
+                            .find())
+                return "the stored " + stored.getKey() + " can't be used until it is replaced: " + stored.getValue();
+        return reason;
     }
 }

@@ -33,6 +33,7 @@ public record LatestTable(
         for (int index = 0; index < plan.stages().size(); index++) {
             Stage stage = plan.stages().get(index);
             if (stage.historyWindows() == Stage.UNBOUNDED || !mentionsLatest(stage)) continue;
+            if (Program.isTooDeep(plan)) return List.of();
             List<Operator> operators = Program.decode(stage.program()).operators();
             for (int operator = 0; operator < operators.size(); operator++)
                 if (find(plan, index, operators, operator) instanceof LatestTable table) tables.add(table);

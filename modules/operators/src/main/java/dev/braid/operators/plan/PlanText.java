@@ -8,6 +8,8 @@ import java.util.function.Function;
 
 /** Writes out what the stages of a plan compute, for people to read. */
 public final class PlanText {
+    private static final int MOST_CONSTANT_CHARS = 200;
+
     private PlanText() {}
 
     /** A heading for each stage, then its numbered operators. {@code $n} is a column, and {@code #n} an operator. */
@@ -104,10 +106,15 @@ public final class PlanText {
         return switch (expr) {
             case Expr.Ref ref -> "$" + ref.column();
             case Expr.Literal(String text, Type type) ->
-                text != null && type.equals(Type.VARCHAR) ? "'" + text + "'" : String.valueOf(text);
+                text != null && type.equals(Type.VARCHAR) ? "'" + shortened(text) + "'" : String.valueOf(text);
             case Expr.Call call -> call.op() + exprs(call.args());
             case Expr.UserCall call -> call.className() + "." + call.method() + exprs(call.args());
         };
+    }
+
+    private static String shortened(String text) {
+        if (text.codePointCount(0, text.length()) <= MOST_CONSTANT_CHARS) return text;
+        return text.substring(0, text.offsetByCodePoints(0, MOST_CONSTANT_CHARS)) + "…";
     }
 
     private static <T> List<String> map(List<T> items, Function<T, String> text) {

@@ -1,12 +1,17 @@
 package dev.braid.operators.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.frame.Field;
 import dev.braid.wire.MalformedException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * What a stage computes in each window. An operator that several others read runs once. The last one's rows are the
@@ -20,12 +25,32 @@ public record Program(List<Operator> operators, List<Integer> sliceKeys, List<So
     /** The {@link QueryPlan#encodingVersion()} of these programs, and of the frames and snapshots that they make. */
     public static final int ENCODING_VERSION = 1;
 
+    /** Reading recurses, and 400 levels can overflow a stack. The planner allows 200, but once had no limit. */
+    private static final int MAX_LEVELS = 300;
+
+    /** An expression's level is an object and its list of arguments. */
+    private static final int MAX_NESTING = 2 * MAX_LEVELS + 10;
+
     private static final ObjectMapper JSON = mapper();
 
     public byte[] encode() {
+        return encode(_ -> {});
+    }
+
+    /** Tells {@code spend} of bytes before they are kept, so that it can end the work by throwing. */
+    public byte[] encode(IntConsumer spend) {
+        var bytes = new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] part, int offset, int length) {
+                spend.accept(length);
+                super.write(part, offset, length);
+            }
+        };
         try {
-            return JSON.writeValueAsBytes(this);
+            JSON.writeValue(bytes, this);
+            return bytes.toByteArray();
         } catch (IOException e) {
+            if (e.getCause() instanceof RuntimeException fromSpend) throw fromSpend;
             throw new UncheckedIOException(e);
         }
     }
@@ -34,12 +59,33 @@ public record Program(List<Operator> operators, List<Integer> sliceKeys, List<So
         try {
             return JSON.readValue(bytes, Program.class);
         } catch (IOException e) {
+            if (isTooDeep(bytes))
+                throw new MalformedException("an expression has over " + MAX_LEVELS + " levels; simplify its views");
             throw new MalformedException("a stage's program can't be read: " + e.getMessage());
+        }
+    }
+
+    /** Such a plan can't be decoded. Its query stops when it is compiled, and all other work must pass it by. */
+    public static boolean isTooDeep(QueryPlan plan) {
+        return plan.stages().stream().anyMatch(stage -> isTooDeep(stage.program()));
+    }
+
+    private static boolean isTooDeep(byte[] bytes) {
+        try (JsonParser parser = JSON.createParser(bytes)) {
+            parser.nextToken();
+            parser.skipChildren();
+            return false;
+        } catch (IOException e) {
+            return e instanceof StreamConstraintsException;
         }
     }
 
     private static ObjectMapper mapper() {
         var mapper = new ObjectMapper();
+        mapper.getFactory()
+                .setStreamReadConstraints(StreamReadConstraints.builder()
+                        .maxNestingDepth(MAX_NESTING)
+                        .build());
         mapper.registerSubtypes(Operator.class.getPermittedSubclasses());
         mapper.registerSubtypes(Expr.class.getPermittedSubclasses());
         // How a column came to its stream changes nothing that a program computes.

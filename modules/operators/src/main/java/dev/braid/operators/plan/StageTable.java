@@ -21,6 +21,7 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
         for (int index = 0; index < plan.stages().size(); index++) {
             Stage stage = plan.stages().get(index);
             if (!LatestTable.mentionsLatest(stage)) continue;
+            if (Program.isTooDeep(plan)) return List.of();
             List<Operator> operators = Program.decode(stage.program()).operators();
             if (operators.stream().noneMatch(Operator.Latest.class::isInstance)) continue;
             List<Lineage> lineages = Lineage.ofEach(plan, index, Lineage.Detail.EXACT);

@@ -50,7 +50,7 @@ public final class Horizons {
             for (Stage.Edge edge : stage.inputs())
                 reach[index] = Math.max(reach[index], reach[edge.from()] + edge.lagWindows());
             if (stage.historyWindows() != Stage.UNBOUNDED) reach[index] += stage.historyWindows();
-            else if (LatestTable.mentionsLatest(stage))
+            else if (LatestTable.mentionsLatest(stage) && !Program.isTooDeep(plan))
                 for (Operator operator : Program.decode(stage.program()).operators())
                     if (operator instanceof Operator.Slide slide) reach[index] += slide.oldest();
         }

@@ -23,13 +23,22 @@ public final class Exprs {
     /** Views that each use a column of the one before twice double its size at every step. */
     private static final int MAX_TERMS = 5_000;
 
+    /** Nodes recurse over an expression when they read and compile it. */
+    private static final int MAX_DEPTH = 200;
+
+    private static final int MAX_CONSTANT_CHARS = 1 << 20;
+    private static final int CHARS_PER_STEP = 16;
+
     private Exprs() {}
 
     public static List<Expr> refs(List<Type> types) {
+        Budget.spend(types.size());
         return Lists.map(Lists.upTo(types.size()), column -> new Expr.Ref(column, types.get(column)));
     }
 
+    /** Every walk over an expression passes here, and is paid for. */
     public static List<Expr> args(Expr expr) {
+        Budget.spend(1);
         return switch (expr) {
             case Expr.Call call -> call.args();
             case Expr.UserCall call -> call.args();
@@ -40,6 +49,7 @@ public final class Exprs {
     /** Replaces each term that has no arguments. */
     public static Expr mapLeaves(Expr expr, UnaryOperator<Expr> change) {
         if (args(expr).isEmpty()) return change.apply(expr);
+        Budget.spend(Budget.NEW_TERM);
         List<Expr> args = Lists.map(args(expr), arg -> mapLeaves(arg, change));
         return expr instanceof Expr.UserCall call
                 ? new Expr.UserCall(call.className(), call.method(), args, call.type())
@@ -146,15 +156,28 @@ public final class Exprs {
 
     /** The expression, if it isn't too large. */
     public static Expr limited(Expr expr) {
-        if (termsLeft(expr, MAX_TERMS) < 0)
-            throw new TooLargeException(
-                    "with its views written out, an expression here has over " + MAX_TERMS + " terms");
+        var size = new Size();
+        size.add(expr, 1);
+        Budget.spend(size.chars / CHARS_PER_STEP);
         return expr;
     }
 
-    private static int termsLeft(Expr expr, int budget) {
-        int left = budget - 1;
-        for (Expr arg : args(expr)) if (left >= 0) left = termsLeft(arg, left);
-        return left;
+    private static final class Size {
+        private int terms;
+        private long chars;
+
+        void add(Expr expr, int depth) {
+            if (expr instanceof Expr.Literal(String text, var _) && text != null) chars += text.length();
+            check(++terms, MAX_TERMS, "terms");
+            check(depth, MAX_DEPTH, "levels");
+            check(chars, MAX_CONSTANT_CHARS, "characters of constants");
+            for (Expr arg : args(expr)) add(arg, depth + 1);
+        }
+
+        private static void check(long count, int most, String what) {
+            if (count > most)
+                throw new TooLargeException(
+                        "with its views written out, an expression here has over " + most + " " + what);
+        }
     }
 }

@@ -132,8 +132,10 @@ public sealed interface Rel {
 
         @Override
         public List<Type> types() {
-            return Lists.concat(
+            List<Type> types = Lists.concat(
                     left.types(), givesRightColumns() ? right.types() : Lists.map(calls, AggregateCall::type));
+            Budget.spend(1 + types.size() / 8);
+            return types;
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.braid.sql.bind;
 
 import dev.braid.frame.Type;
 import dev.braid.sql.algebra.Lists;
+import dev.braid.sql.algebra.TooLargeException;
 import dev.braid.sql.script.Position;
 import dev.braid.sql.script.Statement;
 import java.util.List;
@@ -86,6 +87,9 @@ final class CalciteFront {
     /** A chain of operators is as deep as it is long, and every later step recurses over it. */
     private static final int MAX_DEPTH = 100;
 
+    /** {@code CASE x WHEN} repeats its x for each WHEN, so a tree can be far larger than its text. */
+    private static final int MAX_TERMS = 100_000;
+
     private CalciteFront() {}
 
     static SqlNode parse(Statement.Select select) {
@@ -95,7 +99,7 @@ final class CalciteFront {
         try {
             SqlNode parsed = SqlParser.create(text, PARSER).parseQuery();
             if (!parsed.isA(SqlKind.QUERY)) throw select.at().refuse("expected a SELECT");
-            checkDepth(parsed, MAX_DEPTH);
+            termsLeft(parsed, MAX_DEPTH, MAX_TERMS);
             return parsed;
         } catch (SqlParseException e) {
             SqlParserPos pos = e.getPos();
@@ -103,10 +107,15 @@ final class CalciteFront {
         }
     }
 
-    private static void checkDepth(SqlNode node, int left) {
-        if (left == 0)
+    private static int termsLeft(SqlNode node, int levels, int terms) {
+        if (terms == 0)
+            throw new TooLargeException(
+                    "with the x of each CASE x WHEN repeated, this has over " + MAX_TERMS + " terms");
+        if (levels == 0)
             throw SqlNodes.refuse(node, "this is nested too deeply; use views, or IN for a long list of ORs");
-        for (SqlNode part : SqlNodes.parts(node)) checkDepth(part, left - 1);
+        int left = terms - 1;
+        for (SqlNode part : SqlNodes.parts(node)) left = termsLeft(part, levels - 1, left);
+        return left;
     }
 
     private static String reason(SqlParseException e) {

@@ -1,5 +1,9 @@
 package dev.braid.sql.bind;
 
+import dev.braid.sql.algebra.Budget;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.sql.SqlCall;
@@ -10,6 +14,7 @@ import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
@@ -20,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * n … GROUP BY n} would group differently than in standard SQL. This takes the column.
  */
 final class ColumnsFirstValidator extends SqlValidatorImpl {
+    private static final int STEPS_TO_TYPE = 50;
+
     ColumnsFirstValidator(
             SqlOperatorTable operators, SqlValidatorCatalogReader catalog, RelDataTypeFactory types, Config config) {
         super(operators, catalog, types, config);
@@ -33,6 +40,26 @@ final class ColumnsFirstValidator extends SqlValidatorImpl {
             select.setGroupBy((SqlNodeList) select.getGroup().accept(qualifier));
         if (select.getHaving() != null) select.setHaving(select.getHaving().accept(qualifier));
         if (select.getQualify() != null) select.setQualify(select.getQualify().accept(qualifier));
+    }
+
+    /** Stars and aliases are written out while validating, and each of their terms passes here. */
+    @Override
+    public RelDataType deriveType(SqlValidatorScope scope, SqlNode node) {
+        Budget.spend(STEPS_TO_TYPE);
+        return super.deriveType(scope, node);
+    }
+
+    /** Each column of a star searches those before it for a name of its own. */
+    @Override
+    protected void addToSelectList(
+            List<SqlNode> list,
+            Set<String> aliases,
+            List<Map.Entry<String, RelDataType>> fields,
+            SqlNode item,
+            SelectScope scope,
+            boolean includeSystemVars) {
+        Budget.spend(4L * list.size());
+        super.addToSelectList(list, aliases, fields, item, scope, includeSystemVars);
     }
 
     /** Calcite refuses a bare NULL unless it may add casts of its own. {@link Typing} gives it a type later. */

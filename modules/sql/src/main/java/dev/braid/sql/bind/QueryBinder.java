@@ -35,8 +35,9 @@ public final class QueryBinder {
         if (!SqlNodes.is(parsed, SqlKind.VALUES))
             throw values.at().refuse("a table's rows are written as VALUES; to name a SELECT, use CREATE VIEW");
         List<List<Expr>> rows = rows(parsed);
+        List<SqlNode> nodes = SqlNodes.parts(parsed);
         for (int row = 0; row < rows.size(); row++) {
-            SqlNode where = SqlNodes.parts(parsed).get(row);
+            SqlNode where = nodes.get(row);
             if (rows.get(row).size() != schema.size())
                 throw SqlNodes.refuse(where, "the table has " + schema.size() + " columns");
             for (int column = 0; column < schema.size(); column++)

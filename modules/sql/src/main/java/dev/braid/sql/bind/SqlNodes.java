@@ -1,6 +1,7 @@
 package dev.braid.sql.bind;
 
 import dev.braid.operators.plan.SqlException;
+import dev.braid.sql.algebra.Budget;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.script.Position;
 import java.util.List;
@@ -40,6 +41,7 @@ final class SqlNodes {
     }
 
     static List<SqlNode> parts(@Nullable SqlNode node) {
+        Budget.spend(2);
         if (node instanceof SqlCall call) return Lists.filter(call.getOperandList(), Objects::nonNull);
         return node instanceof SqlNodeList list ? Lists.filter(list, Objects::nonNull) : List.of();
     }

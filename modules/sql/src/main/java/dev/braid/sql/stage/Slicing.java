@@ -7,6 +7,7 @@ import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Stage.Scope;
 import dev.braid.sql.algebra.Lists;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,10 @@ final class Slicing {
     /** For each edge, the columns to hash. */
     private final Map<PlanStep, List<Integer>> keysByEdge = new HashMap<>();
 
+    /** Each join asks about every column of the one below, which would take exponential time in a chain of them. */
+    private final Map<PlanStep, Map<Integer, Boolean>> divisible = new IdentityHashMap<>();
+
+    private final Map<PlanStep, Boolean> paired = new IdentityHashMap<>();
     private final Scope scope;
 
     private Slicing(Scope scope) {
@@ -73,6 +78,12 @@ final class Slicing {
     }
 
     private boolean canDivide(PlanStep step, int column) {
+        return divisible
+                .computeIfAbsent(step, _ -> new HashMap<>())
+                .computeIfAbsent(column, _ -> divides(step, column));
+    }
+
+    private boolean divides(PlanStep step, int column) {
         if (step.scope() != scope) return false;
         // Which extra groups come depends on how their producer is sliced, so only the best of all are the same
         // everywhere.
@@ -99,7 +110,12 @@ final class Slicing {
 
     /** Whether a join's right side is divided along with its left. */
     private boolean pairsSides(PlanStep join) {
-        return usable(join.input()).stream().anyMatch(column -> twin(join, column) >= 0);
+        Boolean pairs = paired.get(join);
+        if (pairs == null) {
+            pairs = usable(join.input()).stream().anyMatch(column -> twin(join, column) >= 0);
+            paired.put(join, pairs);
+        }
+        return pairs;
     }
 
     /** The right side's column that must equal this one of the left, and can divide it; or -1. */

@@ -6,6 +6,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.Stage.Scope;
+import dev.braid.sql.algebra.Budget;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.TooLargeException;
 import dev.braid.sql.script.RankingMode;
@@ -63,7 +64,7 @@ public final class Stager {
                 List.copyOf(edges),
                 program.historyWindows(),
                 !sliced.isEmpty(),
-                new Program(program.operators(), sliceKeys, order).encode()));
+                new Program(program.operators(), sliceKeys, order).encode(Budget::spendPlanBytes)));
         return stages.size() - 1;
     }
 
