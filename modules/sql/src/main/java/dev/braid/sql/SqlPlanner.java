@@ -4,6 +4,7 @@ import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Lists;
+import dev.braid.sql.script.Misreadings;
 import dev.braid.sql.script.Outlines;
 import dev.braid.sql.script.Position;
 import dev.braid.sql.script.Script;
@@ -23,6 +24,7 @@ public final class SqlPlanner implements Planner {
     @Override
     public List<Declaration> plan(List<String> earlier, String script) {
         List<Statement> statements = Script.parse(script);
+        Misreadings.check(script);
         var declarations = new Declarations();
         var unusable = new LinkedHashMap<String, String>();
         for (String text : earlier)

@@ -20,8 +20,19 @@ class GeneratedQueriesTest {
         assertThat(withRows).isGreaterThan(QUERIES / 2);
     }
 
+    @Test
+    void commasAndNamesMeanWhatTheyDoInDuckDb() throws SQLException {
+        int withRows = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + QUERIES / 4; seed++)
+            if (rowsCompared(seed, new RandomQueries(seed).namesAndCommas()) > 0) withRows++;
+        assertThat(withRows).isGreaterThan(QUERIES / 12);
+    }
+
     static int rowsCompared(long seed) throws SQLException {
-        RandomQueries.Table query = new RandomQueries(seed).script();
+        return rowsCompared(seed, new RandomQueries(seed).script());
+    }
+
+    private static int rowsCompared(long seed, RandomQueries.Table query) throws SQLException {
         try (var data = new TestData(seed)) {
             return Agreement.check(data, query.braid(), query.duck());
         } catch (SqlException e) {

@@ -45,6 +45,34 @@ public class HandwrittenQueriesTest {
     }
 
     @Test
+    void aNameWithinAnOrderingExpressionIsTheInputs() throws SQLException {
+        agree("SELECT -n AS n FROM m ORDER BY n + 0, 1");
+        agree("SELECT -n AS n, COUNT(*) AS c FROM m GROUP BY -n ORDER BY -n DESC");
+        agree(
+                "SELECT tag, SUM(n) AS n FROM m GROUP BY tag ORDER BY -n, tag",
+                "SELECT tag, SUM(n) FROM ms(@, @) GROUP BY tag ORDER BY 2 DESC, tag");
+        agree(
+                "SELECT tag, SUM(n) AS s FROM m GROUP BY tag ORDER BY s - MAX(n), tag",
+                "SELECT tag, s FROM (SELECT tag, SUM(n) AS s, MAX(n) AS most FROM ms(@, @) GROUP BY tag) ORDER BY s - most, tag");
+    }
+
+    @Test
+    void caseDoesNotMatterInTheNamesOfWith() throws SQLException {
+        agree("WITH Slow AS (SELECT n FROM m) SELECT slow.n FROM slow");
+        agree("WITH R AS (SELECT d, n FROM m) SELECT * FROM r", "SELECT d, n FROM ms(@, @)");
+        agree(
+                "WITH T AS (SELECT ts, n FROM m) SELECT n FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND)",
+                "SELECT n FROM ms(@ - 1, @ - 1)");
+    }
+
+    @Test
+    void formsThatLookLikeMisreadingsAreAccepted() throws SQLException {
+        agree(
+                "\n// A comment\nSELECT n * 1e-1, // another\n n * 1.5E2 AS b, 2.e1 AS c FROM m AS anti JOIN (VALUES (1)) v(k) ON k = n",
+                "SELECT n * 1e-1, n * 1.5E2, 2e1 FROM ms(@, @) WHERE n = 1");
+    }
+
+    @Test
     void longestMatchInTheRoutingTableAsItStood() throws SQLException {
         agree("""
                 WITH routes AS (SELECT * FROM LATEST(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE n > 0)

@@ -75,6 +75,36 @@ final class RandomQueries {
                 String.join("", views) + "CREATE QUERY q AS " + last.braid(), last.duck(), last.kinds(), false);
     }
 
+    /** A comma before a join, USING, WITH in any case, and a selected name that hides the input's in ORDER BY. */
+    Table namesAndCommas() {
+        Table few = limited(stream(random.nextBoolean()));
+        From right = single(0);
+        From pair = joined(single(0), right);
+        List<Term> all = Lists.concat(few.columns("few"), pair.columns());
+        var from = new From(
+                exprs.pick(List.of("few", "FEW", "Few")) + ", " + pair.braid(),
+                window -> "(%s) few CROSS JOIN (%s)"
+                        .formatted(few.duck().apply(window), pair.duck().apply(window)),
+                all,
+                false);
+        List<Term> items = List.of(
+                few.columns("few").get(3),
+                pair.columns().get(3),
+                right.columns().get(3));
+        Table rows = select(from, items, where(from), false);
+        Table keys = stream(true);
+        String outer = "SELECT -c1 AS c1, c0, c2, c3 FROM (%s) a"
+                + exprs.pick(List.of(" JOIN ", " LEFT JOIN ", " RIGHT JOIN "))
+                + "(SELECT DISTINCT c3 AS c0, c3 + 1 AS c3 FROM (%s) k) b USING (c0) ORDER BY c1 + 0" + direction()
+                + ", 1, 2, 3, 4";
+        return new Table(
+                String.join("", views) + "CREATE QUERY q AS WITH Few AS (" + few.braid() + ") "
+                        + outer.formatted(rows.braid(), keys.braid()),
+                window -> outer.formatted(rows.duck().apply(window), keys.duck().apply(window)),
+                List.of(Kind.INT, Kind.INT, Kind.INT, Kind.INT),
+                false);
+    }
+
     private From lagged(Table rows) {
         int size = 2 + random.nextInt(2);
         return new From(

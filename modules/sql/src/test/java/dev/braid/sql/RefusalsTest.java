@@ -56,6 +56,20 @@ class RefusalsTest {
             CREATE QUERY q AS SELECT ^CAST(ts AS VARCHAR FORMAT 'YYYY') FROM m | no FORMAT
             CREATE QUERY q AS SELECT (SELECT ^SUM(m.n) FROM (VALUES (1)) v(k)) FROM m | only the outer row
             CREATE QUERY q AS SELECT a.n FROM m a LEFT JOIN m b USING (n) RIGHT JOIN r USING (^n) | needs ON
+            CREATE QUERY q AS SELECT m.d FROM m RIGHT JOIN (m b RIGHT JOIN r USING (n)) USING (^n) | needs ON
+            CREATE QUERY q AS SELECT r.tag FROM (SELECT MAX(n) AS n FROM m) t, m JOIN r USING (^n) | several tables
+            CREATE QUERY q AS SELECT r.tag FROM m a JOIN m b ON a.d = b.d JOIN r USING (^n) | several tables
+            CREATE QUERY q AS SELECT n / 2 AS n FROM m JOIN r USING (n) GROUP BY m.n, r.n HAVING ^n > 1 | both a selected name
+            CREATE QUERY q AS SELECT d AS n FROM m JOIN r USING (n) QUALIFY RANK() OVER (ORDER BY ^n) = 1 | both a selected name
+            CREATE QUERY q AS SELECT r.n FROM m LEFT JOIN r USING (n) QUALIFY RANK() OVER (ORDER BY ^n) = 1 | both a selected name
+            CREATE QUERY q AS SELECT SUM(m.n) AS n FROM m JOIN r ON m.tag = r.tag GROUP BY d ORDER BY MAX(^n) | several tables
+            CREATE QUERY q AS SELECT DISTINCT tag FROM m ORDER BY ^(SELECT COUNT(*) FROM r WHERE r.n = m.n) | with DISTINCT
+            CREATE QUERY q AS SELECT n FROM m WHERE d = ^n // 2 | divide with /
+            CREATE QUERY q AS SELECT d FROM m ^ANTI JOIN r USING (n) | NOT EXISTS
+            CREATE QUERY q AS SELECT d FROM m ^SEMI JOIN r USING (n) | EXISTS
+            CREATE QUERY q AS SELECT ^1_000 FROM m | no number
+            CREATE QUERY q AS SELECT ^0x1F FROM m | no number
+            CREATE QUERY q AS SELECT ^5. / 2 FROM m | 5.0
             CREATE QUERY q AS SELECT n FROM m LIMIT ^1000000 | from 0 to 10000
             CREATE QUERY q AS SELECT n FROM m WHERE n = ^(SELECT n FROM r) | needs an aggregate
             CREATE QUERY q AS SELECT m.n FROM m, ^r | every row with every other

@@ -32,6 +32,12 @@ class TimeBoundsTest {
             m HAVING MAX(ts) < THIS_SECOND() - INTERVAL '10' SECOND | this second alone
             m HAVING MAX(ts) > MIN(ts) + INTERVAL '10' SECOND | this second alone
             m HAVING SUM(n) FILTER (WHERE ts > THIS_SECOND() - INTERVAL '3' SECOND) > 1 | this second alone
+            hop5 WHERE ts >= FLOOR(THIS_SECOND() TO MINUTE) - INTERVAL '5' MINUTE | only 4 s back
+            hop5 WHERE ts >= FLOOR(THIS_SECOND() TO HOUR) | INTERVAL '3600' SECOND
+            hop5 WHERE FLOOR(ts TO MINUTE) >= THIS_SECOND() - INTERVAL '5' MINUTE | only 4 s back
+            hop5 h JOIN m ON m.n = h.n AND m.ts >= FLOOR(h.ts TO MINUTE) - INTERVAL '5' MINUTE | this second alone
+            counts a JOIN counts b ON a.tag = b.tag AND b.ts <> a.ts | always equal
+            counts a, counts b WHERE a.tag = b.tag AND b.ts <= a.ts | always equal
             recent | INTERVAL '10' SECOND
             lag5 WHERE ts > THIS_SECOND() - INTERVAL '6' SECOND | only 5 s back
             m JOIN r ON m.n = r.n AND m.ts BETWEEN r.ts AND r.ts + INTERVAL '60' SECOND | INTERVAL '61' SECOND
@@ -82,6 +88,8 @@ class TimeBoundsTest {
                 "m LEFT JOIN lag5 l ON m.n = l.n WHERE COALESCE(l.ts, m.ts) <= m.ts",
                 "m WHERE EPOCH_MS(ts) / 1000 = EPOCH_MS(THIS_SECOND()) / 1000 AND MOD(EPOCH_MS(ts), 2) = n",
                 "m HAVING SUM(n) / (EPOCH_MS(MAX(ts)) - EPOCH_MS(MIN(ts))) > 1",
+                "HOP(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '60' SECOND) WHERE ts >= FLOOR(THIS_SECOND() TO MINUTE)",
+                "HOP(TABLE m, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '60' SECOND) WHERE FLOOR(ts TO MINUTE) = FLOOR(THIS_SECOND() TO MINUTE)",
                 "lag5 WHERE ts < THIS_SECOND() AND window_start < window_end",
                 "hop5 a JOIN hop5 b ON a.n = b.n AND b.ts BETWEEN a.ts AND a.ts + INTERVAL '2' SECOND",
                 "LATEST(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE ts < THIS_SECOND() - INTERVAL '9' DAY",

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Refuses a comparison of times that asks for rows which its input doesn't have. A stream's name stands for one second,
@@ -42,7 +43,7 @@ public final class TimeBounds {
                         c -> PossibleTimes.anyOf(
                                 Lists.map(values.rows(), row -> PossibleTimes.of(row.get(c), List.of()))));
             case Rel.Calc calc -> {
-                check(Lists.concat(calc.filters(), calc.columns()), input);
+                check(Lists.concat(calc.filters(), calc.columns()), input, isJoin(calc.input()));
                 // Once it is a column, THIS_SECOND() is the time of these rows and of no others.
                 Moment own = Moment.ofSecond(new Object());
                 yield Lists.map(
@@ -52,13 +53,13 @@ public final class TimeBounds {
             case Rel.Span span -> each(input, moment -> moment.earlier(span.oldest(), span.newest()));
             case Rel.Latest _ -> each(input, moment -> moment.earlier(Integer.MAX_VALUE, 1));
             case Rel.Aggregate aggregate -> {
-                check(Lists.concat(aggregate.keys(), Exprs.within(aggregate.calls())), input);
+                check(Lists.concat(aggregate.keys(), Exprs.within(aggregate.calls())), input, false);
                 yield Lists.concat(
                         Lists.map(aggregate.keys(), key -> PossibleTimes.of(key, input)),
                         Lists.map(aggregate.calls(), call -> picked(call, input)));
             }
             case Rel.Join join -> {
-                check(Lists.concat(Exprs.conjuncts(join.match().condition()), Exprs.within(join.calls())), input);
+                check(Lists.concat(Exprs.conjuncts(join.match().condition()), Exprs.within(join.calls())), input, true);
                 yield join.givesRightColumns()
                         ? input
                         : Lists.concat(inputs.getFirst(), Lists.map(join.calls(), call -> picked(call, input)));
@@ -72,6 +73,10 @@ public final class TimeBounds {
         var all = new ArrayList<>(known);
         while (all.size() < rel.width()) all.add(PossibleTimes.UNKNOWN);
         return all;
+    }
+
+    private static boolean isJoin(Rel rel) {
+        return rel instanceof Rel.Join || (rel instanceof Rel.Calc calc && isJoin(calc.input()));
     }
 
     /** Changes each moment once, so that columns that shared one still do. */
@@ -88,19 +93,20 @@ public final class TimeBounds {
         };
     }
 
-    private void check(List<Expr> exprs, List<PossibleTimes> input) {
+    private void check(List<Expr> exprs, List<PossibleTimes> input, boolean joining) {
         for (Expr expr : exprs) {
             List<Expr> args = Exprs.args(expr);
-            check(args, input);
+            check(args, input, joining);
             if (!(expr instanceof Expr.Call call) || !COMPARISONS.contains(call.op())) continue;
             PossibleTimes left = PossibleTimes.of(args.getFirst(), input);
             for (Expr right : args.subList(1, args.size()))
-                for (var difference : left.minus(PossibleTimes.of(right, input)).cases()) check(call.op(), difference);
+                for (var difference : left.minus(PossibleTimes.of(right, input)).cases())
+                    check(call.op(), difference, joining);
         }
     }
 
     /** Checks the comparison of a difference with zero. */
-    private void check(Op op, RelativeTime difference) {
+    private void check(Op op, RelativeTime difference, boolean joining) {
         RelativeTime.Gap gap = difference.gap();
         if (gap == null && difference.relatesRowsOfThisSecond())
             throw query.refuse("it isn't known how far back a condition here reaches, and the rows that it compares "
@@ -109,8 +115,18 @@ public final class TimeBounds {
         if (gap == null) return;
         Moment first = gap.first();
         Moment second = gap.second();
-        // A rounded time only may reach back so far, which a window over the rows is taken to have allowed for.
-        if (gap.least() != gap.most() && (first.windowed || second.windowed)) return;
+        if (gap.least() != gap.most() && (first.windowed || second.windowed)) {
+            // A rounded time reaches both ways. A window must hold all of its reach, and other rows the least of it.
+            long back = second.windowed ? gap.most() : gap.least();
+            long ahead = first.windowed ? -gap.least() : -gap.most();
+            if (back > 0) checkReach(first, second, back);
+            if (ahead > 0) checkReach(second, first, ahead);
+            return;
+        }
+        if (gap.least() == 0 && gap.most() == 0 && joining && asksForOtherSeconds(op, first, second))
+            throw query.refuse(
+                    "a condition here compares the times of two results of the same second, which are always equal; "
+                            + "to pair a result with an earlier one, write b.window_end = a.window_start in ON, or use LAGGED");
         // Of a reach both ways, the one into the past has the more useful advice.
         if (gap.most() > 0 && second != Moment.NOW) checkReach(first, second, gap.most());
         if (gap.least() < 0) checkReach(second, first, -gap.least());
@@ -122,6 +138,12 @@ public final class TimeBounds {
                 throw query.refuse("a condition here asks for rows from before this second, but a stream's name stands "
                         + "for this second alone; read them FROM LAGGED(TABLE t, DESCRIPTOR(ts), size)");
         }
+    }
+
+    private static boolean asksForOtherSeconds(Op op, Moment first, Moment second) {
+        return (op == Op.NOT_EQUAL || op == Op.LESS_OR_EQUAL || op == Op.GREATER_OR_EQUAL)
+                && first.rows != second.rows
+                && Stream.of(first, second).allMatch(moment -> moment != Moment.NOW && moment.isStartOfThisSecond());
     }
 
     /** Refuses unless the earlier side has rows from so long before the later side's. */

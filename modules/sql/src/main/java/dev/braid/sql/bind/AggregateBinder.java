@@ -95,7 +95,7 @@ final class AggregateBinder {
                 && SqlNodes.parts(node).stream().allMatch(AggregateBinder::isPlain);
     }
 
-    private static boolean isAggregate(SqlNode node) {
+    static boolean isAggregate(SqlNode node) {
         return SqlNodes.is(node, SqlKind.FILTER)
                 || (node instanceof SqlCall call && call.getOperator().isAggregator());
     }

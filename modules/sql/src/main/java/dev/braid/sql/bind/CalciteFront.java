@@ -133,6 +133,7 @@ final class CalciteFront {
         var catalog = new CalciteCatalogReader(schema(names), List.of(), types, connection);
         var operators = new CalciteOperators(names);
         operators.prepare(query);
+        FromSyntax.mend(query);
         try {
             return new ColumnsFirstValidator(operators, catalog, types, VALIDATOR).validate(query);
         } catch (CalciteContextException e) {

@@ -6,8 +6,11 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperatorTable;
@@ -18,6 +21,7 @@ import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +39,7 @@ final class ColumnsFirstValidator extends SqlValidatorImpl {
     @Override
     protected void validateWhereClause(SqlSelect select) {
         super.validateWhereClause(select);
-        SqlShuttle qualifier = new Qualifier(getWhereScope(select));
+        SqlShuttle qualifier = new Qualifier(select);
         if (select.getGroup() != null)
             select.setGroupBy((SqlNodeList) select.getGroup().accept(qualifier));
         if (select.getHaving() != null) select.setHaving(select.getHaving().accept(qualifier));
@@ -73,8 +77,11 @@ final class ColumnsFirstValidator extends SqlValidatorImpl {
     private final class Qualifier extends SqlShuttle {
         private final SqlValidatorScope scope;
 
-        Qualifier(SqlValidatorScope scope) {
-            this.scope = scope;
+        private final SqlSelect select;
+
+        Qualifier(SqlSelect select) {
+            this.select = select;
+            scope = getWhereScope(select);
         }
 
         @Override
@@ -88,7 +95,27 @@ final class ColumnsFirstValidator extends SqlValidatorImpl {
             int tables = scope.findQualifyingTableNames(
                             id.getSimple(), id, getCatalogReader().nameMatcher())
                     .size();
+            if (tables > 1 && select.getSelectList().stream().anyMatch(item -> hides(item, id.getSimple())))
+                throw SqlNodes.refuse(
+                        id,
+                        id
+                                + " is both a selected name and a column of several tables; write its table before it, or select it by another name");
             return tables == 1 ? scope.fullyQualify(id).identifier : id;
+        }
+
+        /** Whether an item of the select list has the name, and may differ from the tables' shared column. */
+        private boolean hides(SqlNode item, String name) {
+            if (!name.equalsIgnoreCase(SqlValidatorUtil.alias(item))) return false;
+            return !(SqlUtil.stripAs(item) instanceof SqlIdentifier column)
+                    || !name.equalsIgnoreCase(column.names.getLast())
+                    || (!column.isSimple() && hasOuterUsing(select.getFrom()));
+        }
+
+        private static boolean hasOuterUsing(@Nullable SqlNode from) {
+            return from instanceof SqlJoin join
+                    && ((join.getConditionType() == JoinConditionType.USING && join.getJoinType() != JoinType.INNER)
+                            || hasOuterUsing(join.getLeft())
+                            || hasOuterUsing(join.getRight()));
         }
     }
 }

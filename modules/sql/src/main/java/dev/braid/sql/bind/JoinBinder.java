@@ -68,21 +68,26 @@ final class JoinBinder {
     }
 
     private Expr using(SqlIdentifier column, JoinKind kind, Scope both) {
-        Expr a = firstNamed(left, column);
-        Expr b = Exprs.shift(firstNamed(right, column), left.rel().width());
+        Expr a = shared(left, column);
+        Expr b = Exprs.shift(shared(right, column), left.rel().width());
         if (kind == JoinKind.FULL) throw SqlNodes.refuse(column, "a FULL JOIN needs ON, not USING");
         // Calcite takes the shared column from the first two tables that have it, and here both may be padding.
-        if (join.getJoinType() == JoinType.RIGHT && named(right, column).size() > 1)
-            throw SqlNodes.refuse(column, "after another USING (" + column + "), a RIGHT JOIN needs ON");
+        if (join.getJoinType() == JoinType.RIGHT && named(both, column).size() > 2)
+            throw SqlNodes.refuse(column, "beside another USING (" + column + "), a RIGHT JOIN needs ON");
+        both.merge(b);
         both.equate(Expr.call(Op.COALESCE, a.type(), a, b), a);
         both.equate(Expr.call(Op.COALESCE, a.type(), b, a), a);
         return ExprBinder.compare(Op.EQUAL, List.of(a, b), column);
     }
 
-    /** After an earlier USING, the first is the one that is never padded with nulls. */
-    private static Expr firstNamed(Scope side, SqlIdentifier column) {
-        List<Scope.Name> named = named(side, column);
-        return named.isEmpty() ? side.resolve(column) : named.getFirst().value();
+    /** After an earlier USING, this is the one that is never padded with nulls. */
+    private static Expr shared(Scope side, SqlIdentifier column) {
+        if (side.candidates(column.getSimple()).size() > 1)
+            throw SqlNodes.refuse(
+                    column,
+                    "several tables on one side have a column " + column
+                            + "; write ON, or put parentheses around the join");
+        return side.resolve(column);
     }
 
     private static List<Scope.Name> named(Scope side, SqlIdentifier column) {

@@ -8,9 +8,11 @@ import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.script.Position;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.apache.calcite.sql.SqlIdentifier;
 
 /** The rows that a clause works on, and the names of their columns. Subqueries and ranks add columns at the end. */
@@ -22,6 +24,9 @@ final class Scope {
 
     /** What Calcite writes for a column of {@code USING}, and the plain column that equals it. */
     private final Map<Expr, Expr> simpler = new HashMap<>();
+
+    /** Columns that a {@code USING} has made one with another, which their bare name then means. */
+    private final Set<Expr> merged = new HashSet<>();
 
     private Rel rel;
 
@@ -48,6 +53,8 @@ final class Scope {
                 Rel.Join.on(JoinKind.INNER, left.rel, right.rel, List.of(), at), Lists.concat(left.names, shifted));
         both.simpler.putAll(left.simpler);
         right.simpler.forEach((from, to) -> both.simpler.put(Exprs.shift(from, width), Exprs.shift(to, width)));
+        both.merged.addAll(left.merged);
+        right.merged.forEach(column -> both.merged.add(Exprs.shift(column, width)));
         return both;
     }
 
@@ -72,6 +79,18 @@ final class Scope {
         simpler.put(written, plain);
     }
 
+    void merge(Expr column) {
+        merged.add(column);
+    }
+
+    /** The columns that a name without a table may mean. */
+    List<Expr> candidates(String column) {
+        return names.stream()
+                .filter(name -> name.column().equalsIgnoreCase(column) && !merged.contains(name.value()))
+                .map(Name::value)
+                .toList();
+    }
+
     Expr simplest(Expr expr) {
         return simpler.isEmpty() ? expr : simpler.getOrDefault(expr, expr);
     }
@@ -79,7 +98,9 @@ final class Scope {
     Expr resolve(SqlIdentifier id) {
         for (Name name : names.reversed())
             if (name.column().equalsIgnoreCase(id.names.getLast())
-                    && (id.isSimple() || name.table().equalsIgnoreCase(id.names.getFirst()))) return name.value();
+                    && (id.isSimple()
+                            ? !merged.contains(name.value())
+                            : name.table().equalsIgnoreCase(id.names.getFirst()))) return name.value();
         Functions.checkDeterministic(id.names.getLast().toUpperCase(Locale.ROOT), id);
         throw SqlNodes.refuse(
                 id,

@@ -3,6 +3,7 @@ package dev.braid.sql.bind;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.operators.plan.SortKey;
+import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
@@ -10,7 +11,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -35,6 +36,7 @@ final class SelectBinder {
     private final List<Ordering> order;
     private final RankBinder ranks = new RankBinder();
     private @Nullable AggregateBinder groups;
+    private final Scope input;
     private Scope scope;
 
     SelectBinder(Namespace names, SqlSelect select) {
@@ -45,7 +47,7 @@ final class SelectBinder {
             throw SqlNodes.refuse(select, "at most " + MAX_COLUMNS + " columns are allowed");
         columnNames = Lists.map(Lists.upTo(items.size()), i -> SqlValidatorUtil.alias(items.get(i), i));
         order = Lists.map(SqlNodes.parts(select.getOrderList()), Ordering::of);
-        scope = new FromBinder(names).bind(select.getFrom());
+        scope = input = new FromBinder(names).bind(select.getFrom());
     }
 
     Relation bind() {
@@ -66,6 +68,9 @@ final class SelectBinder {
         ExprBinder exprs = exprs();
         var columns = new ArrayList<>(Lists.map(items, exprs::bind));
         List<SortKey> sortKeys = Lists.map(order, item -> item.by(sortColumn(item.value(), columns)));
+        if (select.isDistinct() && columns.size() > items.size())
+            throw SqlNodes.refuse(
+                    order.getFirst().value(), "with DISTINCT, ORDER BY takes only selected columns; name them");
         List<Expr> qualify = Lists.map(SqlNodes.conjuncts(select.getQualify()), exprs::condition);
         Rel rel = ranks.apply(new Calc(scope.rel(), qualify, List.copyOf(columns)));
         if (select.isDistinct()) rel = new Rel.Aggregate(rel, rel.columnRefs(), List.of());
@@ -92,19 +97,46 @@ final class SelectBinder {
                 throw SqlNodes.refuse(value, "a position in ORDER BY must be from 1 to " + items.size());
             return number.intValue() - 1;
         }
-        IntFunction<@Nullable Expr> selected = column -> column < 0 ? null : columns.get(column);
-        var exprs = new ExprBinder(names, scope, node -> {
-            Expr named = selected.apply(columnNamed(node));
-            return named != null || mentionsAlias(node) ? named : special(node);
-        });
-        return columnNamed(value) >= 0 ? columnNamed(value) : Lists.intern(columns, exprs.bind(value));
+        if (columnNamed(value) >= 0) return columnNamed(value);
+        checkUnambiguous(value, false);
+        Expr key;
+        try {
+            key = sortKey(
+                    value, columns, name -> input.candidates(name.toString()).size() == 1 ? -1 : columnNamed(name));
+        } catch (SqlException _) {
+            // Standard SQL has no answer, as when the input's column isn't grouped, so the selected one is meant.
+            key = sortKey(value, columns, this::columnNamed);
+        }
+        return Lists.intern(columns, key);
     }
 
-    private boolean mentionsAlias(SqlNode node) {
-        return AggregateBinder.aggregatesIn(node).isEmpty()
+    /** @param selected gives the selected column that a name stands for, or -1 */
+    private Expr sortKey(SqlNode value, List<Expr> columns, ToIntFunction<SqlIdentifier> selected) {
+        return new ExprBinder(names, scope, node -> {
+                    if (!mentionsAlias(node, selected)) return special(node);
+                    return node instanceof SqlIdentifier name ? columns.get(selected.applyAsInt(name)) : null;
+                })
+                .bind(value);
+    }
+
+    private static boolean mentionsAlias(SqlNode node, ToIntFunction<SqlIdentifier> selected) {
+        if (node instanceof SqlIdentifier name) return selected.applyAsInt(name) >= 0;
+        return !AggregateBinder.isAggregate(node)
                 && !SqlNodes.isQuery(node)
                 && !SqlNodes.is(node, SqlKind.OVER)
-                && (columnNamed(node) >= 0 || SqlNodes.parts(node).stream().anyMatch(this::mentionsAlias));
+                && SqlNodes.parts(node).stream().anyMatch(part -> mentionsAlias(part, selected));
+    }
+
+    /** Calcite takes such a name for the selected column, but an aggregate or a rank reads the input's. */
+    private void checkUnambiguous(SqlNode node, boolean ofInput) {
+        if (ofInput
+                && node instanceof SqlIdentifier id
+                && id.isSimple()
+                && input.candidates(id.getSimple()).size() > 1)
+            throw SqlNodes.refuse(id, "several tables have a column " + id + "; write its table before it");
+        if (SqlNodes.isQuery(node)) return;
+        for (SqlNode part : SqlNodes.parts(node))
+            checkUnambiguous(part, ofInput || AggregateBinder.isAggregate(node) || SqlNodes.is(node, SqlKind.OVER));
     }
 
     private int columnNamed(SqlNode node) {

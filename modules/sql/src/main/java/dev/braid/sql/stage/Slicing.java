@@ -24,9 +24,9 @@ final class Slicing {
     private final Map<PlanStep, List<Integer>> keysByEdge = new HashMap<>();
 
     /** Each join asks about every column of the one below, which would take exponential time in a chain of them. */
-    private final Map<PlanStep, Map<Integer, Boolean>> divisible = new IdentityHashMap<>();
+    private final IdentityHashMap<PlanStep, Map<Integer, Boolean>> divisible = new IdentityHashMap<>();
 
-    private final Map<PlanStep, Boolean> paired = new IdentityHashMap<>();
+    private final IdentityHashMap<PlanStep, Boolean> paired = new IdentityHashMap<>();
     private final Scope scope;
 
     private Slicing(Scope scope) {

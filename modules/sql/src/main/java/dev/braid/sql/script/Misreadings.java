@@ -1,0 +1,51 @@
+package dev.braid.sql.script;
+
+import java.util.stream.Stream;
+
+/**
+ * Refuses what other dialects give a meaning, and Calcite would silently read as something else. Only new scripts are
+ * checked, so stored definitions keep the meaning that they had.
+ */
+public final class Misreadings {
+    private Misreadings() {}
+
+    public static void check(String script) {
+        var lexer = new Lexer(script);
+        SqlToken token = lexer.next();
+        SqlToken before = token;
+        while (token.kind() != SqlToken.Kind.END) {
+            SqlToken next = lexer.next();
+            checkSlashes(script, token, next);
+            if (token.kind() == SqlToken.Kind.WORD
+                    && Character.isDigit(token.text().charAt(0))) checkNumber(script, token);
+            if (next.is("JOIN")
+                    && Stream.of("ANTI", "SEMI", "ASOF", "POSITIONAL").anyMatch(token::is)
+                    && Stream.of("AS", "FROM", "JOIN", ",", ".", "=").noneMatch(before::is))
+                throw token.at()
+                        .refuse(token.text() + " JOIN is not supported; use EXISTS, NOT EXISTS or LATEST, "
+                                + "or write AS before a table's name");
+            before = token;
+            token = next;
+        }
+    }
+
+    /** After a value on its line, two slashes may be meant to divide it. */
+    private static void checkSlashes(String script, SqlToken token, SqlToken next) {
+        if (token.kind() == SqlToken.Kind.SIGN && !token.is(")")) return;
+        if (script.substring(token.end(), next.start()).matches("(?s)[ \\t]*//.*"))
+            throw token.at()
+                    .refuse(
+                            "// can't follow this; divide with /, which truncates integers, or start a comment with --");
+    }
+
+    private static void checkNumber(String script, SqlToken number) {
+        String ahead = script.substring(number.end(), Math.min(script.length(), number.end() + 2));
+        boolean signedExponent = number.text().matches("[0-9]+[eE]") && ahead.matches("[-+][0-9]");
+        if (!signedExponent && !number.text().matches("[0-9]+([eE][0-9]+)?"))
+            throw number.at()
+                    .refuse(number.text() + " is no number; write decimal digits alone, and a space before a name");
+        if (ahead.matches("(?s)\\.[^0-9eE]?"))
+            throw number.at()
+                    .refuse("write " + number.text() + ".0 for a decimal, or leave out the point for an integer");
+    }
+}
