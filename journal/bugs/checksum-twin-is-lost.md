@@ -9,3 +9,5 @@
 **Test.** `BatchesTest.aBodyIsTakenForAnEarlierOneOnlyIfItIsTheSame`. `BodyTest` now checks the digest where it checked a CRC.
 
 **Cost.** One SHA-256 of each JSON body of 4 KiB or more, on the node's loop. During an upgrade, a hedge at another member is parsed again.
+
+**Rerun** of the case that showed it, once, on real processes: both batches were saved.

@@ -10,3 +10,5 @@ in mid-reply is reset too, since TLS would otherwise announce an orderly end. Ex
 **Test.** `BatchesTest.anExportInTheOldProtocolEndsInOrderOnlyIfItIsWhole`.
 
 **Cost.** An event stream in HTTP/1.0 also ends in a reset when its node stops.
+
+**Rerun** of the case that showed it, once, on real processes: with both testers' scripts, the client could tell every cut.

@@ -11,3 +11,5 @@
 **Cost.** While a member is silent, such a sender may need one more try to get its 422.
 
 **Left.** A sender that itself hedges to two nodes can still get 422 from one, and a receipt from the other.
+
+**Rerun** of the case that showed it, once, on real processes: nothing that got 422 was saved.

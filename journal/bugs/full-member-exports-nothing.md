@@ -11,3 +11,5 @@ extra bytes and sends none, so the fix holds once the peers are upgraded.
 **Test.** `RecoveryTest.aFullMemberExportsNoRangeThatItsPeersHaveDropped`.
 
 **Cost.** A member can answer 410 for a range that it still holds, if a peer with a smaller limit has dropped it.
+
+**Rerun** of the case that showed it, once, on real processes: the full member gave no incomplete export.

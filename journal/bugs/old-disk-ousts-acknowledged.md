@@ -20,3 +20,8 @@ needs a member to refuse a rival of what it holds, so that is no longer among th
 **Cost.** A round trip and a sync more for each receipt, and a small record for each pass that gives receipts. A member with no room for
 that record can no longer answer a resend, or export unsealed windows. Receipts that members of 0.3 gave have no endorsement, and stay exposed
 until a seal names their batch.
+
+With 300 probes at one site that send every 125 ms, receipts had a p99 of 57 ms, against 65 ms with 0.3, and the nodes took 0.72 cores against 0.77. That is one run of 30 s each, on four cores of a busy
+machine, so it shows only that the cost is within the noise there. A disk with slow syncs will show it.
+
+**Rerun** of the case that showed it, once, on real processes: every acknowledged batch is still there.

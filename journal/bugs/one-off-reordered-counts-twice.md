@@ -16,3 +16,5 @@
 
 **Left.** A one-off whose times begin before the upgrade's window is known only in the order in which it was sent. A node that hears of the upgrade over 20 s late, as behind a cut,
 meanwhile saves rows with times unsorted, and a resend that comes after it has heard would count again.
+
+**Rerun** of the case that showed it, once, on real processes: each request counted once.

@@ -15,3 +15,5 @@ It now takes that batch through what a resend would, and otherwise names the end
 former passed on the old code, because it let the winner's bytes through before the resend.
 
 **Cost.** A 409 can take one more receipt's time.
+
+**Rerun** of the case that showed it, once, on real processes: every resend got a receipt or a 503, and every `covered_until` was right.

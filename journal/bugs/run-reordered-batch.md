@@ -9,3 +9,5 @@
 **Test.** `RunCommandTest.aBatchThatComesAgainWithItsRowsInAnotherOrderCountsOnce`.
 
 **Cost.** Each batch of the input is decoded and sorted once more.
+
+**Rerun** of the case that showed it, once, on real processes: the batch counts once.

@@ -11,3 +11,5 @@ identity, so it read the wrong bytes from such a log. Segments now get ascending
 **Tests.** `ShellTest.aDirectoryThatIsALinkListsItsFiles` and `StoreTest.segmentsThatShareANumberAreAllRead`.
 
 **Cost.** None. Windows that a trio of 0.3 sealed a second time, after it had overlooked all three logs, are not mended.
+
+**Rerun** of the case that showed it, once, on real processes: the batch is still there.

@@ -156,7 +156,8 @@ final class TrioMember implements Peer.Handler {
         closer = new Closer(loop, pulse, peers, ledger, roster, agreement, peerWatch, polls, grace);
 
         var lateness = new Lateness(ledger, fetcher);
-        receipts = new Receipts(platform, name, pulse, peers, store.log(), lateness, disputes, endorsements, roster);
+        receipts = new Receipts(
+                platform, name, pulse, peers, store.log(), lateness, disputes, endorsements, roster, agreement);
         intake = new Intake(loop, pulse, disputes, peers, store, ledger, roster, admission, history, receipts);
         exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes);
         stamper = new Stamper(loop, peers, ledger, fetcher);
@@ -312,7 +313,7 @@ final class TrioMember implements Peer.Handler {
 
     @Override
     public void opened(Peer peer) {
-        copies[peer.slot()] = new Copies(peer, admission, store.log(), disputes);
+        copies[peer.slot()] = new Copies(peer, admission, store.log(), disputes, agreement::onTimeFrom);
         recovery.greet(peer);
         receipts.forget(peer);
     }

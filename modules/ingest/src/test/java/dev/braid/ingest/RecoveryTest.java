@@ -2,14 +2,20 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryTest {
     private final TestSite site = new TestSite(1).start();
@@ -169,6 +175,45 @@ class RecoveryTest {
         }
         assertThat(site.worstDelayMillis(TestSite.FIRST_WINDOW)).isLessThan(200);
         Promises.check(site);
+    }
+
+    /** Both copies came in time, but one was on a disk that was away while the window was sealed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aCopyOnADiskThatWasAwayMakesNoSealedWindowOnTime(int taker) {
+        long from = site.run(3000).runToPhase(0).world.millis() + 9000;
+        Batch batch = TestSite.batch("a", from, from + 100, true, 1);
+        site.isolate(0);
+        site.send(0, TestSite.STREAM, batch, _ -> {});
+        site.run(100).machine(0).kill();
+        var abandoned = site.machine(0).disk().copy();
+        site.machine(0).disk().wipe();
+        site.run(4000).heal();
+        site.machine(0).start();
+        site.run(2000).isolate(2);
+        site.send(2, TestSite.STREAM, batch, _ -> {});
+        // These make the seal too large to reach the third member.
+        for (int other = 0; other < 200; other++)
+            site.send(1, TestSite.STREAM, TestSite.batch("other-" + other, from, from + 100, true, 1), _ -> {});
+        site.world.runUntil(() -> site.windows().containsKey(Windows.of(from)), Duration.ofSeconds(6));
+        assertThat(site.windows().get(Windows.of(from)).batches()).hasSize(200);
+        site.machine(0).kill();
+        site.machine(0).disk().restore(abandoned);
+        site.run(3500).heal();
+        site.wires.cut(site.ids.get(1), site.ids.get(2));
+        site.wires.cut(site.ids.get(2), site.ids.get(1));
+        site.machine(0).start();
+        assertThat(site.world.runUntil(() -> site.ingest(0).ready(), Duration.ofSeconds(3)))
+                .isTrue();
+        site.wires.largestBytes.put(site.ids.get(0), 2000);
+        var outcomes = new ArrayList<>(List.of(site.run(1).save(taker, batch)));
+        site.wires.largestBytes.clear();
+        site.heal();
+        outcomes.add(site.run(8000).save(taker, batch));
+        outcomes.removeIf(SaveOutcome.Unavailable.class::isInstance);
+        assertThat(outcomes)
+                .isNotEmpty()
+                .allSatisfy(outcome -> assertThat(SavingTest.late(outcome)).containsExactly(Windows.of(from)));
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.braid.wire.WireWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Stores the batches that one peer has taken, for the length of a session. They arrive while the peer is still syncing
@@ -27,6 +28,7 @@ public final class Copies {
     private final Log log;
     private final ArrayDeque<Owed> owed = new ArrayDeque<>();
     private final Disputes disputes;
+    private final ToLongFunction<Label> onTimeFrom;
 
     /** Copies that are safe here, and can't be confirmed until a dispute or a merge has ended. */
     private final List<Label> withheld = new ArrayList<>();
@@ -34,7 +36,8 @@ public final class Copies {
     private long received;
     private long asked;
 
-    public Copies(Peer peer, Admission admission, Log log, Disputes disputes) {
+    public Copies(Peer peer, Admission admission, Log log, Disputes disputes, ToLongFunction<Label> onTimeFrom) {
+        this.onTimeFrom = onTimeFrom;
         this.disputes = disputes;
         this.peer = peer;
         this.admission = admission;
@@ -85,7 +88,7 @@ public final class Copies {
 
     private boolean confirm(Label label) {
         if (!disputes.mayConfirm(label)) return false;
-        peer.send(Item.STORED).digest(label.key()).varint(label.marks().ownFrom());
+        peer.send(Item.STORED).digest(label.key()).varint(onTimeFrom.applyAsLong(label));
         return true;
     }
 }

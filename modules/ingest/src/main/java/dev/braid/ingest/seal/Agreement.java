@@ -166,15 +166,35 @@ public final class Agreement {
         long oldest = Math.max(ledger.firstWindow(), ledger.oldestKept() - Ledger.MARGIN_WINDOWS);
         boolean known = true;
         for (long window = Math.max(batch.firstWindow(), oldest); window <= batch.lastWindow(); window++) {
-            Instance instance = votes.instances.get(window);
-            Seal seal = instance == null ? null : instance.decided != null ? instance.decided : instance.state.value();
-            if (window < ledger.sealedBefore() && (seal = ledger.seal(window)) == null) {
+            Seal seal = sealOrVote(window);
+            if (seal == null && window < ledger.sealedBefore()) {
                 context.fetch(window, List.of(Label.key(Label.Kind.SEAL, window)));
                 known = false;
             }
             if (seal != null && seal.batches().contains(batch.key())) return Claim.ENDORSED;
         }
         return known ? Claim.NONE : null;
+    }
+
+    /**
+     * The first window in which a receipt may rest on this member's copy. Its mark is not enough: the copy may be on a disk
+     * that was away while this member closed the window without it.
+     */
+    public long onTimeFrom(Label batch) {
+        long marked = batch.marks().ownFrom();
+        long first = Math.max(marked, batch.firstWindow());
+        for (long window = Math.min(batch.lastWindow(), ledger.closedBefore() - 1); window >= first; window--) {
+            Seal seal = sealOrVote(window);
+            if (seal == null ? window < ledger.sealedBefore() : !seal.batches().contains(batch.key()))
+                return window + 1;
+        }
+        return marked;
+    }
+
+    private @Nullable Seal sealOrVote(long window) {
+        if (window < ledger.sealedBefore()) return ledger.seal(window);
+        Instance instance = votes.instances.get(window);
+        return instance == null ? null : instance.decided != null ? instance.decided : instance.state.value();
     }
 
     /** A batch has lost a dispute. */

@@ -9,6 +9,7 @@ import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.link.Pulse;
 import dev.braid.ingest.overlap.Disputes;
 import dev.braid.ingest.overlap.Endorsements;
+import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Log;
 import dev.braid.platform.Loop;
@@ -37,6 +38,7 @@ public final class Receipts {
     private static final class Waiting {
         final Label label;
         final byte[] bytes;
+        final long ownMark;
         final long ticket;
         final long sinceNanos;
         final long[] peerMarks = {UNHEARD, UNHEARD};
@@ -53,7 +55,8 @@ public final class Receipts {
         /** The peers that have the endorsement on disk, one bit each. */
         int endorsedBy;
 
-        Waiting(Label label, byte[] bytes, long ticket, long sinceNanos) {
+        Waiting(Label label, byte[] bytes, long ownMark, long ticket, long sinceNanos) {
+            this.ownMark = ownMark;
             this.label = label;
             this.bytes = bytes;
             this.ticket = ticket;
@@ -63,7 +66,7 @@ public final class Receipts {
         /** The first window that two of the copies came in time for. */
         long onTimeFrom() {
             long low = Math.min(peerMarks[0], peerMarks[1]);
-            return Math.clamp(label.marks().ownFrom(), low, Math.max(peerMarks[0], peerMarks[1]));
+            return Math.clamp(ownMark, low, Math.max(peerMarks[0], peerMarks[1]));
         }
     }
 
@@ -81,6 +84,7 @@ public final class Receipts {
     private final Disputes disputes;
     private final Endorsements endorsements;
     private final Roster roster;
+    private final Agreement agreement;
     private final Metrics.Timing receiptTime;
     private final Metrics.Counter lateBatches;
     private final LinkedHashMap<Digest, Waiting> waiting = new LinkedHashMap<>();
@@ -108,7 +112,8 @@ public final class Receipts {
             Lateness lateness,
             Disputes disputes,
             Endorsements endorsements,
-            Roster roster) {
+            Roster roster,
+            Agreement agreement) {
         loop = platform.loop();
         this.pulse = pulse;
         this.peers = peers;
@@ -117,6 +122,7 @@ public final class Receipts {
         this.disputes = disputes;
         this.endorsements = endorsements;
         this.roster = roster;
+        this.agreement = agreement;
         Metrics metrics = platform.metrics();
         receiptTime = metrics.timing(
                 "braid_ingest_receipt_seconds", "Time from storing a batch to its receipt", "trio", trio);
@@ -137,7 +143,12 @@ public final class Receipts {
     void await(Label label, byte[] bytes, boolean repeat, Consumer<SaveOutcome> reply) {
         Waiting batch = waiting.get(label.key());
         if (batch == null) {
-            batch = new Waiting(repeat ? roster.resent(label) : label, bytes, log.barrier(), loop.nanos());
+            batch = new Waiting(
+                    repeat ? roster.resent(label) : label,
+                    bytes,
+                    agreement.onTimeFrom(label),
+                    log.barrier(),
+                    loop.nanos());
             waiting.put(label.key(), batch);
             waitingBytes += bytes.length;
             batch.repeat = repeat;
