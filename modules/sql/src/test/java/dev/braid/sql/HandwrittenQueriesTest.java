@@ -20,6 +20,12 @@ public class HandwrittenQueriesTest {
         return tag + (n > 3 ? "+" : "-");
     }
 
+    @UserFunction
+    public static long half(long n) {
+        if (n % 2 != 0) throw new AssertionError(n);
+        return n / 2;
+    }
+
     @BeforeAll
     static void makeData() throws SQLException {
         data = new TestData(7);
@@ -70,6 +76,12 @@ public class HandwrittenQueriesTest {
         agree(
                 "\n// A comment\nSELECT n * 1e-1, // another\n n * 1.5E2 AS b, 2.e1 AS c FROM m AS anti JOIN (VALUES (1)) v(k) ON k = n",
                 "SELECT n * 1e-1, n * 1.5E2, 2e1 FROM ms(@, @) WHERE n = 1");
+    }
+
+    @Test
+    void aFunctionThatThrowsAnErrorGivesNull() throws SQLException {
+        agree("CREATE FUNCTION half AS 'dev.braid.sql.HandwrittenQueriesTest.half'; CREATE QUERY q AS SELECT half(n) FROM m",
+                "SELECT CASE WHEN n % 2 = 0 THEN n // 2 END FROM ms(@, @)");
     }
 
     @Test

@@ -119,6 +119,11 @@ record Fraction(BigInteger numerator, BigInteger denominator) {
         BigInteger[] parts = numerator.abs().shiftLeft(shift).divideAndRemainder(denominator);
         // A remainder sets the lowest bit, so that a near tie isn't rounded as a tie.
         BigInteger quotient = parts[1].signum() == 0 ? parts[0] : parts[0].setBit(0);
-        return numerator.signum() * Math.scalb(quotient.doubleValue(), -shift);
+        if (quotient.bitLength() - shift > Double.MIN_EXPONENT)
+            return numerator.signum() * Math.scalb(quotient.doubleValue(), -shift);
+        // A subnormal has fewer bits, so scaling a rounded double would round twice.
+        BigDecimal units = new BigDecimal(numerator.abs().shiftLeft(FRACTION_BITS - Double.MIN_EXPONENT))
+                .divide(new BigDecimal(denominator), 0, RoundingMode.HALF_EVEN);
+        return numerator.signum() * Double.longBitsToDouble(units.longValueExact());
     }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls a {@link UserFunction}. */
 final class UserMethod extends RowKernel {
+    /** A chain of causes can be a loop. */
+    private static final int MOST_CAUSES = 16;
+
     private final Method method;
 
     private UserMethod(Method method) {
@@ -62,8 +65,13 @@ final class UserMethod extends RowKernel {
             };
         } catch (InvocationTargetException e) {
             // Running out of memory or stack depends on the machine, so it must not become part of a result.
-            if (e.getCause() instanceof Error error)
-                throw new QueryLimitException(method.getName() + " failed: " + error);
+            // So does a class that can't be loaded. A library may have wrapped either.
+            Throwable cause = e.getCause();
+            for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
+                if (cause instanceof VirtualMachineError || cause instanceof LinkageError)
+                    throw new QueryLimitException(method.getName() + " failed: " + cause);
+                cause = cause.getCause();
+            }
             return null;
         } catch (IllegalAccessException | LinkageError e) {
             throw new QueryLimitException(method.getName() + " can't be called: " + e);

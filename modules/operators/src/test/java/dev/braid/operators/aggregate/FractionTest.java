@@ -2,11 +2,20 @@ package dev.braid.operators.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import dev.braid.frame.Type;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class FractionTest {
+    @Test
+    void aSubnormalIsRoundedOnce() {
+        long units = (1L << 51) + 1;
+        // Two fifths over: at 53 bits that is a half, and a second rounding would go up to the even neighbour.
+        Fraction mean = Fraction.of(BigInteger.valueOf(5 * units + 2), -1074).over(5);
+        assertThat(mean.as(Type.DOUBLE)).isEqualTo(Double.longBitsToDouble(units));
+    }
+
     @Test
     void theQuickRootIsTheExactOne() {
         var random = new SplittableRandom(1);
