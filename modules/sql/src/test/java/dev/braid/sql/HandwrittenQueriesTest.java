@@ -74,13 +74,14 @@ public class HandwrittenQueriesTest {
     @Test
     void formsThatLookLikeMisreadingsAreAccepted() throws SQLException {
         agree(
-                "\n// A comment\nSELECT n * 1e-1, // another\n n * 1.5E2 AS b, 2.e1 AS c FROM m AS anti JOIN (VALUES (1)) v(k) ON k = n",
+                "CREATE STREAM s (ts TIMESTAMP // Nothing to divide\n); CREATE QUERY q AS // A comment\nSELECT n * 1e-1, // another\n n * 1.5E2 AS b, 2.e1 AS c FROM m AS anti JOIN (VALUES (1)) v(k) ON k = n",
                 "SELECT n * 1e-1, n * 1.5E2, 2e1 FROM ms(@, @) WHERE n = 1");
     }
 
     @Test
     void aFunctionThatThrowsAnErrorGivesNull() throws SQLException {
-        agree("CREATE FUNCTION half AS 'dev.braid.sql.HandwrittenQueriesTest.half'; CREATE QUERY q AS SELECT half(n) FROM m",
+        agree(
+                "CREATE FUNCTION half AS 'dev.braid.sql.HandwrittenQueriesTest.half'; CREATE QUERY q AS SELECT half(n) FROM m",
                 "SELECT CASE WHEN n % 2 = 0 THEN n // 2 END FROM ms(@, @)");
     }
 

@@ -2,8 +2,8 @@ package dev.braid.operators.aggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigInteger;
 import dev.braid.frame.Type;
+import java.math.BigInteger;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 

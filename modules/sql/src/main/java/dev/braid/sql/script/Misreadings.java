@@ -13,20 +13,25 @@ public final class Misreadings {
         var lexer = new Lexer(script);
         SqlToken token = lexer.next();
         SqlToken before = token;
+        boolean inQuery = false;
         while (token.kind() != SqlToken.Kind.END) {
             SqlToken next = lexer.next();
-            checkSlashes(script, token, next);
-            if (token.kind() == SqlToken.Kind.WORD
-                    && Character.isDigit(token.text().charAt(0))) checkNumber(script, token);
-            if (next.is("JOIN")
-                    && Stream.of("ANTI", "SEMI", "ASOF", "POSITIONAL").anyMatch(token::is)
-                    && Stream.of("AS", "FROM", "JOIN", ",", ".", "=").noneMatch(before::is))
-                throw token.at()
-                        .refuse(token.text() + " JOIN is not supported; use EXISTS, NOT EXISTS or LATEST, "
-                                + "or write AS before a table's name");
+            inQuery = !token.is(";") && (inQuery || token.is("SELECT") || token.is("VALUES"));
+            if (inQuery) check(script, before, token, next);
             before = token;
             token = next;
         }
+    }
+
+    private static void check(String script, SqlToken before, SqlToken token, SqlToken next) {
+        checkSlashes(script, token, next);
+        if (token.kind() == SqlToken.Kind.WORD && Character.isDigit(token.text().charAt(0))) checkNumber(script, token);
+        if (next.is("JOIN")
+                && Stream.of("ANTI", "SEMI", "ASOF", "POSITIONAL").anyMatch(token::is)
+                && Stream.of("AS", "FROM", "JOIN", ",", ".", "=").noneMatch(before::is))
+            throw token.at()
+                    .refuse(token.text() + " JOIN is not supported; use EXISTS, NOT EXISTS or LATEST, "
+                            + "or write AS before a table's name");
     }
 
     /** After a value on its line, two slashes may be meant to divide it. */
