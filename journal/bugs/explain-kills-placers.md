@@ -6,3 +6,4 @@
 - **Fix.** An expression may have 2^20 characters of constants. A script's plans may have 8 MiB, counted as they are written. `explain` cuts constants at 200 characters. At first Jackson wrapped the refusal in its own exception, which the test caught.
 - **Test.** `PlanningBudgetTest`: the shapes "constants" and "plans", and `theLargestTableStillFits`.
 - **Cost.** Scripts past these limits are refused.
+- **Result.** The tester's script passes.

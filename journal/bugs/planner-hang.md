@@ -6,3 +6,4 @@
 - **Fix.** `Slicing` remembers its answers for each step. The proposed deadline was left out: it can't stop a thread, and would make the answer depend on the machine. `Budget` counts work instead.
 - **Test.** `PlanningBudgetTest` compares ten subqueries with DuckDB, and plans 30 of them, and a chain of 12 joins. Planning and running the 30 took 0.2 s.
 - **Cost.** None: plans are the same.
+- **Result.** The tester's script passes.

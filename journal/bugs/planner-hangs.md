@@ -6,3 +6,4 @@
 - **Fix.** That walk counts terms and ends at 100,000: see [planner-crash](planner-crash.md).
 - **Test.** `PlanningBudgetTest`, the shape "cases", 12 deep.
 - **Cost.** None beyond that limit.
+- **Result.** The tester's script passes.

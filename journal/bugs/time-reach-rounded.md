@@ -6,3 +6,4 @@
 - **Fix.** A window must hold the far end of the range. Checking only the near end would have missed `FLOOR(… TO HOUR)`, whose near end is zero. A join that compares the times of two results of one second with `<>`, `<=` or `>=` is refused too.
 - **Test.** Cases of `TimeBoundsTest`, refused and accepted.
 - **Cost.** Such queries are refused until their window is long enough.
+- **Result.** The tester's script passes.

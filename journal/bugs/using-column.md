@@ -6,3 +6,4 @@
 - **Fix.** Both forms are refused, with what to write. The guard counts both sides.
 - **Test.** Cases of `RefusalsTest`. The nested case selects another column, since with assertions on Calcite fails on the shared one before the guard is reached.
 - **Cost.** These rare forms are refused rather than answered.
+- **Result.** The tester's script passes.
