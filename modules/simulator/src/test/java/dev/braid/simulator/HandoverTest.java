@@ -46,6 +46,12 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
             WITH keyed AS (SELECT CHAR_LENGTH(source) * 0 AS zero FROM measurements)
             SELECT COUNT(*) AS pairs FROM keyed a FULL JOIN keyed b ON a.zero = b.zero""";
 
+    private static final String SCRIPT = """
+            CREATE OR REPLACE VIEW slow AS SELECT * FROM measurements WHERE rtt_us > 50000;
+            CREATE OR REPLACE QUERY q AS SELECT COUNT(*) AS second_text FROM slow;
+            CREATE QUERY other AS SELECT MAX(rtt_us) AS most FROM slow;
+            """;
+
     /** It has no consoles, so a query that it holds up can be replaced. */
     private static final String LOST = "s4";
 
@@ -296,6 +302,49 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         assertThat(submit(table(0))).isBetween(now, now + 2);
         run(5);
         assertThat(feeds()).isNotEmpty().allMatch(feed -> feed.firstWindow() < now + 5);
+    }
+
+    @Test
+    void aScriptThatAConsoleSiteMissesChangesNothing() {
+        create(count("first_text", "", ""));
+        Predicate<Machine> away = machine -> machine.name().startsWith("s0-");
+        Runnable rejoin = world.network().cut(away, away.negate());
+        assertThat(send("POST queries", SCRIPT)).isEqualTo(503);
+        rejoin.run();
+        run(15);
+        assertScriptTookEffect(false);
+        submit(SCRIPT);
+        assertScriptTookEffect(true);
+        run(6);
+        assertLive();
+        checkEveryWindow();
+    }
+
+    @Test
+    void aScriptIsWholeOrAbsentThoughThePlacerDies() {
+        create(count("first_text", "", ""));
+        world.after(Duration.ZERO, this::restartThePlacerAtAHold);
+        int status = send("POST queries", SCRIPT);
+        run(20);
+        boolean replaced = cluster.catalog().queries().stream()
+                .anyMatch(query -> query.sql().contains("second_text"));
+        assertThat(replaced || status != 200).isTrue();
+        assertScriptTookEffect(replaced);
+        assertLive();
+    }
+
+    private void assertScriptTookEffect(boolean expected) {
+        List<Query> open = cluster.catalog().queries().stream().filter(Query::isOpen).toList();
+        assertThat(open.stream().anyMatch(query -> query.sql().contains("second_text")))
+                .isEqualTo(expected);
+        assertThat(open.stream().anyMatch(query -> query.name().equals("other")))
+                .isEqualTo(expected);
+        assertThat(send("POST explain", "CREATE QUERY probe AS SELECT COUNT(*) AS n FROM slow") == 200)
+                .isEqualTo(expected);
+    }
+
+    private int send(String line, String body) {
+        return Requests.send(cluster, new NodeId("s1-1"), line, body).status();
     }
 
     /** Its table is another for each number. */

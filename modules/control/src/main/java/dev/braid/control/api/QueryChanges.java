@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -69,12 +70,39 @@ final class QueryChanges {
                 explanations.explain(call, declarations);
                 return;
             }
+            var refusals = new ArrayList<Refusal>();
             context.change(
                     call,
-                    draft -> declare(draft, basis, outliner, declarations, from),
-                    () -> context.await(
-                            call, () -> isSettled(names), HANDOVER_SECONDS, () -> report(call, declarations)));
+                    draft -> applyWhole(draft, declarations, next -> declare(next, basis, outliner, declarations, from), refusals::add),
+                    () -> context.await(call, () -> isSettled(names), HANDOVER_SECONDS, () -> {
+                        if (!refusals.isEmpty()) throw refusals.getFirst();
+                        report(call, declarations);
+                    }));
         });
+    }
+
+    /** A replacement takes two changes, and may be given up between them. So the rest of its script waits for the second. */
+    private void applyWhole(
+            Draft draft, List<Planner.Declaration> declarations, Consumer<Draft> declare, Consumer<Refusal> refused) {
+        ClusterState state = context.state();
+        var trial = new Draft(state);
+        declare.accept(trial);
+        List<String> names = queryNames(declarations);
+        List<Handover> begun = trial.handovers.subList(draft.handovers.size(), trial.handovers.size());
+        boolean doesMore = trial.nextQueryId() != draft.nextQueryId()
+                || (names.size() < declarations.size() && !trial.definitions.all().equals(draft.definitions.all()));
+        for (String name : names)
+            if ((doesMore || !begun.isEmpty())
+                    && state.findHandover(name) instanceof Handover going
+                    && going.isReplacement())
+                throw new Refusal(409, name + " is being changed; try again in a few seconds");
+        if (begun.isEmpty() || !doesMore) declare.accept(draft);
+        else if (state.catalog().isUpgraded())
+            context.placer().handovers().beginScript(state, draft, begun, declare, refused);
+        else
+            throw new Refusal(
+                    409,
+                    "until every node is upgraded, a script that replaces a query can do nothing else; send its other statements first");
     }
 
     void drop(Call call) {
@@ -384,8 +412,9 @@ final class QueryChanges {
             if (query == null || !isSame(query, declared))
                 throw new Refusal(
                         503,
-                        "some gateway did not confirm the change of " + declared.name()
-                                + " in time, so it runs as before; see `braid status`, and try again");
+                        isSettled(queryNames(declarations))
+                                ? "some gateway did not confirm the change in time, or the placer changed, so everything runs as before; see `braid status`, and try again"
+                                : "the change is not confirmed yet, and may still take effect; see `braid status`");
             queries.add(CatalogPages.describe(context.state(), query));
         }
         call.answer(page);

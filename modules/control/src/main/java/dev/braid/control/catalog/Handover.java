@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param admits the trios of new sites that open when it ends
  * @param urgent whether its windows are held up anyway, so that a long hold costs nothing
  * @param sinceVersion the version that set the hold
+ * @param partOfScript whether it may end only together with other statements, which the placer that began it remembers
  */
 public record Handover(
         String name,
@@ -21,17 +22,22 @@ public record Handover(
         List<String> admits,
         @Nullable String stoppedBecause,
         boolean urgent,
-        long sinceVersion) {
+        long sinceVersion,
+ boolean partOfScript) {
 
     /** Ends a version at a window that lies ahead, so that nothing is held up. */
     public static Handover planned(Query successor, long end, List<String> admits, long version) {
-        return new Handover(successor.name(), end, successor, admits, null, false, version);
+        return new Handover(successor.name(), end, successor, admits, null, false, version, false);
     }
 
     /** Ends the versions from {@code oldest} on at the first window that no console has had. */
     public static Handover urgent(
             Query oldest, @Nullable Query successor, @Nullable String stoppedBecause, long version) {
-        return new Handover(oldest.name(), oldest.firstWindow(), successor, List.of(), stoppedBecause, true, version);
+        return new Handover(oldest.name(), oldest.firstWindow(), successor, List.of(), stoppedBecause, true, version, false);
+    }
+
+    public Handover asPartOfScript() {
+        return new Handover(name, earliestEnd, successor, admits, stoppedBecause, urgent, sinceVersion, true);
     }
 
     public boolean isReplacement() {

@@ -112,7 +112,7 @@ final class StateCodec {
             Fields.writeOptional(out.text(order.query()).varint(order.stage()), order.zone(), WireWriter::text);
             out.varint(order.slices());
         });
-        section.apply(HANDOVERS).list(state.handovers(), StateCodec::writeHandover);
+        writeHandovers(section.apply(HANDOVERS), state.handovers());
 
         section.apply(SHARED)
                 .list(
@@ -168,7 +168,7 @@ final class StateCodec {
                 head.draining(),
                 head.suspendedSites(),
                 head.moves(),
-                sections.read(HANDOVERS, in -> Fields.readList(in, StateCodec::readHandover)),
+                sections.read(HANDOVERS, StateCodec::readHandovers),
                 head.failureScores(),
                 sections.readOr(EXPIRED, WireReader::varint, 0L),
                 sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()));
@@ -244,6 +244,21 @@ final class StateCodec {
         return new ReplicaId(Fields.readPartition(in), Fields.readNode(in));
     }
 
+    private static void writeHandovers(WireWriter out, List<Handover> handovers) {
+        out.list(handovers, StateCodec::writeHandover);
+        List<String> ofScripts =
+                handovers.stream().filter(Handover::partOfScript).map(Handover::name).toList();
+        if (!ofScripts.isEmpty()) Fields.writeTexts(out, ofScripts);
+    }
+
+    private static List<Handover> readHandovers(WireReader in) {
+        List<Handover> handovers = Fields.readList(in, StateCodec::readHandover);
+        List<String> ofScripts = in.remaining() > 0 ? Fields.readTexts(in) : List.of();
+        return handovers.stream()
+                .map(handover -> ofScripts.contains(handover.name()) ? handover.asPartOfScript() : handover)
+                .toList();
+    }
+
     private static void writeHandover(WireWriter out, Handover handover) {
         out.text(handover.name()).varint(handover.earliestEnd());
         Query successor = handover.successor();
@@ -268,7 +283,8 @@ final class StateCodec {
                 Fields.readTexts(in),
                 Fields.readOptional(in, WireReader::text),
                 in.bool(),
-                in.varint());
+                in.varint(),
+                false);
     }
 
     private static @Nullable Query readSuccessor(WireReader in) {

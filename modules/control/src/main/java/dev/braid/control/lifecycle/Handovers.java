@@ -1,5 +1,6 @@
 package dev.braid.control.lifecycle;
 
+import java.util.function.Consumer;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.StopReasons;
@@ -47,6 +48,7 @@ public final class Handovers {
 
     private static final int MOST_WARM_UP_WINDOWS = 120;
     private static final long PATIENCE_NANOS = Seconds.nanos(3.5);
+    private static final long PAUSED_PATIENCE_NANOS = Seconds.nanos(12);
     private static final long RETRY_NANOS = Seconds.nanos(30);
     private static final long FORCED_NANOS = Seconds.nanos(30);
 
@@ -54,6 +56,7 @@ public final class Handovers {
     private final ClusterView view;
     private final Cutovers cutovers;
     private final Sharing sharing;
+    private final WaitingScripts scripts = new WaitingScripts();
     private final Map<Long, Long> heldSinceNanos = new HashMap<>();
     private final Map<Long, String> disputes = new HashMap<>();
     private long retryAtNanos;
@@ -214,18 +217,46 @@ public final class Handovers {
                 .filter(handover -> handover.successor() != null)
                 .collect(Collectors.groupingBy(Handover::sinceVersion, TreeMap::new, Collectors.toList()));
         heldSinceNanos.keySet().retainAll(groups.keySet());
-        groups.forEach((version, group) -> {
-            long since = heldSinceNanos.computeIfAbsent(version, _ -> loop.nanos());
+        scripts.forgetEnded(state);
+        for (List<Handover> group : groups.values()) {
+            long since = heldSinceNanos.computeIfAbsent(group.getFirst().sinceVersion(), _ -> loop.nanos());
+            boolean ofScript = group.getFirst().partOfScript();
             long[] ends = agreedEnds(state, draft, group);
-            if (ends.length == group.size()
-                    && admit(draft, group, Arrays.stream(ends).max().orElseThrow())) {
+            if (ends.length < group.size()
+                    || !admit(draft, group, Arrays.stream(ends).max().orElseThrow()))
+                abandonIfHopeless(state, draft, group, loop.nanos() - since);
+            else if (ofScript && !scripts.canComplete(draft, group)) group.forEach(handover -> release(draft, handover));
+            else {
+                if (ofScript) scripts.complete(draft, group);
                 for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
-            } else if (loop.nanos() - since > PATIENCE_NANOS) {
-                for (Handover handover : group)
-                    if (!handover.urgent() || obstacle(state, draft, handover, isForced(handover)) != null)
-                        abandon(draft, handover);
+                // The next script must see this one's queries in the catalog.
+                if (ofScript) return;
             }
-        });
+        }
+    }
+
+    /** Replacements that were asked for together fail together, and before their caller is answered. */
+    private void abandonIfHopeless(ClusterState state, Draft draft, List<Handover> group, long heldNanos) {
+        if (heldNanos <= PATIENCE_NANOS) return;
+        List<Handover> hopeless = group.stream()
+                .filter(handover -> !handover.urgent()
+                        || (handover.isReplacement() && heldNanos > PAUSED_PATIENCE_NANOS)
+                        || obstacle(state, draft, handover, isForced(handover)) != null)
+                .toList();
+        for (Handover handover : group)
+            if (hopeless.contains(handover) || (handover.isReplacement() && !hopeless.isEmpty())) abandon(draft, handover);
+    }
+
+    /**
+     * Begins a script's replacements alone, as a trial of it on another draft did.
+     *
+     * @param declare applies the whole script, in the change that ends them
+     * @param refused is told why, if by then it no longer applies
+     */
+    public void beginScript(
+            ClusterState state, Draft draft, List<Handover> group, Consumer<Draft> declare, Consumer<Refusal> refused) {
+        for (Handover handover : group) hold(state, draft, handover.asPartOfScript());
+        scripts.add(draft.version, group, declare, refused);
     }
 
     /** Empty unless all can end. A query and its feeds end at one window, if that is planned. */
