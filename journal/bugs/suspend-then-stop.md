@@ -21,6 +21,7 @@ single successor, made from the newest text. That one mistake is behind seven bu
 `ResultKeeper` take the order of ids for that of windows. Refusing replacements in a stall misses a site that fails just after the answer.
 
 **Test.** `HandoverTest.aSoundSiteThatStopsAfterItsSuspensionHoldsNothingUp`, in which the site stays away until the consoles have been judged. It hung before the fix.
+`everyTextKeepsItsWindowsThroughChangesInAnyOrder` draws replacements, suspensions and resumes around a site that never returns. It keeps three seeds, and 60 passed once.
 Drawn seeds now replace a query twice in a stall and then suspend the site, and `TextCheck` holds every window against the text that the API acknowledged.
 `ResultCheck` alone trusted the final catalog.
 

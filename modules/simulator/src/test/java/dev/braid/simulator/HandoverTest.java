@@ -2,6 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntFunction;
+import java.util.SplittableRandom;
+import dev.braid.control.Control;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
@@ -45,6 +48,11 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
             CREATE OR REPLACE QUERY q AS
             WITH keyed AS (SELECT CHAR_LENGTH(source) * 0 AS zero FROM measurements)
             SELECT COUNT(*) AS pairs FROM keyed a FULL JOIN keyed b ON a.zero = b.zero""";
+
+    private static final String CHECKPOINTED = """
+            CREATE OR REPLACE QUERY q AS
+            WITH counts AS (SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements GROUP BY target)
+            SELECT COUNT(*) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(target))""";
 
     private static final String SCRIPT = """
             CREATE OR REPLACE VIEW slow AS SELECT * FROM measurements WHERE rtt_us > 50000;
@@ -134,13 +142,9 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
 
     @Test
     void aSuspensionLeavesEachTextItsCheckpointedTable() {
-        String table = """
-                CREATE OR REPLACE QUERY q AS
-                WITH counts AS (SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements GROUP BY target)
-                SELECT COUNT(*) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(target))""";
-        create(table.formatted("first_text"));
+        create(CHECKPOINTED.formatted("first_text"));
         loseSite();
-        submit(table.formatted("second_text"));
+        submit(CHECKPOINTED.formatted("second_text"));
         run(8);
         request("POST sites/s4/suspend", "");
         run(8);
@@ -171,6 +175,42 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         assertLive();
         assertThat(deliveries.of("q").headMap(first).values())
                 .allMatch(window -> window.leftOutSites().isEmpty());
+        checkEveryWindow();
+    }
+
+    /** Whatever came before, a site that is suspended and never returns holds nothing up. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void everyTextKeepsItsWindowsThroughChangesInAnyOrder(long seed) {
+        var random = new SplittableRandom(seed);
+        boolean withTable = random.nextInt(3) == 0;
+        IntFunction<String> text = number -> withTable
+                ? CHECKPOINTED.formatted("text" + number)
+                : count(
+                        "text" + number,
+                        random.nextBoolean() ? "" : "WITH (leave_out_after = '6 s', regional_feeds = 'always')",
+                        random.nextInt(3) == 0 ? ELSEWHERE : "");
+        create(text.apply(0));
+        int lostAt = random.nextInt(6);
+        for (int step = 1; step <= 8; step++) {
+            if (step == lostAt + 1) heal = world.network().cut(inside, inside.negate());
+            switch (random.nextInt(6)) {
+                case 0 -> send("POST sites/s4/suspend", "");
+                case 1 -> send("POST sites/s3/" + (random.nextBoolean() ? "suspend" : "resume"), "");
+                case 2 -> send("POST sites/s4/resume", "");
+                default -> {
+                    String sql = text.apply(step);
+                    Consumer<JsonNode> acknowledged = texts.sent(sql);
+                    Control.Response response = Requests.send(cluster, new NodeId("s1-1"), "POST queries", sql);
+                    if (response.status() == 200) acknowledged.accept(Requests.json(response));
+                }
+            }
+            world.runFor(Duration.ofMillis(random.nextInt(3000)));
+        }
+        run(6);
+        request("POST sites/s4/suspend", "");
+        run(15);
+        assertLive();
         checkEveryWindow();
     }
 
@@ -254,12 +294,12 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     void aFeedThatMissedAReplacementTakesItsQuerysInputAndTables() {
         create(table(0));
         String region = topology.site("s0").region();
-        Predicate<Machine> away = machine -> machine.name().startsWith("s0-");
         List<String> sites = sitesOf(region);
-        Runnable rejoin = world.network().cut(away, away.negate());
-        run(8);
+        Predicate<Machine> away = machine -> sites.contains(cluster.siteOf(machine).name());
         request("POST sites/" + String.join(",", sites) + "/suspend", "");
         run(5);
+        Runnable rejoin = world.network().cut(away, away.negate());
+        run(12);
         long first = submit(table(1));
         run(5);
         rejoin.run();
@@ -270,6 +310,23 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
             assertThat(feed.inputFromWindow()).isEqualTo(first);
             assertThat(feed.inheritedTables().values()).containsOnly(first);
         });
+    }
+
+    @Test
+    void theFeedOfASuspendedRegionThatIsSoundSwitchesWithItsQuery() {
+        create(table(0));
+        List<String> sites = sitesOf(topology.site(LOST).region());
+        for (String site : sites) {
+            request("POST sites/" + site + "/suspend", "");
+            run(6);
+        }
+        long first = submit(table(1));
+        assertThat(feeds()).hasSameSizeAs(topology.regions()).allMatch(feed -> feed.firstWindow() == first);
+        for (Query feed : feeds())
+            consoles.add(new Console(cluster, topology.site("s1"), 0, feed.name(), first, deliveries));
+        run(8);
+        assertLive();
+        checkEveryWindow();
     }
 
     @Test

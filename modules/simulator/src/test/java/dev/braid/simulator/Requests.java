@@ -39,8 +39,12 @@ final class Requests {
         Control.Response response = send(cluster, at, line, body);
         String json = new String(response.json(), StandardCharsets.UTF_8);
         assertThat(response.status()).as(json).isEqualTo(200);
+        return json(response);
+    }
+
+    static JsonNode json(Control.Response response) {
         try {
-            return new ObjectMapper().readTree(json);
+            return new ObjectMapper().readTree(response.json());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
