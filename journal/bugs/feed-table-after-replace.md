@@ -9,6 +9,9 @@
 **Fix.** A replacement takes the feeds into its group, and a query and its feeds end at one window. A feed's next version has its query's input start and tables.
 A feed whose change could not be confirmed stays out of the group, or one lost region would block every replacement. It follows when it can, with the same input and tables.
 
-**Tests.** `HandoverTest.aFeedSwitchesWithItsQueryAndStartsItsTableThere` and `aFeedThatMissedAReplacementTakesItsQuerysInputAndTables`. Both failed before the fix.
+The first version of the fix left out a feed whose sites are all suspended, as 0.3 did. Such a feed runs on while its sites are sound, so it kept the old text until a resume. It now switches too.
+
+**Tests.** `HandoverTest.aFeedSwitchesWithItsQueryAndStartsItsTableThere` and `aFeedThatMissedAReplacementTakesItsQuerysInputAndTables`. Both failed before the fix, and
+`theFeedOfASuspendedRegionThatIsSoundSwitchesWithItsQuery` failed with its first version.
 
 **Cost.** None known. A feed that can't be told of a replacement still gives the old text's windows until it follows.

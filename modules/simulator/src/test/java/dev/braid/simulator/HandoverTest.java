@@ -2,15 +2,13 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.IntFunction;
-import java.util.SplittableRandom;
-import dev.braid.control.Control;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.control.Control;
 import dev.braid.operators.plan.Planner;
 import dev.braid.results.ResultWindow;
 import dev.braid.simulator.check.ResultCheck;
@@ -29,7 +27,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -295,7 +295,8 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         create(table(0));
         String region = topology.site("s0").region();
         List<String> sites = sitesOf(region);
-        Predicate<Machine> away = machine -> sites.contains(cluster.siteOf(machine).name());
+        Predicate<Machine> away =
+                machine -> sites.contains(cluster.siteOf(machine).name());
         request("POST sites/" + String.join(",", sites) + "/suspend", "");
         run(5);
         Runnable rejoin = world.network().cut(away, away.negate());
@@ -320,7 +321,7 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
             request("POST sites/" + site + "/suspend", "");
             run(6);
         }
-        long first = submit(table(1));
+        long first = submit(table(0).replace("total", "renamed"));
         assertThat(feeds()).hasSameSizeAs(topology.regions()).allMatch(feed -> feed.firstWindow() == first);
         for (Query feed : feeds())
             consoles.add(new Console(cluster, topology.site("s1"), 0, feed.name(), first, deliveries));
@@ -391,7 +392,8 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     }
 
     private void assertScriptTookEffect(boolean expected) {
-        List<Query> open = cluster.catalog().queries().stream().filter(Query::isOpen).toList();
+        List<Query> open =
+                cluster.catalog().queries().stream().filter(Query::isOpen).toList();
         assertThat(open.stream().anyMatch(query -> query.sql().contains("second_text")))
                 .isEqualTo(expected);
         assertThat(open.stream().anyMatch(query -> query.name().equals("other")))

@@ -1,6 +1,5 @@
 package dev.braid.control.api;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,6 +32,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,7 +73,11 @@ final class QueryChanges {
             var refusals = new ArrayList<Refusal>();
             context.change(
                     call,
-                    draft -> applyWhole(draft, declarations, next -> declare(next, basis, outliner, declarations, from), refusals::add),
+                    draft -> applyWhole(
+                            draft,
+                            declarations,
+                            next -> declare(next, basis, outliner, declarations, from),
+                            refusals::add),
                     () -> context.await(call, () -> isSettled(names), HANDOVER_SECONDS, () -> {
                         if (!refusals.isEmpty()) throw refusals.getFirst();
                         report(call, declarations);
@@ -90,7 +94,8 @@ final class QueryChanges {
         List<String> names = queryNames(declarations);
         List<Handover> begun = trial.handovers.subList(draft.handovers.size(), trial.handovers.size());
         boolean doesMore = trial.nextQueryId() != draft.nextQueryId()
-                || (names.size() < declarations.size() && !trial.definitions.all().equals(draft.definitions.all()));
+                || (names.size() < declarations.size()
+                        && !trial.definitions.all().equals(draft.definitions.all()));
         for (String name : names)
             if ((doesMore || !begun.isEmpty())
                     && state.findHandover(name) instanceof Handover going

@@ -23,7 +23,7 @@ public record Handover(
         @Nullable String stoppedBecause,
         boolean urgent,
         long sinceVersion,
- boolean partOfScript) {
+        boolean partOfScript) {
 
     /** Ends a version at a window that lies ahead, so that nothing is held up. */
     public static Handover planned(Query successor, long end, List<String> admits, long version) {
@@ -33,7 +33,8 @@ public record Handover(
     /** Ends the versions from {@code oldest} on at the first window that no console has had. */
     public static Handover urgent(
             Query oldest, @Nullable Query successor, @Nullable String stoppedBecause, long version) {
-        return new Handover(oldest.name(), oldest.firstWindow(), successor, List.of(), stoppedBecause, true, version, false);
+        return new Handover(
+                oldest.name(), oldest.firstWindow(), successor, List.of(), stoppedBecause, true, version, false);
     }
 
     public Handover asPartOfScript() {

@@ -246,8 +246,10 @@ final class StateCodec {
 
     private static void writeHandovers(WireWriter out, List<Handover> handovers) {
         out.list(handovers, StateCodec::writeHandover);
-        List<String> ofScripts =
-                handovers.stream().filter(Handover::partOfScript).map(Handover::name).toList();
+        List<String> ofScripts = handovers.stream()
+                .filter(Handover::partOfScript)
+                .map(Handover::name)
+                .toList();
         if (!ofScripts.isEmpty()) Fields.writeTexts(out, ofScripts);
     }
 

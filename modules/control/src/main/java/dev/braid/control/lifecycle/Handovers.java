@@ -1,9 +1,9 @@
 package dev.braid.control.lifecycle;
 
-import java.util.function.Consumer;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.StopReasons;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,12 +83,14 @@ public final class Handovers {
         Handover handover = replacement(state, draft, old, sql, plan, 0);
         hold(state, draft, handover);
         if (handover.urgent() || !(handover.successor() instanceof Query successor)) return;
-        // A feed that could hold the query's change up follows by itself when it can.
-        for (String region : state.feedRegions(successor))
-            if (state.newest(old.feedName(region)) instanceof Query feed
-                    && feed.pausedBecause() == null
-                    && mayReplaceFeed(state, draft, feed, plan.within(region)))
+        for (String region : state.feedRegions(successor)) {
+            if (!(state.newest(old.feedName(region)) instanceof Query feed)) continue;
+            if (state.findHandover(feed.name()) instanceof Handover going && !going.urgent())
+                throw new Refusal(409, feed.name() + " is being changed; try again in a few seconds");
+            // A feed that could hold the query's change up follows by itself when it can.
+            if (feed.pausedBecause() == null && mayReplaceFeed(state, draft, feed, plan.within(region)))
                 hold(state, draft, replacement(state, draft, feed, sql, plan.within(region), handover.earliestEnd()));
+        }
     }
 
     /** Has a feed take its query's text, input and tables, unless it must wait. */
@@ -99,8 +102,8 @@ public final class Handovers {
     private boolean mayReplaceFeed(ClusterState state, Draft draft, Query feed, QueryPlan plan) {
         return feed.isOpen()
                 && !isChanging(state, draft, feed.name())
-                && !draft.triosFor(plan).isEmpty()
                 && silentConsoleSites(state, feed.name(), List.of()).isEmpty()
+                && Zones.trios(draft.topology, plan).stream().anyMatch(draft::isOpened)
                 && cutovers.canConfirmAhead(state, feed);
     }
 
@@ -225,7 +228,8 @@ public final class Handovers {
             if (ends.length < group.size()
                     || !admit(draft, group, Arrays.stream(ends).max().orElseThrow()))
                 abandonIfHopeless(state, draft, group, loop.nanos() - since);
-            else if (ofScript && !scripts.canComplete(draft, group)) group.forEach(handover -> release(draft, handover));
+            else if (ofScript && !scripts.canComplete(draft, group))
+                group.forEach(handover -> release(draft, handover));
             else {
                 if (ofScript) scripts.complete(draft, group);
                 for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
@@ -244,7 +248,8 @@ public final class Handovers {
                         || obstacle(state, draft, handover, isForced(handover)) != null)
                 .toList();
         for (Handover handover : group)
-            if (hopeless.contains(handover) || (handover.isReplacement() && !hopeless.isEmpty())) abandon(draft, handover);
+            if (hopeless.contains(handover) || (handover.isReplacement() && !hopeless.isEmpty()))
+                abandon(draft, handover);
     }
 
     /**

@@ -2,14 +2,18 @@ package dev.braid.control.lifecycle;
 
 import dev.braid.catalog.Query;
 import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.Zones;
+import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.QueryCodec;
 import dev.braid.control.health.ClusterView;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.replica.flow.Horizons;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,22 +123,36 @@ final class Successors {
                 next.firstWindow(),
                 start.inputFromWindow() != Query.OPEN ? start.inputFromWindow() : next.inputFromWindow());
         if (draft.triosFor(start.plan()).isEmpty())
-            // It reads suspended sites alone, so it goes on waiting for them.
-            return new Query(
-                    draft.takeQueryId(),
-                    model.name(),
-                    model.sql(),
-                    start.plan(),
-                    next.firstWindow(),
-                    Query.OPEN,
-                    null,
-                    Query.OPEN,
-                    inputFrom,
-                    model.trios(),
-                    model.leftOutSites());
+            return overSuspendedSites(model, start.plan(), next.firstWindow(), inputFrom);
         List<String> silent =
                 draft.triosFor(start.plan(), next.silentSites()).isEmpty() ? List.of() : next.silentSites();
         return draft.newVersion(model.name(), model.sql(), start.plan(), next.firstWindow(), inputFrom, silent);
+    }
+
+    /** A version that reads suspended sites alone can't do without them all, so it counts those that it did. */
+    private Query overSuspendedSites(Query model, QueryPlan plan, long firstWindow, long inputFromWindow) {
+        List<Trio> read = Zones.trios(draft.topology, plan).stream()
+                .filter(draft::isOpened)
+                .map(draft.topology::trio)
+                .toList();
+        var leftOut = new TreeSet<>(read.stream().map(Trio::site).toList());
+        if (model.leftOutSites().containsAll(leftOut)) leftOut.clear();
+        leftOut.retainAll(model.leftOutSites());
+        return new Query(
+                draft.takeQueryId(),
+                model.name(),
+                model.sql(),
+                plan,
+                firstWindow,
+                Query.OPEN,
+                null,
+                Query.OPEN,
+                inputFromWindow,
+                read.stream()
+                        .filter(trio -> !leftOut.contains(trio.site()))
+                        .map(Trio::name)
+                        .toList(),
+                List.copyOf(leftOut));
     }
 
     /** For a regional feed, its query as the draft has it. */
