@@ -3,6 +3,8 @@ package dev.braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,6 +150,46 @@ class MembersTest {
         for (Peer peer : rig.live())
             assertThat(peer.control.catalog().revokedTokens()).containsExactly("leaked");
         revoke(behind, "later");
+    }
+
+    @Test
+    void aFarSiteThatStartsSlowlyWaitsForTheOthersWord() {
+        rig = Rig.formed(1, Maps.topology(7, 3, 1));
+        rig.oneWayMillis = (one, other) -> one.equals(other) ? 0.2 : 300;
+        List<Machine> far = rig.catalog().topology().sites().stream()
+                .filter(site ->
+                        members().stream().noneMatch(member -> site(member).equals(site.name())))
+                .findFirst()
+                .orElseThrow()
+                .nodes()
+                .stream()
+                .map(node -> rig.machine(node.id()))
+                .toList();
+        far.forEach(Machine::kill);
+        revoke(members().getFirst(), "leaked");
+        far.forEach(Machine::start);
+        rig.run(0.01);
+        far.forEach(Machine::pause);
+        rig.run(4);
+        far.forEach(Machine::resume);
+        Control control = rig.peers.get(far.getFirst().name()).control;
+        assertThat(rig.world.runUntil(control::isCurrent, Duration.ofSeconds(10)))
+                .isTrue();
+        assertThat(control.catalog().revokedTokens()).containsExactly("leaked");
+    }
+
+    @Test
+    void aSiteThatIsRemovedIsNoLongerSuspended() {
+        var sites = new ArrayList<>(Maps.topology(3, 3, 1).sites());
+        sites.add(new Site("lon", "europe", null, List.of(), false, List.of(Maps.node("lon", 1)), List.of()));
+        rig = Rig.formed(1, new Topology(sites));
+        rig.world.machine("lon-1").kill();
+        rig.run(20);
+        rig.ok("POST", "sites/lon/suspend", "");
+        rig.run(20);
+        assertThat(rig.get("status").findValuesAsText("code")).contains("site-suspended");
+        rig.ok("DELETE", "nodes/lon-1", "");
+        assertThat(rig.get("status").findValuesAsText("code")).doesNotContain("site-suspended");
     }
 
     private Rig.Answer recover(NodeId at, String... names) {

@@ -45,7 +45,8 @@ final class FileWatch<T> {
 
     private void poll() {
         List<Object> now = stamps(files);
-        if (now.equals(seen)) {
+        // Mending a file's owner or mode changes no stamp.
+        if (now.equals(seen) && warning == null) {
             loop.schedule(POLL_NANOS, this::poll);
             return;
         }
@@ -68,6 +69,7 @@ final class FileWatch<T> {
         } catch (Exception cause) {
             return () -> {
                 String problem = "Could not reload " + files + ": " + cause.getMessage();
+                if (warning != null && warning.problem().equals(problem)) return;
                 LOG.warn("{}. The earlier contents stay in use.", problem);
                 warning = new Warning(
                         "reload-failed", problem, loop.wallMillis(), "this node's next start", "Fix the file");

@@ -4,15 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.world.World;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileWatchTest {
+    @Test
+    void aFileThatCouldNotBeReadIsTriedAgainThoughItHasNotChanged(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("cluster.key"), "new");
+        var inUse = new AtomicReference<>("old");
+        var world = new World(1);
+        long readableAt = world.millis() + 10_000;
+        Callable<String> load = () -> {
+            if (world.millis() < readableAt) throw new AccessDeniedException("cluster.key");
+            return Files.readString(file);
+        };
+        world.add("node", "node:1", platform -> new FileWatch<>(platform.loop(), List.of(file), load, inUse::set))
+                .start();
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(inUse).hasValue("new");
+    }
+
     @Test
     void aChangeBetweenTheFirstReadAndTheWatchIsNoticed(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("cluster.key"), "old");

@@ -123,6 +123,16 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
                 .doesNotContain("(3)");
     }
 
+    @Test
+    void theCatalogsLimitCountsBytes() {
+        var cluster = new Cluster(STREAMS);
+        String view = "CREATE VIEW v%d AS SELECT /*" + "測".repeat(330_000) + "*/ * FROM measurements;";
+        for (int i = 0; i < 12; i++) cluster.call("POST sql", view.formatted(i));
+        assertThat(Requests.send(cluster.nodes, cluster.first, "POST sql", view.formatted(12))
+                        .status())
+                .isEqualTo(422);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void restoredQueriesHaveTheirPlans(long seed) {

@@ -130,6 +130,7 @@ final class NodeChanges {
                         draft.topology = new Topology(draft.topology.sites().stream()
                                 .filter(other -> !other.equals(site))
                                 .toList());
+                    draft.suspendedSites.removeIf(name -> draft.topology.findSite(name) == null);
                     draft.draining.remove(node);
                 },
                 () -> call.confirm("Removed " + node + "; stop it, and take it out of the cluster file"));

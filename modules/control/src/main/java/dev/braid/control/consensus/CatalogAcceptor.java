@@ -14,6 +14,7 @@ import dev.braid.platform.Platform;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,8 +37,16 @@ public final class CatalogAcceptor {
     static final long BALLOT_NANOS = Seconds.nanos(4);
 
     private static final long OLD_BALLOTS_EXPIRED_NANOS = BALLOT_NANOS + Seconds.nanos(1);
+    private static final long HUNG_NANOS = Seconds.nanos(5);
+
+    /** Long enough for another member to take over. */
+    private static final long STEP_DOWN_NANOS = Seconds.nanos(12);
+
     private static final int FORMAT = 1;
 
+    private record Vote(long slot, Acceptor<byte[]> state) {}
+
+    final LargeValues values;
     private final Loop loop;
     private final ControlChannel channel;
     private final CatalogStore store;
@@ -53,6 +62,12 @@ public final class CatalogAcceptor {
     private long mergedAtVersion;
     private boolean remembersAll;
     private @Nullable Survey survey;
+    private final ArrayDeque<Long> writesBeganNanos = new ArrayDeque<>();
+    private long unwritableUntilNanos;
+
+    /** What others may have counted on: the last that was written, read at the start, or merged. */
+    private Vote binding = new Vote(0, Acceptor.blank());
+
     private long slot;
     private Acceptor<byte[]> acceptor = Acceptor.blank();
 
@@ -62,7 +77,9 @@ public final class CatalogAcceptor {
         this.channel = channel;
         this.store = store;
         this.founders = founders;
+        values = new LargeValues(loop, channel, store);
         startNanos = loop.nanos();
+        unwritableUntilNanos = startNanos;
         startNonce = loop.random().nextLong();
         file = AtomicFile.withRoomOfItsOwn(platform.disk(), "catalog/vote");
         byte[] stored = file.read();
@@ -73,13 +90,12 @@ public final class CatalogAcceptor {
         channel.on(
                 MessageKind.PREPARE,
                 received -> promise(received.version() + 1, Ballot.read(received.body()), answerTo(received)));
-        channel.on(
-                MessageKind.ACCEPT,
-                received -> accept(
-                        received.version() + 1,
-                        Ballot.read(received.body()),
-                        received.body().bytes(),
-                        answerTo(received)));
+        channel.on(MessageKind.ACCEPT, received -> {
+            Ballot ballot = Ballot.read(received.body());
+            if (received.version() == store.version()
+                    && values.resolve(received.from(), received.body().bytes()) instanceof byte[] value)
+                accept(received.version() + 1, ballot, value, answerTo(received));
+        });
         store.watch(this::tick);
     }
 
@@ -95,7 +111,7 @@ public final class CatalogAcceptor {
 
     /** Whether it may take part in the decision on the next version. */
     public boolean canVote() {
-        return isMember() && isCaughtUp() && store.durable() && slot <= store.version() + 1;
+        return isMember() && isCaughtUp() && store.durable() && canWrite() && slot <= store.version() + 1;
     }
 
     /** Whether it has voted for a next version that is not known to be decided. */
@@ -155,25 +171,46 @@ public final class CatalogAcceptor {
     private Consumer<Acceptor<byte[]>> answerTo(ControlChannel.Message request) {
         return state -> {
             WireWriter out = channel.start(MessageKind.VOTE).varint(request.version() + 1);
-            state.write(out, WireWriter::bytes);
+            state.write(out, values::write);
             channel.send(request.from(), out);
         };
     }
 
     private void store(Acceptor<byte[]> state, Consumer<Acceptor<byte[]>> synced) {
-        slot = store.version() + 1;
+        long forSlot = store.version() + 1;
+        slot = forSlot;
         acceptor = state;
         var out = new WireWriter().u8(FORMAT).varint(slot);
         state.write(out, WireWriter::bytes);
+        writesBeganNanos.add(loop.nanos());
         file.write(out.toBytes(), written -> {
-            if (written) synced.accept(state);
+            writesBeganNanos.remove();
+            if (written) {
+                if (forSlot == slot)
+                    binding = new Vote(
+                            slot, binding.slot() == slot ? binding.state().merge(state) : state);
+                synced.accept(state);
+                return;
+            }
+            unwritableUntilNanos = loop.nanos() + STEP_DOWN_NANOS;
+            // Nobody has counted on a vote that was never written, and with it every later promise would fail too.
+            if (writesBeganNanos.isEmpty())
+                acceptor = (binding.slot() == slot ? binding.state() : Acceptor.<byte[]>blank())
+                        .promise(acceptor.promised());
         });
+    }
+
+    /** A placer whose disk is full or hangs steps down. */
+    private boolean canWrite() {
+        return loop.nanos() - unwritableUntilNanos >= 0
+                && (writesBeganNanos.isEmpty() || loop.nanos() - writesBeganNanos.element() < HUNG_NANOS);
     }
 
     private void load(WireReader in) {
         if (in.u8() != FORMAT) throw new MalformedException("catalog/vote was written by a later release");
         slot = in.varint();
         acceptor = Acceptor.read(in, WireReader::bytes);
+        binding = new Vote(slot, acceptor);
     }
 
     private void share(ControlChannel.Message received) {
@@ -183,7 +220,7 @@ public final class CatalogAcceptor {
         // Before the cluster has formed nobody has a memory, and the bootstrap's poll stands guard instead.
         boolean vouches = patient && (hasMemory || store.encoded() == null);
         WireWriter out = channel.start(MessageKind.MERGE_REPLY).i64(nonce).bool(vouches);
-        current().write(out, WireWriter::bytes);
+        current().write(out, values::write);
         channel.send(received.from(), out);
         if (!merged && isMember() && !answered.contains(received.from()) && received.version() == store.version())
             channel.send(
@@ -195,12 +232,14 @@ public final class CatalogAcceptor {
         WireReader in = received.body();
         long nonce = in.i64();
         boolean vouches = in.bool();
-        Acceptor<byte[]> theirs = Acceptor.read(in, WireReader::bytes);
+        Acceptor<byte[]> theirs = values.readVote(received);
+        if (theirs == null) return;
         if (survey != null) survey.hear(received.from(), nonce, received.version(), theirs);
         if (nonce != startNonce || received.version() != store.version() || slot > store.version() + 1) return;
         if (merged || mergingFor != membersSince() || !isMember() || !members().contains(received.from())) return;
         acceptor = current().merge(theirs);
         slot = store.version() + 1;
+        binding = new Vote(slot, acceptor);
         answered.add(received.from());
         if (vouches) vouched.add(received.from());
         finishMerging();

@@ -27,12 +27,14 @@ public final class CatalogDistributor {
     private final Loop loop;
     private final ControlChannel channel;
     private final CatalogStore store;
+    private final Transfers transfers;
     private long fetchedNanos;
 
     public CatalogDistributor(Loop loop, ControlChannel channel, CatalogStore store) {
         this.loop = loop;
         this.channel = channel;
         this.store = store;
+        transfers = new Transfers(loop);
         fetchedNanos = loop.nanos() - FETCH_GAP_NANOS;
         channel.on(MessageKind.FETCH, this::supply);
         channel.on(MessageKind.UPDATE, this::update);
@@ -79,7 +81,10 @@ public final class CatalogDistributor {
     private void supply(ControlChannel.Message received) {
         long theirs = received.body().varint();
         EncodedCatalog encoded = store.incoming();
-        if (encoded != null && encoded.version() > theirs) push(encoded.changesSince(theirs), List.of(received.from()));
+        if (encoded == null || encoded.version() <= theirs || transfers.isUnderWay(received.from(), theirs)) return;
+        byte[] changes = encoded.changesSince(theirs);
+        transfers.began(received.from(), theirs, changes.length);
+        push(changes, List.of(received.from()));
     }
 
     private void compare(ControlChannel.Message received) {

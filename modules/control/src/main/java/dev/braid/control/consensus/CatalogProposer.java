@@ -10,7 +10,6 @@ import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
-import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogProposer {
     private static final long RESEND_NANOS = Seconds.nanos(0.7);
     private static final int BALLOTS = 2;
+    private static final long MOST_TRANSFER_NANOS = Seconds.nanos(15);
 
     /** What became of a proposal. */
     public enum Outcome {
@@ -52,8 +52,9 @@ public final class CatalogProposer {
         channel.on(MessageKind.VOTE, received -> {
             if (attempt != null
                     && received.body().varint() == attempt.slot
-                    && attempt.members.contains(received.from()))
-                attempt.hear(received.from(), Acceptor.read(received.body(), WireReader::bytes));
+                    && attempt.members.contains(received.from())
+                    && catalogAcceptor.values.readVote(received) instanceof Acceptor<byte[]> vote)
+                attempt.hear(received.from(), vote);
         });
         store.watch(() -> {
             if (attempt != null) attempt.end();
@@ -77,7 +78,7 @@ public final class CatalogProposer {
         final List<NodeId> members = catalogAcceptor.members();
         final byte[] wish;
         final Consumer<Outcome> done;
-        final long giveUpNanos = loop.nanos() + BALLOTS * CatalogAcceptor.BALLOT_NANOS;
+        final long giveUpNanos;
         Proposal<NodeId, byte[]> proposal = fresh(Ballot.NONE);
         long expiresNanos;
         boolean decided;
@@ -90,6 +91,9 @@ public final class CatalogProposer {
         Attempt(byte[] wish, Consumer<Outcome> done) {
             this.wish = wish;
             this.done = done;
+            giveUpNanos = loop.nanos()
+                    + BALLOTS * CatalogAcceptor.BALLOT_NANOS
+                    + Math.min(Transfers.nanosFor(wish.length), MOST_TRANSFER_NANOS);
         }
 
         void begin() {
@@ -117,7 +121,7 @@ public final class CatalogProposer {
             if (own.promised().equals(ballot)) {
                 request = channel.start(kind);
                 ballot.write(request);
-                if (value != null) request.bytes(value);
+                if (value != null) catalogAcceptor.values.write(request, value);
                 send();
             }
             hear(channel.self(), own);

@@ -24,20 +24,26 @@ public final class StartupCheck {
     private static final long ASK_NANOS = Seconds.nanos(0.25);
     private static final long PATIENCE_NANOS = Seconds.nanos(2);
 
+    /** A handshake and a question, and both again if one is lost. */
+    private static final int PATIENCE_ROUND_TRIPS = 4;
+
     private final Loop loop;
     private final ControlChannel channel;
     private final CatalogStore store;
-    private final long startNanos;
     private final Set<NodeId> answered = new HashSet<>();
     private long highestVersion;
     private boolean vouchedFor;
     private boolean passed;
 
+    /** Counted in rounds of questions, since opening the logs holds up the loop for seconds in which none leaves. */
+    private long askedNanos;
+
+    private long patienceNanos = Long.MAX_VALUE;
+
     public StartupCheck(Loop loop, ControlChannel channel, CatalogStore store) {
         this.loop = loop;
         this.channel = channel;
         this.store = store;
-        startNanos = loop.nanos();
         channel.on(
                 MessageKind.VERSION_REQUEST,
                 received -> channel.send(
@@ -58,9 +64,7 @@ public final class StartupCheck {
         long heard = members.stream()
                 .filter(member -> member.equals(channel.self()) || answered.contains(member))
                 .count();
-        passed = vouchedFor
-                || heard > members.size() / 2
-                || (!answered.isEmpty() && loop.nanos() - startNanos >= PATIENCE_NANOS);
+        passed = vouchedFor || heard > members.size() / 2 || (!answered.isEmpty() && askedNanos >= patienceNanos);
         return passed;
     }
 
@@ -72,7 +76,15 @@ public final class StartupCheck {
         var peers = new TreeSet<>(ReportGroups.around(channel.self(), state.topology()));
         for (Trio trio : state.triosOf(channel.self())) peers.addAll(trio.members());
         // Each far peer costs the overlay a route, and usually a neighbour has answered by the second round.
-        if (loop.nanos() - startNanos >= ASK_NANOS) peers.addAll(state.catalog().members());
+        if (askedNanos > 0) peers.addAll(state.catalog().members());
+        else
+            patienceNanos = PATIENCE_NANOS
+                    + PATIENCE_ROUND_TRIPS
+                            * state.catalog().members().stream()
+                                    .mapToLong(channel::roundTripNanos)
+                                    .max()
+                                    .orElse(0);
+        askedNanos += ASK_NANOS;
         peers.remove(channel.self());
         for (NodeId peer : peers) channel.send(peer, MessageKind.VERSION_REQUEST);
     }

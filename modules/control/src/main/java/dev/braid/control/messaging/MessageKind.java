@@ -23,5 +23,7 @@ public enum MessageKind {
     PLEDGE,
     PLEDGE_NOTED,
     VERSION_REQUEST,
-    VERSION_REPLY
+    VERSION_REPLY,
+    VALUE_REQUEST,
+    VALUE
 }
