@@ -7,3 +7,4 @@
   Every branch of a `CASE` is still computed for every row, which the manual now says.
 - **Test.** `HandwrittenQueriesTest.aFunctionThatThrowsAnErrorGivesNull`.
 - **Cost.** None.
+- **Result.** The tester's script passes.
