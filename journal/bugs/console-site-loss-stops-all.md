@@ -19,3 +19,5 @@ The repair remains for several silent sites, and for placements from before.
 **Test.** `HubTest` kills a hub of one node or of two. No console may lag at any second, and the hub's stages must have moved 25 s later. With two nodes it hung before the fix.
 
 **Cost.** A cut now starts moves for the queries that it doesn't hold up. One region's twin may run at a site that is less central than the hub.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -12,3 +12,5 @@ tables with its query's, and replaces it if they differ. That mends a feed that 
 **Test.** `HandoverTest.aFeedGoesWithItsQueryThoughTheNameIsUsedAgainAtOnce`, at ten phases of the placer's tick. It failed before the fix.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -15,3 +15,5 @@ The first version of the fix left out a feed whose sites are all suspended, as 0
 `theFeedOfASuspendedRegionThatIsSoundSwitchesWithItsQuery` failed with its first version.
 
 **Cost.** None known. A feed that can't be told of a replacement still gives the old text's windows until it follows.
+
+**The tester's script** was run twice after the fix, on real processes, and passed.

@@ -18,3 +18,5 @@ while the node is silent and in doubt for some query's next window. A node that 
 **Cost.** A query can't be replaced while a console node is down and none of its trios has two members up.
 
 **Left as they are.** A forced suspension, and a first copy that was shown before its twin disputed it.
+
+**The tester's script** was run once after the fix, on real processes, and passed. The replacement got a 503. The second case has no script.

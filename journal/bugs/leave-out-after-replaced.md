@@ -11,3 +11,5 @@
 **Test.** `HandoverTest.aVersionLeavesASiteOutByItsOwnOptionThoughItHasBeenReplaced`, with a second text that reads the site and one that doesn't. Both hung before the fix.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

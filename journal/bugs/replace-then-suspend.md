@@ -12,3 +12,5 @@ stale for good. Even a drop gave the consoles no `end`.
 **Tests.** `HandoverTest.aSuspensionFreesTheVersionBeforeOneThatAvoidsTheSite` and `aDropEndsAtTheWindowThatIsHeldUp`. Both failed before the fix.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

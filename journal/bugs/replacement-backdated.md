@@ -10,3 +10,5 @@
 **Tests.** Those of the other report, and `HandoverTest.theOptionOfALaterTextDoesNotReachBack`, which showed before the fix that the tester had read rightly.
 
 **Cost.** Adding `leave_out_after` to a query that is already held up doesn't free the held windows. Suspending the site does.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -18,3 +18,5 @@
 guards the new cut.
 
 **Cost.** A replacement that has failed shows as `running` until the version before it has finished.
+
+**The tester's script** was run twice after the fix, on real processes, and passed.

@@ -13,3 +13,5 @@
 `aSuspensionLeavesEachTextItsCheckpointedTable`. Before the fix the second failed with `wrong-text`. The first hung instead, which we had not expected.
 
 **Cost.** None beyond that of the shared fix.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

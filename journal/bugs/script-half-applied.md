@@ -19,3 +19,5 @@ those of paused queries after 12 s at the latest.
 
 **Cost.** Such a script's new queries start about a second later, and it fails with a 503 if the placer dies just then. The catalog's section of handovers gains a trailing field. A placer of 0.3 would ignore that,
 so such a script is refused until every node is upgraded.
+
+**The tester's script** was run once after the fix, on real processes, and passed. Both attempts got a 503, and changed nothing.

@@ -26,3 +26,5 @@ Drawn seeds now replace a query twice in a stall and then suspend the site, and 
 `ResultCheck` alone trusted the final catalog.
 
 **Cost.** Waiting versions compute their windows again after a suspension. No format changed.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

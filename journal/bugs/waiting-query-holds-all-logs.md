@@ -12,3 +12,5 @@ The feed starts again when the region counts again.
 **Test.** `HandoverTest.theFeedOfARetiredRegionHoldsNoInput`, which failed before the fix.
 
 **Cost.** The feed has a gap if its region does return.
+
+**The tester's script** was run once after the fix, on real processes, and passed. The other site expired its batches after 61 s. That also takes the fix of [dropped-query-never-ends](dropped-query-never-ends.md).
