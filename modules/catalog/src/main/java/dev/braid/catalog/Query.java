@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param inheritedTables the first window of each table, by {@link #fileIdOf}. One that is missing began with this version's input.
  * @param pausedBecause why nodes have paused it, while that keeps its windows from coming
  * @param tableOrigin where its stages with unbounded history find the rows of their tables, unless those start empty
- * @param savedTables the same for the version that will mend it, once it has stopped
+ * @param savedTables the same for the version that will mend it, once it has stopped. Until then, the checkpoints that are being copied for a next version.
  */
 public record Query(
         long id,
@@ -103,6 +103,7 @@ public record Query(
     /** This version with its end fixed, and nothing held any more. */
     public Query endingAt(long window, @Nullable String stoppedBecause) {
         return changed(copy -> {
+            if (window != endWindow) copy.savedTables = null;
             copy.endWindow = window;
             copy.stoppedBecause = stoppedBecause;
             copy.holdWindow = OPEN;

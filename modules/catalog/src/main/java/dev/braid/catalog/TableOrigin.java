@@ -3,6 +3,7 @@ package dev.braid.catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.operators.plan.StageTable;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,14 @@ public record TableOrigin(
         for (Table table : tables)
             if (table.stage() == wanted.stage() && table.operator() == wanted.operator()) return table;
         return null;
+    }
+
+    public TableOrigin withHolders(Function<Checkpoint, List<NodeId>> holders) {
+        List<Table> changed = tables.stream()
+                .map(table -> new Table(table.stage(), table.operator(), table.formerOperator(), table.regional(),
+                        table.checkpoints().stream().map(old -> new Checkpoint(old.partition(), old.window(), holders.apply(old))).toList()))
+                .toList();
+        return new TableOrigin(version, firstWindow, inputFromWindow, changed, lackingSites);
     }
 
     public List<Checkpoint> checkpoints() {

@@ -33,6 +33,7 @@ import dev.braid.replica.run.StageContext;
 import dev.braid.replica.site.SiteStages;
 import dev.braid.replica.stage.StageReplica;
 import dev.braid.replica.store.Checkpoints;
+import dev.braid.replica.store.KeptCheckpoints;
 import dev.braid.replica.store.WindowStore;
 import dev.braid.replica.table.TableHost;
 import dev.braid.replica.table.TableName;
@@ -84,10 +85,10 @@ public final class ReplicaHost implements Replicas {
     private final TableHost tables;
     private final SharedStreams shared =
             new SharedStreams(this::openReplica, (partition, next) -> retired.merge(partition, next, Math::max));
+    private final KeptCheckpoints keptCheckpoints;
     private final Failures failures;
     private final LoadShedder shedder;
     private Set<String> directories = new HashSet<>(List.of(""));
-    private Set<TableOrigin.Checkpoint> keptCheckpoints = Set.of();
     private @Nullable Dataflow dataflow;
     private @Nullable CrashNote crashNote;
     private volatile List<QueryCode> runningCode = List.of();
@@ -127,6 +128,7 @@ public final class ReplicaHost implements Replicas {
                 new InputBudget(),
                 memory,
                 new FrameCache.Budget(heapBytes));
+        keptCheckpoints = new KeptCheckpoints(platform, self, context.fetches(), checkpoint -> Objects.requireNonNull(dataflow).isHere(checkpoint.partition()));
         tables = new TableHost(
                 platform,
                 self,
@@ -182,8 +184,8 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public List<Partition> keptCheckpoints() {
-        return keptCheckpoints.stream().map(TableOrigin.Checkpoint::partition).toList();
+    public List<Kept> keptCheckpoints() {
+        return keptCheckpoints.onDisk();
     }
 
     @Override
@@ -246,17 +248,13 @@ public final class ReplicaHost implements Replicas {
                 kept.add(StageReplica.directory(query, replica.partition()));
                 if (usable(replica.partition()) != null) assigned.put(replica.partition(), query);
             }
-        var onDisk = new LinkedHashSet<TableOrigin.Checkpoint>();
+        var named = new LinkedHashMap<TableOrigin.Checkpoint, String>();
         for (TableOrigin origin : flow.catalog().tableOrigins())
             for (TableOrigin.Checkpoint checkpoint : origin.checkpoints())
-                if (checkpoint.holders().contains(self) && flow.query(origin.version()) instanceof Query former) {
-                    String directory = StageReplica.directory(former, checkpoint.partition());
-                    kept.add(directory);
-                    if (keptCheckpoints.contains(checkpoint)
-                            || new Checkpoints(platform, directory).windows().contains(checkpoint.window()))
-                        onDisk.add(checkpoint);
-                }
-        keptCheckpoints = onDisk;
+                if (checkpoint.holders().contains(self) && flow.query(origin.version()) instanceof Query former)
+                    named.put(checkpoint, StageReplica.directory(former, checkpoint.partition()));
+        kept.addAll(named.values());
+        keptCheckpoints.follow(named);
         for (Partition partition : List.copyOf(standIns)) {
             Query query = usable(partition);
             StageReplica replica = Objects.requireNonNull(replicas.get(partition));
@@ -385,7 +383,10 @@ public final class ReplicaHost implements Replicas {
             if (checkpointsOf(ask.partition()) instanceof Checkpoints files
                     && files.read(ask.name().window()) instanceof byte[] state)
                 entry.fill(ask.name().window(), state);
-            else entry.refuse();
+            else {
+                entry.refuse();
+                keptCheckpoints.lost(new Kept(ask.partition(), ask.name().window()));
+            }
         });
     }
 

@@ -48,8 +48,13 @@ public interface Replicas {
     /** Those that run come first. Those that have left this node follow while their query runs, even if they are back. */
     List<Report> reports();
 
-    /** The partitions of earlier versions whose checkpoint the catalog expects on this node's disk, and which is there. */
-    default List<Partition> keptCheckpoints() {
+    /** A checkpoint that the catalog expects on this node's disk, and which is there. */
+    record Kept(Partition partition, long window) {
+        /** Nodes of 0.3 name only the partition. */
+        public static final long UNTOLD = 0;
+    }
+
+    default List<Kept> keptCheckpoints() {
         return List.of();
     }
 

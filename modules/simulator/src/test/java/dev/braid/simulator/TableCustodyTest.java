@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.operators.plan.Stage;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import dev.braid.control.Control;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -146,6 +149,49 @@ class TableCustodyTest extends TableScenario {
         await(() -> console.endedBecause() != null, 30);
         Requests.ok(cluster, asked, "PUT retention", "{\"retention_s\": 60}");
         await(() -> oldestKept() > dropped, 200);
+    }
+
+    @Test
+    void aTableOutlivesOneDiskThatIsLostJustAsASuspensionTakesEffect() {
+        start(REGIONAL_TABLE);
+        long keys = fillAndExpire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        List<Machine> twins = tableReplicas().stream().map(replica -> cluster.machine(replica.node())).toList();
+        // One twin starts afresh, so the two have no checkpoint in common.
+        world.runFor(Duration.ofSeconds(62 - Windows.of(world.millis()) % 60));
+        loseDisk(twins.getFirst());
+        world.runFor(Duration.ofSeconds(15));
+        cutOff("s1");
+        world.runFor(Duration.ofSeconds(15));
+        long old = newest().id();
+        cluster.onChange((before, after) -> {
+            if (before.queries().getLast().id() != old || after.queries().getLast().id() == old) return;
+            NodeId holder = newest().tableOrigin().checkpoints().getFirst().holders().getFirst();
+            world.afterNanos(0, () -> loseDisk(cluster.machine(holder)));
+        });
+        var force = new Control.Request("POST", List.of("sites", "s1", "suspend"), Map.of("force", "true"), new byte[0]);
+        cluster.<Control.Response>call(new NodeId("s0-1"), (member, reply) -> member.control().handle(force, reply), r -> System.out.println("DBG "+new String(r.json())+newest().savedTables()), () -> {});
+        await(() -> newest().id() != old, 20);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+    }
+
+    @Test
+    void aStoppedTableOutlivesEachDiskThatHeldItsCheckpoint() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        stopQuery();
+        for (NodeId holder : newest().savedTables().checkpoints().getFirst().holders()) {
+            loseDisk(cluster.machine(holder));
+            world.runFor(Duration.ofSeconds(20));
+        }
+        mend(DERIVED_TABLE);
+        assertThat(keysAfter(30)).isEqualTo(keys);
+    }
+
+    private static void loseDisk(Machine machine) {
+        machine.losePower();
+        machine.disk().wipe();
+        machine.start();
     }
 
     private void mend(String table) {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A small cluster with one query, {@code q}, that counts the keys of a LATEST table. */
 abstract class TableScenario {
@@ -112,10 +113,14 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     }
 
     void loseTables() {
+        loseFiles(name -> name.startsWith("tables/") || name.startsWith("replica/"));
+    }
+
+    void loseFiles(Predicate<String> lost) {
         world.machines().forEach(Machine::losePower);
         for (Machine machine : world.machines()) {
             Map<String, byte[]> files = machine.disk().copy();
-            files.keySet().removeIf(name -> name.startsWith("tables/") || name.startsWith("replica/"));
+            files.keySet().removeIf(lost);
             machine.disk().restore(files);
             machine.start();
         }

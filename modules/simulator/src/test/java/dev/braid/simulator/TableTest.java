@@ -9,6 +9,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
+import dev.braid.replica.flow.Dataflow;
 import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.SimulatedSource;
@@ -88,16 +89,13 @@ class TableTest extends TableScenario {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        Query before = newest();
         assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
         keysAfter(70);
-        for (var checkpoint :
-                cluster.catalog().queries().getLast().tableOrigin().checkpoints())
-            for (NodeId holder : checkpoint.holders()) {
-                cluster.machine(holder).losePower();
-                cluster.machine(holder).disk().wipe();
-                cluster.machine(holder).start();
-                world.runFor(Duration.ofSeconds(30));
-            }
+        // All at once, since a holder that has lost its copy fetches another.
+        String former = "replica/" + Dataflow.fileName(before);
+        loseFiles(name -> name.startsWith(former));
+        world.runFor(Duration.ofSeconds(30));
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
         assertThat(keysAfter(40)).isEqualTo(keys);
         assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())

@@ -38,7 +38,7 @@ public record NodeReport(
         long resultsSafeBefore,
         SortedMap<String, Long> sealedBefore,
         List<Replicas.Report> replicas,
-        List<Partition> keptCheckpoints,
+        List<Replicas.Kept> keptCheckpoints,
         List<Results.Standing> standings,
         @Nullable Details details,
         long stallMillis,
@@ -55,6 +55,13 @@ public record NodeReport(
         for (Replicas.Report report : replicas)
             if (report.partition().equals(partition) && report.failure() == null) return report;
         return null;
+    }
+
+    /** Whether a checkpoint is on its disk, as a replica's or because the catalog names it. */
+    public boolean holds(Partition partition, long window) {
+        return replicas.stream().anyMatch(report -> report.partition().equals(partition) && report.checkpoints().contains(window))
+                || keptCheckpoints.contains(new Replicas.Kept(partition, window))
+                || keptCheckpoints.contains(new Replicas.Kept(partition, Replicas.Kept.UNTOLD));
     }
 
     public Results.@Nullable Standing standing(long query) {

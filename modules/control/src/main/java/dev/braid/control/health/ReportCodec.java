@@ -38,7 +38,7 @@ final class ReportCodec {
                 report.sealedBefore().entrySet(),
                 (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
         out.list(report.replicas(), ReportCodec::writeReplica);
-        out.list(report.keptCheckpoints(), Fields::writePartition);
+        out.list(report.keptCheckpoints(), (_, kept) -> Fields.writePartition(out, kept.partition()));
         out.list(report.standings(), (_, standing) -> {
             out.varint(standing.query()).varint(standing.nextWindow()).bool(standing.held());
             Fields.writeOptional(out, standing.failure(), WireWriter::text);
@@ -51,6 +51,7 @@ final class ReportCodec {
                 .varint(report.roomForSiteStages())
                 .varint(report.level());
         for (Results.Standing standing : report.standings()) out.varint(standing.safeBeforeWindow());
+        for (Replicas.Kept kept : report.keptCheckpoints()) out.varint(kept.window());
         return out.toBytes();
     }
 
@@ -67,7 +68,7 @@ final class ReportCodec {
         long resultsSafeBefore = in.varint();
         SortedMap<String, Long> sealedBefore = readMap(in, WireReader::text, WireReader::varint);
         List<Replicas.Report> replicas = in.list(ReportCodec::readReplica);
-        List<Partition> keptCheckpoints = in.list(Fields::readPartition);
+        List<Partition> keptPartitions = in.list(Fields::readPartition);
         List<Results.Standing> standings = in.list(_ -> new Results.Standing(
                 in.varint(), in.varint(), resultsSafeBefore, in.bool(), Fields.readOptional(in, WireReader::text)));
         NodeReport.Details details = Fields.readOptional(in, ReportCodec::readDetails);
@@ -83,6 +84,9 @@ final class ReportCodec {
                     .map(standing -> new Results.Standing(
                             standing.query(), standing.nextWindow(), in.varint(), standing.held(), standing.failure()))
                     .toList();
+        List<Replicas.Kept> keptCheckpoints = keptPartitions.stream()
+                .map(partition -> new Replicas.Kept(partition, in.remaining() > 0 ? in.varint() : Replicas.Kept.UNTOLD))
+                .toList();
         return new NodeReport(
                 version,
                 wallMillis,

@@ -27,6 +27,7 @@ final class CheckpointChooser {
     private final Query version;
     private final Set<String> regions;
     private final @Nullable Replica only;
+    private long secondCopyWindows = SECOND_COPY_WINDOWS;
 
     /** The regions are those that the later version reads. Another's checkpoints are noted too, for the time when it is back. */
     CheckpointChooser(ClusterView view, ClusterState state, Query version, Set<String> regions) {
@@ -41,6 +42,12 @@ final class CheckpointChooser {
         this.state = state;
         this.version = version;
         this.regions = regions;
+    }
+
+    /** Takes one that two nodes have, however old. */
+    CheckpointChooser preferringCopies() {
+        secondCopyWindows = Integer.MAX_VALUE;
+        return this;
     }
 
     /** Together they have the table's rows, as of windows up to {@code newest}. Null if some that are needed can't be had, and empty if no site feeds the table. */
@@ -91,10 +98,17 @@ final class CheckpointChooser {
                     .forEach(window -> holders.computeIfAbsent(window, _ -> new ArrayList<>())
                             .add(replica.node()));
         }
+        if (only == null && version.savedTables() instanceof TableOrigin saved)
+            for (TableOrigin.Checkpoint copied : saved.checkpoints())
+                if (copied.partition().equals(partition))
+                    for (NodeId node : new CheckpointHolders(view, state).confirmed(copied)) {
+                        List<NodeId> known = holders.computeIfAbsent(copied.window(), _ -> new ArrayList<>());
+                        if (!known.contains(node)) known.add(node);
+                    }
         return holders.entrySet().stream()
                 .filter(held -> held.getKey() >= wholeFrom(table) && held.getKey() <= newest)
                 .max(Comparator.comparingLong(
-                        held -> held.getKey() + (held.getValue().size() > 1 ? SECOND_COPY_WINDOWS : 0)))
+                        held -> held.getKey() + (held.getValue().size() > 1 ? secondCopyWindows : 0)))
                 .map(held -> new TableOrigin.Checkpoint(partition, held.getKey(), List.copyOf(held.getValue())))
                 .orElse(null);
     }

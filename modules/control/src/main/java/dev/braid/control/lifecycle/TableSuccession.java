@@ -57,11 +57,13 @@ public final class TableSuccession {
     private final Query earlier;
     private final List<StageTable> formers;
     private final long keptFrom;
+    private final CheckpointHolders holders;
 
     public TableSuccession(ClusterView view, ClusterState state, Query earlier) {
         this.view = view;
         this.state = state;
         this.earlier = earlier;
+        holders = new CheckpointHolders(view, state);
         formers = StopReasons.isStateLost(earlier.stoppedBecause()) ? List.of() : StageTable.all(earlier.plan());
         keptFrom = Math.min(state.catalog().safeBeforeWindow(), state.oldestInput(Windows.of(view.millis())));
     }
@@ -72,8 +74,8 @@ public final class TableSuccession {
     }
 
     /**
-     * The same for a change that can wait for twins to checkpoint at one window, which they do every minute. The earlier
-     * version's other checkpoints are of no use to the new one, so otherwise one lost disk could lose the table.
+     * The same for a change that had better wait for twins to checkpoint at one window, which they do every minute, than go
+     * back to any older checkpoint that two nodes have.
      */
     Outcome toUnhurried(QueryPlan plan, List<String> trios, long firstWindow) {
         return to(plan, trios, firstWindow, true);
@@ -99,21 +101,19 @@ public final class TableSuccession {
         Start again = start(keeping, beginningAgain(pairs, regions));
         Start onward =
                 earlier.stoppedBecause() == null ? start(keeping, goingOn(pairs, chooser(regions), firstWindow)) : null;
-        if (canWait && onward != null && lacksASecondCopy(onward)) {
-            if (again == null || lacksASecondCopy(again))
-                return new Obstacle("the replicas of the LATEST tables of " + earlier.name()
-                        + " have no checkpoint in common yet, so one lost disk could lose rows; try again in a minute");
-            onward = null;
-        }
-        return (earlier.leftOutSites().isEmpty() ? Stream.of(onward, again) : Stream.of(again, onward))
-                .filter(Objects::nonNull)
-                .map(Outcome.class::cast)
-                .findFirst()
-                .orElse(
-                        new Obstacle(
-                                "no checkpoint of the LATEST tables of " + earlier.name() + " from before window "
-                                        + firstWindow
-                                        + " can be reached with the input since, so they would lose rows; wait for their replicas, or drop the query first"));
+        if (!canWait && onward != null && lacksASecondCopy(onward))
+            onward = Objects.requireNonNullElse(start(keeping, goingOn(pairs, chooser(regions).preferringCopies(), firstWindow)), onward);
+        boolean beginsAgain = again != null && (onward == null || !earlier.leftOutSites().isEmpty()
+                || (lacksASecondCopy(onward) && !lacksASecondCopy(again)));
+        Start start = beginsAgain ? again : onward;
+        if (start == null)
+            return new Obstacle("no checkpoint of the LATEST tables of " + earlier.name() + " from before window " + firstWindow
+                    + " can be reached with the input since, so they would lose rows; wait for their replicas, or drop the query first");
+        // Until the upgrade is over, only twins make second copies.
+        if ((state.catalog().isUpgraded() || (canWait && !beginsAgain)) && lacksASecondCopy(start))
+            return new Obstacle("a checkpoint of the LATEST tables of " + earlier.name()
+                    + " is on one disk so far, and losing that would lose rows; try again shortly");
+        return start;
     }
 
     /** The input that a version with the same plan would need, in order to begin at a window. */
@@ -133,7 +133,7 @@ public final class TableSuccession {
     public boolean canRunAgain() {
         return earlier.inputFromWindow() >= state.catalog().safeBeforeWindow()
                 && (!(earlier.tableOrigin() instanceof TableOrigin origin)
-                        || origin.checkpoints().stream().allMatch(this::canBeFetched));
+                        || origin.checkpoints().stream().allMatch(holders::canBeFetched));
     }
 
     /** Whether a replica could compute, from its own checkpoints, whatever the results from a window on read of its partition. */
@@ -230,7 +230,7 @@ public final class TableSuccession {
 
     /** From the checkpoints that the earlier version began with, or that were set aside when it stopped. */
     private @Nullable TableOrigin beginningAgain(List<Pair> pairs, Set<String> regions) {
-        TableOrigin former = earlier.savedTables() != null ? earlier.savedTables() : earlier.tableOrigin();
+        TableOrigin former = earlier.stoppedBecause() != null && earlier.savedTables() != null ? earlier.savedTables() : earlier.tableOrigin();
         if (former == null) return null;
         var tables = new ArrayList<TableOrigin.Table>();
         for (Pair pair : pairs) {
@@ -239,7 +239,7 @@ public final class TableSuccession {
             for (TableOrigin.Checkpoint checkpoint : source.checkpoints())
                 if ((!table.regional()
                                 || regions.contains(checkpoint.partition().zone()))
-                        && !canBeFetched(checkpoint)) return null;
+                        && !holders.canBeFetched(checkpoint)) return null;
             tables.add(new TableOrigin.Table(
                     table.stage(), table.operator(), source.formerOperator(), table.regional(), source.checkpoints()));
         }
@@ -247,26 +247,8 @@ public final class TableSuccession {
                 former.version(), former.firstWindow(), former.inputFromWindow(), tables, former.lackingSites());
     }
 
-    /** Waiting gains nothing for a partition that has one replica, or whose holder is out of reach. */
     private boolean lacksASecondCopy(Start start) {
-        for (TableOrigin.Checkpoint checkpoint :
-                Objects.requireNonNull(start.origin()).checkpoints()) {
-            if (checkpoint.holders().size() > 1
-                    || !view.isUp(checkpoint.holders().getFirst())) continue;
-            if (checkpoint.partition().query() != earlier.id()) return true;
-            if (state.catalog().replicas().stream()
-                            .filter(replica ->
-                                    replica.serving() && replica.partition().equals(checkpoint.partition()))
-                            .count()
-                    > 1) return true;
-        }
-        return false;
-    }
-
-    private boolean canBeFetched(TableOrigin.Checkpoint checkpoint) {
-        return checkpoint.holders().stream()
-                .anyMatch(holder -> view.report(holder) instanceof NodeReport report
-                        && report.keptCheckpoints().contains(checkpoint.partition()));
+        return holders.lacksASecondCopy(Objects.requireNonNull(start.origin()));
     }
 
     /** From the earlier version's own checkpoints. Whatever reads a table needs it right for as long as it looks back. */

@@ -11,6 +11,7 @@ import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
@@ -35,6 +36,7 @@ final class Maintenance {
     void advance(ClusterState state, Draft draft) {
         TrioRepairs.advance(state, draft, view, fitness);
         retirement.advance(state, draft);
+        new CheckpointHolders(view, state).advance(draft);
         advanceSafeWindow(state, draft);
     }
 

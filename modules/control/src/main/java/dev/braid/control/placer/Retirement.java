@@ -10,6 +10,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
@@ -58,14 +59,17 @@ final class Retirement {
         return query.stoppedBecause() != null && query.equals(state.newest(query.name()));
     }
 
-    /** Notes the checkpoints that a mend will need. False if only the replicas may yet turn out to have them. */
+    /** Notes the checkpoints that a mend will need. False until those are safe without the replicas. */
     private boolean setTablesAside(ClusterState state, Draft draft, Query query) {
-        if (!hasTablesToMend(state, query) || query.savedTables() != null) return true;
+        if (!hasTablesToMend(state, query)) return true;
+        var holders = new CheckpointHolders(view, state);
+        if (query.savedTables() instanceof TableOrigin saved && saved.checkpoints().stream().allMatch(holders::canBeFetched))
+            return !state.catalog().isUpgraded() || !holders.lacksASecondCopy(saved);
         var succession = new TableSuccession(view, state, query);
-        TableOrigin saved = succession.checkpointsFor(query.endWindow());
-        if (saved == null) return succession.canRunAgain();
-        draft.queries.set(draft.queries.indexOf(query), query.withTables(query.tableOrigin(), saved));
-        return true;
+        TableOrigin found = succession.checkpointsFor(query.endWindow());
+        if (found == null) return succession.canRunAgain();
+        draft.queries.set(draft.queries.indexOf(query), query.withTables(query.tableOrigin(), found));
+        return false;
     }
 
     static boolean hasTablesToMend(ClusterState state, Query query) {

@@ -1,6 +1,7 @@
 package dev.braid.replica.run;
 
 import dev.braid.catalog.Query;
+import dev.braid.catalog.TableOrigin;
 import dev.braid.operators.FrozenState;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.Horizons;
@@ -126,6 +127,8 @@ public final class RestartPoints {
                                     || windows.get(i + 1) - kept.getLast() > windows.getLast() - windows.get(i + 1))))
                 kept.add(window);
         }
+        if (assignment.query().savedTables() instanceof TableOrigin saved)
+            for (TableOrigin.Checkpoint named : saved.checkpoints()) kept.add(named.window());
         checkpoints.keepOnly(kept);
     }
 }

@@ -118,6 +118,10 @@ public final class Checkpoints {
         }
     }
 
+    boolean isWriting() {
+        return writing;
+    }
+
     /** Gives up what is being written. */
     public void close() {
         closed = true;

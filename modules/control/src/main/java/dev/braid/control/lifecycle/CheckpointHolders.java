@@ -1,0 +1,124 @@
+package dev.braid.control.lifecycle;
+
+import dev.braid.catalog.Partition;
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.TableOrigin.Checkpoint;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
+import dev.braid.control.health.NodeReport;
+import dev.braid.results.Results;
+import dev.braid.wire.Windows;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the checkpoints that a next version would go on from on two running nodes. Twins see to that by themselves while windows
+ * flow. Otherwise the catalog names one more holder, which fetches a copy.
+ */
+public final class CheckpointHolders {
+    private static final long LEAST_FREE_BYTES = 16 << 20;
+
+    private final ClusterView view;
+    private final ClusterState state;
+
+    public CheckpointHolders(ClusterView view, ClusterState state) {
+        this.view = view;
+        this.state = state;
+    }
+
+    /** Nodes of 0.3 fetch no copies, and a placer of 0.3 would take a running version's saved tables for those of a stop. */
+    public void advance(Draft draft) {
+        if (!state.catalog().isUpgraded()) return;
+        draft.queries.replaceAll(query -> query.hasUnboundedHistory() && state.catalog().keepsTables(query)
+                        && state.catalog().queries().contains(query)
+                ? secured(query)
+                : query);
+    }
+
+    /** Whether one lost disk could lose some of it, and waiting would change that. */
+    public boolean lacksASecondCopy(TableOrigin origin) {
+        return origin.checkpoints().stream().anyMatch(checkpoint -> isOnOneDisk(checkpoint) && spareFor(checkpoint) != null);
+    }
+
+    public boolean canBeFetched(Checkpoint checkpoint) {
+        return !confirmed(checkpoint).isEmpty();
+    }
+
+    /** The holders that are up, and say that they have it. */
+    List<NodeId> confirmed(Checkpoint checkpoint) {
+        return checkpoint.holders().stream()
+                .filter(holder -> view.report(holder) instanceof NodeReport report && report.holds(checkpoint.partition(), checkpoint.window()))
+                .toList();
+    }
+
+    private Query secured(Query query) {
+        var succession = new TableSuccession(view, state, query);
+        long next = firstNotGiven(query);
+        TableOrigin own = succession.checkpointsFor(next);
+        TableOrigin saved = query.savedTables();
+        if (query.stoppedBecause() == null) {
+            boolean heldUp = next < Math.min(query.endWindow(), Windows.of(view.millis()) - Lag.ON_TIME_WINDOWS);
+            if (!heldUp) saved = null;
+            else if (own != null && lacksASecondCopy(own) && !areSame(own, saved)) saved = own;
+        }
+        // A resume begins again where the version did.
+        boolean originIsNeeded = !query.leftOutSites().isEmpty() || (own == null && saved == null);
+        return query.withTables(originIsNeeded ? withSpares(query.tableOrigin()) : query.tableOrigin(), withSpares(saved));
+    }
+
+    private long firstNotGiven(Query query) {
+        return state.topology().nodes().stream()
+                .map(node -> view.report(node.id()) instanceof NodeReport report ? report.standing(query.id()) : null)
+                .filter(Objects::nonNull)
+                .mapToLong(Results.Standing::nextWindow)
+                .max()
+                .orElse(Windows.of(view.millis()));
+    }
+
+    private static boolean areSame(TableOrigin one, @Nullable TableOrigin other) {
+        return other != null && one.withHolders(_ -> List.of()).equals(other.withHolders(_ -> List.of()));
+    }
+
+    private @Nullable TableOrigin withSpares(@Nullable TableOrigin origin) {
+        return origin == null ? null : origin.withHolders(checkpoint ->
+                isOnOneDisk(checkpoint) && spareFor(checkpoint) instanceof NodeId spare && !checkpoint.holders().contains(spare)
+                        ? Stream.concat(checkpoint.holders().stream(), Stream.of(spare)).toList()
+                        : checkpoint.holders());
+    }
+
+    /** A partition that runs on one node has been on one disk all along. */
+    private boolean isOnOneDisk(Checkpoint checkpoint) {
+        return confirmed(checkpoint).size() == 1 && state.replicasOf(checkpoint.partition()).size() != 1;
+    }
+
+    /** One that is fetching it already, or else one at another site if possible. A replica's own files are left to it. */
+    private @Nullable NodeId spareFor(Checkpoint checkpoint) {
+        NodeId holder = confirmed(checkpoint).getFirst();
+        String site = state.topology().contains(holder) ? state.topology().node(holder).site() : "";
+        return state.topology().nodes().stream()
+                .filter(node -> !node.id().equals(holder) && !runs(node.id(), checkpoint.partition()) && freeBytes(node) >= LEAST_FREE_BYTES)
+                .max(Comparator.comparing((Node node) -> checkpoint.holders().contains(node.id()))
+                        .thenComparing(node -> !view.isOverdue(node.id()) && !state.suspendedSites().contains(node.site()) && !state.draining().contains(node.id()))
+                        .thenComparing(node -> !node.site().equals(site))
+                        .thenComparingLong(this::freeBytes))
+                .map(Node::id)
+                .orElse(null);
+    }
+
+    private boolean runs(NodeId node, Partition partition) {
+        return state.replicasOf(partition).stream().map(Replica::node).anyMatch(node::equals);
+    }
+
+    private long freeBytes(Node node) {
+        return view.report(node.id()) instanceof NodeReport report ? report.freeDiskBytes() : 0;
+    }
+}

@@ -1,0 +1,112 @@
+package dev.braid.replica.store;
+
+import dev.braid.catalog.TableOrigin.Checkpoint;
+import dev.braid.cluster.NodeId;
+import dev.braid.platform.Platform;
+import dev.braid.replica.Replicas;
+import dev.braid.replica.protocol.ReplicaMessage;
+import dev.braid.replica.transfer.SnapshotFetches;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The checkpoints of which the catalog names this node as a holder. It fetches those that it lacks from the other holders, one at a time. */
+public final class KeptCheckpoints {
+    private static final long REVIEW_NANOS = 500_000_000;
+
+    private final Platform platform;
+    private final NodeId self;
+    private final SnapshotFetches fetches;
+    private final Predicate<Checkpoint> hasReplica;
+    private final Set<Replicas.Kept> onDisk = new LinkedHashSet<>();
+    private Map<Checkpoint, String> directories = Map.of();
+    private @Nullable Copy copy;
+    private boolean reviewing;
+    private int turn;
+
+    /** A replica's directory is its own to write in. */
+    public KeptCheckpoints(Platform platform, NodeId self, SnapshotFetches fetches, Predicate<Checkpoint> hasReplica) {
+        this.platform = platform;
+        this.self = self;
+        this.fetches = fetches;
+        this.hasReplica = hasReplica;
+    }
+
+    public List<Replicas.Kept> onDisk() {
+        return List.copyOf(onDisk);
+    }
+
+    /** Takes the directory of each checkpoint that the catalog names. */
+    public void follow(Map<Checkpoint, String> named) {
+        directories = new LinkedHashMap<>(named);
+        onDisk.retainAll(named.keySet().stream().map(KeptCheckpoints::nameOf).toList());
+        if (copy != null && (!named.containsKey(copy.checkpoint) || hasReplica.test(copy.checkpoint))) endCopy();
+        named.forEach((checkpoint, directory) -> {
+            if (!onDisk.contains(nameOf(checkpoint)) && new Checkpoints(platform, directory).windows().contains(checkpoint.window()))
+                onDisk.add(nameOf(checkpoint));
+        });
+        if (!reviewing) review();
+    }
+
+    /** For one that has turned out to be damaged, and is fetched again. */
+    public void lost(Replicas.Kept checkpoint) {
+        if (onDisk.remove(checkpoint) && !reviewing) review();
+    }
+
+    private void review() {
+        if (copy != null && !copy.persist()) endCopy();
+        List<Map.Entry<Checkpoint, String>> lacking = directories.entrySet().stream()
+                .filter(entry -> !onDisk.contains(nameOf(entry.getKey())) && !hasReplica.test(entry.getKey()) && entry.getKey().holders().size() > 1)
+                .toList();
+        reviewing = !lacking.isEmpty();
+        if (!reviewing) return;
+        if (copy == null) {
+            Map.Entry<Checkpoint, String> next = lacking.get(turn % lacking.size());
+            List<NodeId> others = next.getKey().holders().stream().filter(holder -> !holder.equals(self)).toList();
+            copy = new Copy(next.getKey(), next.getValue(), others.get(turn / lacking.size() % others.size()));
+            turn++;
+        }
+        platform.loop().schedule(REVIEW_NANOS, this::review);
+    }
+
+    private void endCopy() {
+        if (copy != null) copy.close();
+        copy = null;
+    }
+
+    private static Replicas.Kept nameOf(Checkpoint checkpoint) {
+        return new Replicas.Kept(checkpoint.partition(), checkpoint.window());
+    }
+
+    private final class Copy {
+        private final Checkpoint checkpoint;
+        private final Checkpoints files;
+        private final SnapshotFetches.Fetch fetch;
+
+        Copy(Checkpoint checkpoint, String directory, NodeId holder) {
+            this.checkpoint = checkpoint;
+            files = new Checkpoints(platform, directory);
+            var name = new ReplicaMessage.StateName(checkpoint.partition(), checkpoint.window(), true, 0, 1);
+            fetch = fetches.start(holder, name, false, this::write);
+        }
+
+        /** False once it is done or has failed. */
+        boolean persist() {
+            return fetch.isWhole() ? files.isWriting() : fetch.persist();
+        }
+
+        void close() {
+            fetch.close();
+            files.close();
+        }
+
+        private void write() {
+            if (fetch.isWhole())
+                files.write(new Checkpoints.Checkpoint(checkpoint.window(), fetch.bytes()), Checkpoints.NONE, () -> onDisk.add(nameOf(checkpoint)));
+        }
+    }
+}
