@@ -1,5 +1,6 @@
 package dev.braid.catalog;
 
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
@@ -166,6 +167,13 @@ public record Query(
 
     public boolean hasUnboundedHistory() {
         return plan.stages().stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED);
+    }
+
+    /** The sites that it leaves out, but whose earlier rows may be in the checkpoints that it began with. */
+    public List<String> sitesKeptInTables(Topology topology) {
+        return leftOutSites.stream()
+                .filter(name -> tableOrigin != null && topology.findSite(name) instanceof Site site && tableOrigin.mayHaveRowsOf(site, topology, plan, trios))
+                .toList();
     }
 
     public Query leavingOut(List<String> sites) {

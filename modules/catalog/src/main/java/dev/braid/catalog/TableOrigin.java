@@ -1,6 +1,9 @@
 package dev.braid.catalog;
 
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import java.util.List;
 import java.util.function.Function;
@@ -41,6 +44,18 @@ public record TableOrigin(
         for (Table table : tables)
             if (table.stage() == wanted.stage() && table.operator() == wanted.operator()) return table;
         return null;
+    }
+
+    /**
+     * Whether the tables of a version with this plan and these trios may take rows of a site from the checkpoints. Those can't be taken
+     * apart, but a region that the version leaves out whole takes its keys with it.
+     */
+    public boolean mayHaveRowsOf(Site site, Topology topology, QueryPlan plan, List<String> trios) {
+        boolean regionStays = trios.stream().anyMatch(trio -> topology.site(topology.trio(trio).site()).region().equals(site.region()));
+        return StageTable.all(plan).stream()
+                .filter(table -> find(table) != null && (regionStays || !table.regional()))
+                .flatMap(table -> table.sources(plan).stream())
+                .anyMatch(source -> Zones.reads(Query.NEXT_ID, source, site));
     }
 
     public TableOrigin withHolders(Function<Checkpoint, List<NodeId>> holders) {

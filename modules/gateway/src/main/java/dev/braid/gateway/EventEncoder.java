@@ -69,6 +69,7 @@ final class EventEncoder {
             json.writeBooleanField("late", late);
             json.writeNumberField("missing_sources", window.missingSources());
             if (!window.leftOutSites().isEmpty()) Json.texts(json, "left_out_sites", window.leftOutSites());
+            if (!window.keptInTables().isEmpty()) Json.texts(json, "kept_in_tables", window.keptInTables());
             if (window.moreRows() > 0) json.writeNumberField("more_rows", window.moreRows());
         });
         String unclosed = new String(fields, 0, fields.length - 1, StandardCharsets.UTF_8);

@@ -1,6 +1,7 @@
 package dev.braid.results;
 
 import dev.braid.catalog.Query;
+import dev.braid.cluster.Topology;
 import dev.braid.operators.Result;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
@@ -28,14 +29,16 @@ final class ResultStore {
     final WindowStore store;
 
     private final List<String> leftOutSites;
+    private final List<String> keptInTables;
     private final WindowCache recent = new WindowCache(RECENT_WINDOWS);
 
     /** History that found the disk full, on its way to a console. */
     private final WindowCache passing = new WindowCache(2 * READ_WINDOWS);
 
-    ResultStore(Platform platform, Query query) {
+    ResultStore(Platform platform, Query query, Topology topology) {
         store = new WindowStore(platform, directory(query));
         leftOutSites = query.leftOutSites();
+        keptInTables = query.sitesKeptInTables(topology);
     }
 
     static String directory(Query query) {
@@ -107,6 +110,6 @@ final class ResultStore {
             in.skip(1);
             moreRows = in.varint();
         }
-        return new ResultWindow(window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows);
+        return new ResultWindow(window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows, keptInTables);
     }
 }

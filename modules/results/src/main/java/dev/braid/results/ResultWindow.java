@@ -6,9 +6,10 @@ import java.util.List;
  * One window of a query's results, the same at every node. The rows are a JSON array of objects, in UTF-8.
  *
  * @param moreRows how many further rows were cut off because the result was too large
+ * @param keptInTables those of the sites left out whose earlier rows may count all the same
  */
-public record ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson, long moreRows) {
+public record ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson, long moreRows, List<String> keptInTables) {
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
-        this(window, missingSources, leftOutSites, rowsJson, 0);
+        this(window, missingSources, leftOutSites, rowsJson, 0, List.of());
     }
 }

@@ -9,6 +9,7 @@ import dev.braid.operators.plan.Planner;
 import dev.braid.simulator.check.AftermathCheck;
 import dev.braid.simulator.check.ExportCheck;
 import dev.braid.simulator.check.ResultCheck;
+import dev.braid.simulator.check.TableCheck;
 import dev.braid.simulator.check.TextCheck;
 import dev.braid.simulator.check.WaitCheck;
 import dev.braid.simulator.client.Churn;
@@ -65,8 +66,19 @@ WHERE rtt_us > 50000 GROUP BY region;
 CREATE QUERY slow_regions AS SELECT region, COUNT(*) AS n FROM pings WHERE rtt_us > 50000 GROUP BY region;
 """;
 
-    /** Tables that the trios keep: one that the final stage reads, and one that every region looks into. */
-    private static final String TABLES = QueryOperations.newest("total") + """
+    /** Also a table that every region looks into, a regional one that a later stage looks back on, and two that are nearly the same. */
+    private static final String TABLES = QueryOperations.newest("total", "") + """
+CREATE QUERY peaks AS
+WITH counts AS (SELECT THIS_SECOND() AS ts, region, prefix, COUNT(*) AS n FROM pings GROUP BY region, prefix),
+     totals AS (SELECT THIS_SECOND() AS ts, prefix, SUM(n) AS n FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(region, prefix)) GROUP BY prefix)
+SELECT prefix, MAX(n) AS peak FROM HOP(TABLE totals, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '8' SECOND)
+GROUP BY prefix ORDER BY peak DESC, prefix LIMIT 3;
+CREATE TABLE families (ip BIGINT, family VARCHAR) AS VALUES (4, 'v4'), (6, 'v6');
+CREATE TABLE parities (odd BIGINT, parity VARCHAR, note VARCHAR) AS VALUES (0, 'even', ''), (1, 'odd', '');
+CREATE VIEW kinds AS SELECT ts, family, parity FROM (SELECT ts, FAMILY(prefix) AS ip, MOD(origin_as, 2) AS odd FROM route_changes) r
+JOIN families f ON f.ip = r.ip JOIN parities p ON p.odd = r.odd;
+CREATE QUERY by_family AS WITH t AS (SELECT ts, family, parity FROM kinds) SELECT * FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(family));
+CREATE QUERY by_parity AS WITH t AS (SELECT ts, parity, family FROM kinds) SELECT * FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(parity));
 CREATE QUERY routed AS
 WITH changes AS (SELECT ts, prefix, kind, origin_as FROM route_changes),
      routes AS (SELECT * FROM LATEST(TABLE changes, DESCRIPTOR(ts), DESCRIPTOR(prefix)) WHERE kind = 'announce')
@@ -139,7 +151,9 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         followNewQueries();
         world.runFor(Duration.ofSeconds(2));
 
-        var nemesis = new Nemesis(cluster);
+        var tables = new TableCheck(cluster, deliveries);
+        cluster.onChange(tables::check);
+        var nemesis = new Nemesis(cluster, tables);
         var texts = new TextCheck(cluster);
         var onCall = new OnCall(cluster, sources, texts);
         var churn = new Churn(cluster, sources, traffic);

@@ -6,6 +6,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.operators.plan.Stage;
+import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -169,8 +170,7 @@ class TableCustodyTest extends TableScenario {
             NodeId holder = newest().tableOrigin().checkpoints().getFirst().holders().getFirst();
             world.afterNanos(0, () -> loseDisk(cluster.machine(holder)));
         });
-        var force = new Control.Request("POST", List.of("sites", "s1", "suspend"), Map.of("force", "true"), new byte[0]);
-        cluster.<Control.Response>call(new NodeId("s0-1"), (member, reply) -> member.control().handle(force, reply), r -> System.out.println("DBG "+new String(r.json())+newest().savedTables()), () -> {});
+        Requests.ok(cluster, new NodeId("s0-2"), "POST sites/s1/suspend?force=true", "");
         await(() -> newest().id() != old, 20);
         assertThat(keysAfter(40)).isEqualTo(keys);
     }
@@ -186,6 +186,41 @@ class TableCustodyTest extends TableScenario {
         }
         mend(DERIVED_TABLE);
         assertThat(keysAfter(30)).isEqualTo(keys);
+    }
+
+    @Test
+    void aSuspensionWaitsForForceIfATableWouldKeepTheSitesRowsAndItsWindowsThenSaySo() {
+        start(DERIVED_TABLE);
+        feed("s2");
+        long keys = fillAndExpire();
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(409);
+        assertThat(keysAfter(10)).isEqualTo(keys);
+        assertThat(lastWindow().leftOutSites()).isEmpty();
+
+        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
+        keysAfter(10);
+        assertThat(lastWindow().keptInTables()).containsExactly("s2").isEqualTo(lastWindow().leftOutSites());
+        assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(200);
+        keysAfter(10);
+        assertThat(lastWindow().keptInTables()).containsExactly("s2");
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        keysAfter(20);
+        assertThat(lastWindow().keptInTables()).isEmpty();
+    }
+
+    @Test
+    void aRegionalTableLeavesAWholeRegionOutWithoutForce() {
+        start(REGIONAL_TABLE);
+        feed("s1");
+        long keys = fillAndExpire();
+        assertThat(send("POST sites/s1/suspend", "")).isEqualTo(200);
+        assertThat(keysAfter(10)).isBetween(50L, keys - 50);
+        assertThat(lastWindow().leftOutSites()).containsExactly("s1");
+        assertThat(lastWindow().keptInTables()).isEmpty();
+    }
+
+    private ResultWindow lastWindow() {
+        return deliveries.of("q").lastEntry().getValue();
     }
 
     private static void loseDisk(Machine machine) {

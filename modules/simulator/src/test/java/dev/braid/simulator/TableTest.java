@@ -36,7 +36,7 @@ class TableTest extends TableScenario {
         assertThat(send("POST queries", query("m", table))).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
-        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
         for (NodeId member : cluster.ingestNodes(site("s0"))) {
             cluster.machine(member).losePower();
@@ -62,7 +62,7 @@ class TableTest extends TableScenario {
         world.runFor(Duration.ofSeconds(8));
         sources.forEach(SimulatedSource::stop);
         world.runFor(Duration.ofSeconds(130));
-        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
         assertThat(keysAfter(15)).isBetween(50L, keys);
         heal.run();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
@@ -75,7 +75,7 @@ class TableTest extends TableScenario {
     void aCheckpointedTableNamesTheSiteWhoseRowsExpiredWhileItWasSuspended() {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
-        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
         keysAfter(10);
         expire();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
@@ -90,7 +90,7 @@ class TableTest extends TableScenario {
         long keys = fillAndExpire();
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
         Query before = newest();
-        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
         keysAfter(70);
         // All at once, since a holder that has lost its copy fetches another.
         String former = "replica/" + Dataflow.fileName(before);

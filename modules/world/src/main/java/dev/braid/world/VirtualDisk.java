@@ -37,6 +37,10 @@ public final class VirtualDisk {
         this.random = random;
     }
 
+    public List<String> names() {
+        return List.copyOf(files.keySet());
+    }
+
     public long usedBytes() {
         long used = 0;
         for (VirtualFile file : files.values()) used += file.size();

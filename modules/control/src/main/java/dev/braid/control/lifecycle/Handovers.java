@@ -310,12 +310,22 @@ public final class Handovers {
 
     /** Only an operator's suspension can be forced, and never a query's own choice to leave a site out. */
     private boolean isForced(Handover handover) {
-        return loop.nanos() - forcedUntilNanos < 0 && handover.silentSites().isEmpty();
+        return isForcing() && handover.silentSites().isEmpty();
+    }
+
+    private boolean isForcing() {
+        return loop.nanos() - forcedUntilNanos < 0;
     }
 
     /** Why an urgent handover can't go ahead with the draft's sites, or null if it can. */
     @Nullable
     String obstacle(ClusterState state, Draft draft, Handover handover, boolean forced) {
+        return obstacle(state, draft, handover, forced, isForcing());
+    }
+
+    /** The same, for an order that has not been given yet, and may or may not let tables keep the rows of suspended sites. */
+    @Nullable
+    String obstacle(ClusterState state, Draft draft, Handover handover, boolean forced, boolean mayKeepRows) {
         String name = handover.name();
         var leaving = new ArrayList<>(handover.silentSites());
         leaving.addAll(draft.suspendedSites);
@@ -324,7 +334,7 @@ public final class Handovers {
             return "the consoles at " + String.join(", ", silent) + " can't be reached either, and may have windows of "
                     + name + " that the others lack; wait, or suspend them too";
         long end = Math.max(cut(state, name), handover.earliestEnd());
-        if (successors(state, draft, handover, end).obstacle() instanceof String reason) return reason;
+        if (new Successors(view, state, draft, handover, end, mayKeepRows).obstacle() instanceof String reason) return reason;
         String doubt = forced ? null : doubt(state, name, true);
         return doubt == null
                 ? null
@@ -417,7 +427,7 @@ public final class Handovers {
     }
 
     private Successors successors(ClusterState state, Draft draft, Handover handover, long end) {
-        return new Successors(view, state, draft, handover, end);
+        return new Successors(view, state, draft, handover, end, isForcing());
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long agreedEnd) {

@@ -35,7 +35,7 @@ public final class QuerySites {
         var leaving = new ArrayList<>(sites);
         leaving.addAll(silent);
         Handover handover = handovers.renewal(state, draft, version.leavingOut(silent));
-        return handovers.obstacle(state, draft, handover, forced || !waitsFor(view, state, version, leaving));
+        return handovers.obstacle(state, draft, handover, forced || !waitsFor(view, state, version, leaving), forced);
     }
 
     /** Starts new versions of each query whose sites or streams should change. */

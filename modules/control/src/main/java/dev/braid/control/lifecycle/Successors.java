@@ -46,11 +46,13 @@ final class Successors {
     private final Draft draft;
     private final Handover handover;
     private final long cut;
+    private final boolean forced;
     private final List<Query> chain;
     private final TableSuccession succession;
     private final List<Next> versions = new ArrayList<>();
 
-    Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut) {
+    Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut, boolean forced) {
+        this.forced = forced;
         this.draft = draft;
         this.handover = handover;
         this.cut = cut;
@@ -200,9 +202,21 @@ final class Successors {
 
     private TableSuccession.Outcome tablesAtTheCut(Query version, List<String> silentSites) {
         List<String> trios = draft.triosFor(version.plan(), silentSites);
-        return handover.urgent()
+        TableSuccession.Outcome outcome = handover.urgent()
                 ? succession.to(version.plan(), trios, cut)
                 : succession.toUnhurried(version.plan(), trios, cut);
+        if (!(outcome instanceof TableSuccession.Start(var plan, var _, TableOrigin origin)) || origin == null) return outcome;
+        List<String> kept = lastKept().trios().stream()
+                .filter(trio -> !trios.contains(trio))
+                .map(trio -> draft.topology.trio(trio).site())
+                .distinct()
+                .filter(site -> !(forced && draft.suspendedSites.contains(site))
+                        && origin.mayHaveRowsOf(draft.topology.site(site), draft.topology, plan, trios))
+                .toList();
+        return kept.isEmpty()
+                ? outcome
+                : new TableSuccession.Obstacle("a LATEST table of " + version.name() + " has rows of " + String.join(", ", kept)
+                        + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them");
     }
 
     /** A version that goes on from checkpoints reads from there, whatever the others do. */

@@ -2,7 +2,9 @@ package dev.braid.operators.plan;
 
 import dev.braid.wire.Digest;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.TreeSet;
 
 /**
@@ -30,7 +32,7 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
                 Lineage rows = lineages.get(latest.input()).settled();
                 String id = Digest.of(rows + " " + latest.keys() + " " + latest.order())
                         .toString();
-                boolean regional = stage.scope() == Stage.Scope.REGION && readsOwnRegion(stage, operators, operator);
+                boolean regional = stage.scope() == Stage.Scope.REGION && edgesBelow(stage, operators, operator).anyMatch(Stage.Edge::sameRegion);
                 tables.add(
                         new StageTable(id, rows.text(latest.deleted()), index, operator, regional, rows.tableDepth()));
             }
@@ -58,14 +60,24 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
                 && (deleted.isEmpty() || deleted.equals(other.deleted));
     }
 
-    private static boolean readsOwnRegion(Stage stage, List<Operator> operators, int index) {
+    /** The site stages whose rows can reach it. */
+    public List<Stage> sources(QueryPlan plan) {
+        Stage own = plan.stages().get(stage);
+        var feeding = new BitSet();
+        edgesBelow(own, Program.decode(own.program()).operators(), operator).forEach(edge -> feeding.set(edge.from()));
+        for (int index = stage - 1; index >= 0; index--)
+            if (feeding.get(index)) for (Stage.Edge edge : plan.stages().get(index).inputs()) feeding.set(edge.from());
+        return feeding.stream().mapToObj(plan.stages()::get).filter(source -> source.scope() == Stage.Scope.SITE).toList();
+    }
+
+    private static Stream<Stage.Edge> edgesBelow(Stage stage, List<Operator> operators, int index) {
         if (operators.get(index) instanceof Operator.Input(int edge))
-            return stage.inputs().get(edge).sameRegion();
+            return Stream.of(stage.inputs().get(edge));
         var inputs = new ArrayList<Integer>();
         operators.get(index).withInputs(input -> {
             inputs.add(input);
             return input;
         });
-        return inputs.stream().anyMatch(input -> readsOwnRegion(stage, operators, input));
+        return inputs.stream().flatMap(input -> edgesBelow(stage, operators, input));
     }
 }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeptCheckpoints {
     private static final long REVIEW_NANOS = 500_000_000;
 
+    /** A holder may be at the very site whose silence calls for the copy. */
+    private static final long ANSWER_NANOS = 1_500_000_000;
+
     private final Platform platform;
     private final NodeId self;
     private final SnapshotFetches fetches;
@@ -85,18 +88,20 @@ public final class KeptCheckpoints {
     private final class Copy {
         private final Checkpoint checkpoint;
         private final Checkpoints files;
+        private final long startNanos = platform.loop().nanos();
         private final SnapshotFetches.Fetch fetch;
 
         Copy(Checkpoint checkpoint, String directory, NodeId holder) {
             this.checkpoint = checkpoint;
             files = new Checkpoints(platform, directory);
             var name = new ReplicaMessage.StateName(checkpoint.partition(), checkpoint.window(), true, 0, 1);
-            fetch = fetches.start(holder, name, false, this::write);
+            fetch = fetches.start(holder, name, true, this::write);
         }
 
         /** False once it is done or has failed. */
         boolean persist() {
-            return fetch.isWhole() ? files.isWriting() : fetch.persist();
+            if (fetch.isWhole()) return files.isWriting();
+            return fetch.persist() && (fetch.window() > 0 || platform.loop().nanos() - startNanos < ANSWER_NANOS);
         }
 
         void close() {

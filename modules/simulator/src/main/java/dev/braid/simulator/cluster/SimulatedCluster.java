@@ -44,9 +44,6 @@ public final class SimulatedCluster {
     /** The nodes whose disk or clock may fail. No two share a trio or the catalog: the promises allow one such failure. */
     public final List<NodeId> unlucky = new ArrayList<>();
 
-    /** Whether some input is gone, so that a checkpointed table exists only on the disks of its replicas. */
-    public boolean inputHasExpired;
-
     /** As the newest catalog has it. */
     public Topology topology;
 

@@ -2,6 +2,7 @@ package dev.braid.simulator.fault;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.simulator.cluster.Census;
+import dev.braid.simulator.check.TableCheck;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
@@ -34,12 +35,12 @@ public final class Nemesis {
     private boolean huntsPlacer;
     private long undoneMillis;
 
-    public Nemesis(SimulatedCluster cluster) {
+    public Nemesis(SimulatedCluster cluster, TableCheck tables) {
         this.cluster = cluster;
         world = cluster.world;
         random = world.forkRandom();
         dice = new Dice(random);
-        nodeFaults = new NodeFaults(cluster, random);
+        nodeFaults = new NodeFaults(cluster, tables, random);
         kinds.addAll(nodeFaults.kinds());
         networkFaults = new NetworkFaults(cluster, random);
         kinds.addAll(networkFaults.kinds());

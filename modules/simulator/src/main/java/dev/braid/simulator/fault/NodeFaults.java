@@ -6,6 +6,7 @@ import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.operators.plan.Stage;
+import dev.braid.simulator.check.TableCheck;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
@@ -34,10 +35,13 @@ final class NodeFaults {
     private final Dice dice;
     private final List<NodeId> unlucky;
     private final Set<NodeId> harmedDisks = new HashSet<>();
+    private final Set<NodeId> flippedDisks = new HashSet<>();
+    private final TableCheck tables;
 
     private final Map<NodeId, SortedMap<String, byte[]>> backups = new HashMap<>();
 
-    NodeFaults(SimulatedCluster cluster, RandomGenerator random) {
+    NodeFaults(SimulatedCluster cluster, TableCheck tables, RandomGenerator random) {
+        this.tables = tables;
         this.cluster = cluster;
         this.random = random;
         dice = new Dice(random);
@@ -57,8 +61,8 @@ final class NodeFaults {
                 () -> harmDisk("old disk", (node, disk) -> disk.restore(Objects.requireNonNull(backups.get(node)))),
                 () -> harmDisk(
                         "flipped bits",
-                        (_, disk) ->
-                                IntStream.range(0, 3).forEach(_ -> disk.flipBit(dice.one(List.of("", "ingest/"))))),
+                        (node, _) ->
+                                IntStream.range(0, 3).forEach(_ -> flipBit(node, dice.one(List.of("", "ingest/"))))),
                 this::flipBitWhileRunning,
                 () -> wrongClock(dice.one(unlucky)),
                 () -> fullDisk(dice.one(everyNode())),
@@ -106,6 +110,7 @@ final class NodeFaults {
         cluster.topology.trios().forEach(trio -> groups.add(trio.members()));
         unlucky.clear();
         harmedDisks.clear();
+        flippedDisks.clear();
         for (NodeId node : dice.some(everyNode(), 20))
             if (groups.stream()
                     .noneMatch(group -> group.contains(node) && unlucky.stream().anyMatch(group::contains)))
@@ -169,23 +174,19 @@ final class NodeFaults {
         return spendDisk(node) ? harmDisk(how, node, harm) : null;
     }
 
-    /** False if the node shares a table that can't be computed again with one whose disk this storm has harmed. */
+    /** A table must outlive any one disk. A further one may fail too, unless it is the last that could give some table. */
     private boolean spendDisk(NodeId node) {
-        Catalog catalog = cluster.catalog();
-        for (Replica own : catalog.replicas())
-            if (cluster.inputHasExpired && own.node().equals(node) && isCheckpointed(own.partition()))
-                for (Replica twin : catalog.replicas())
-                    if (twin.partition().equals(own.partition())
-                            && !twin.node().equals(node)
-                            && harmedDisks.contains(twin.node())) return false;
+        var doubtful = new HashSet<>(flippedDisks);
+        doubtful.add(node);
+        if (!Set.of(node).containsAll(harmedDisks) && !tables.survivesWithout(doubtful)) return false;
         harmedDisks.add(node);
         return true;
     }
 
-    private boolean isCheckpointed(Partition partition) {
-        return cluster.catalog().queriesAndJobs().stream()
-                .anyMatch(query -> query.id() == partition.query()
-                        && query.plan().stages().get(partition.stage()).historyWindows() == Stage.UNBOUNDED);
+    /** Its files are still listed, but may be of no use. */
+    private void flipBit(NodeId node, String prefix) {
+        flippedDisks.add(node);
+        cluster.machine(node).disk().flipBit(prefix);
     }
 
     private Fault harmDisk(String how, NodeId node, BiConsumer<NodeId, VirtualDisk> harm) {
@@ -197,7 +198,7 @@ final class NodeFaults {
     private @Nullable Fault flipBitWhileRunning() {
         NodeId node = dice.one(unlucky);
         if (!spendDisk(node)) return null;
-        cluster.machine(node).disk().flipBit("");
+        flipBit(node, "");
         return new Fault("flipped bit while running", node.name(), () -> {});
     }
 

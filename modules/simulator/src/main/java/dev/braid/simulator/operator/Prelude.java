@@ -81,7 +81,6 @@ public enum Prelude {
         if (!cluster.world.runUntil(expired, NOTICING.multipliedBy(2)))
             throw new Violation("no-expiry", "input outlives its retention" + cluster.complaints());
         keep(client, ClusterFile.DEFAULT_KEEP_WINDOWS);
-        cluster.inputHasExpired = true;
         cluster.census.add("effect", "input expired");
     }
 

@@ -28,6 +28,7 @@ public final class QueryOperations {
                 this::drop,
                 this::backUpAndRestore,
                 this::renameColumn,
+ this::sliceTable,
                 this::setRetention);
     }
 
@@ -55,20 +56,25 @@ public final class QueryOperations {
                 "replace query", "POST queries", "CREATE OR REPLACE QUERY region_health AS " + client.dice.one(BODIES));
     }
 
-    /** Queries of a table that trios keep and of one that checkpoints do, whose versions differ in the name of a column. */
-    public static String newest(String column) {
+    /** Queries of a table that trios keep and of one that checkpoints do, whose versions differ in a column's name and a filter on the key. */
+    public static String newest(String column, String filter) {
         return """
 CREATE OR REPLACE QUERY newest AS
 WITH times AS (SELECT ts, target, rtt_us FROM measurements WHERE rtt_us < 100000 AND rtt_us > 0)
-SELECT COUNT(*) AS targets, SUM(rtt_us) AS %s FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(target));
+SELECT COUNT(*) AS targets, SUM(rtt_us) AS %s FROM LATEST(TABLE times, DESCRIPTOR(ts), DESCRIPTOR(target))%s;
 CREATE OR REPLACE QUERY newest_counts AS
 WITH counts AS (SELECT MAX(ts) AS ts, target, COUNT(*) AS n FROM measurements WHERE rtt_us < 60000 GROUP BY target)
-SELECT COUNT(*) AS targets, SUM(n) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(target));
-""".formatted(column, column);
+SELECT COUNT(*) AS targets, SUM(n) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(target))%s;
+""".formatted(column, filter, column, filter);
     }
 
     private void renameColumn() {
-        client.request("replace a table's query", "POST queries", newest("total" + client.random.nextInt(100)));
+        String filter = client.dice.one(List.of("", "", " WHERE FAMILY(target) = 4"));
+        client.request("replace a table's query", "POST queries", newest("total" + client.random.nextInt(100), filter));
+    }
+
+    private void sliceTable() {
+        client.request("slice a table", "PUT slices/peaks", "{\"stage\": 1, \"slices\": " + client.random.nextInt(2, 4) + "}");
     }
 
     /** Long enough that a console which a storm holds up is not overtaken by it. */
