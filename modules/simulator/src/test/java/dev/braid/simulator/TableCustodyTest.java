@@ -81,13 +81,18 @@ class TableCustodyTest extends TableScenario {
                 PLANNER);
         long keys = fillAndExpire();
         long usual = cluster.heapBytes;
-        restartTableHostsWith(1);
+        cluster.heapBytes = 1;
+        List<Machine> hosts = tableReplicas().stream().map(replica -> cluster.machine(replica.node())).toList();
+        hosts.forEach(Machine::kill);
+        hosts.forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(1));
+        cluster.heapBytes = usual;
         await(() -> newest().pausedBecause() != null, 60);
+        // No slice would fit there either.
+        for (Machine host : hosts) assertThat(send("POST nodes/" + host.name() + "/drain", "")).isEqualTo(200);
         assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}"))
                 .isEqualTo(200);
-        world.runFor(Duration.ofSeconds(50));
-        assertThat(newest().stoppedBecause()).isNull();
-        restartTableHostsWith(usual);
+        await(this::isSplit, 60);
         assertThat(keysAfter(40)).isEqualTo(keys);
     }
 
@@ -232,18 +237,6 @@ class TableCustodyTest extends TableScenario {
     private void mend(String table) {
         assertThat(send("POST queries", query("m", table))).isEqualTo(200);
         follow();
-    }
-
-    private void restartTableHostsWith(long heapBytes) {
-        long usual = cluster.heapBytes;
-        cluster.heapBytes = heapBytes;
-        for (Replica replica : tableReplicas())
-            if (replica.serving()) {
-                cluster.machine(replica.node()).kill();
-                cluster.machine(replica.node()).start();
-            }
-        world.runFor(Duration.ofSeconds(1));
-        cluster.heapBytes = usual;
     }
 
     /** Those in the region that has the rows. */

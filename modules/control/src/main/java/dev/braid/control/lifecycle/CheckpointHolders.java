@@ -68,7 +68,8 @@ public final class CheckpointHolders {
         if (query.stoppedBecause() == null) {
             boolean heldUp = next < Math.min(query.endWindow(), Windows.of(view.millis()) - Lag.ON_TIME_WINDOWS);
             if (!heldUp) saved = null;
-            else if (own != null && lacksASecondCopy(own) && !areSame(own, saved)) saved = own;
+            // New slices of a paused table start from these too.
+            else if (own != null && (lacksASecondCopy(own) || query.pausedBecause() != null) && !areSame(own, saved)) saved = own;
         }
         // A resume begins again where the version did.
         boolean originIsNeeded = !query.leftOutSites().isEmpty() || (own == null && saved == null);

@@ -95,6 +95,11 @@ public final class RestartPoints {
                 () -> {});
     }
 
+    /** Stores a state that no run of its own has passed through. */
+    void adopt(long window, byte[] state) {
+        checkpoints.write(new Checkpoints.Checkpoint(window, state), Checkpoints.NONE, () -> {});
+    }
+
     public void close() {
         checkpoints.close();
     }

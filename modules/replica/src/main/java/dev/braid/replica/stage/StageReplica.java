@@ -23,6 +23,7 @@ import dev.braid.replica.recovery.RecoveryController;
 import dev.braid.replica.recovery.SnapshotDonor;
 import dev.braid.replica.recovery.TwinStatus;
 import dev.braid.replica.run.Assignment;
+import dev.braid.replica.run.CheckpointShare;
 import dev.braid.replica.run.MovingAverage;
 import dev.braid.replica.run.Pace;
 import dev.braid.replica.run.RestartPoints;
@@ -69,6 +70,7 @@ public final class StageReplica {
     private final RecoveryController recovery;
     private final Backfill backfill;
     private final SnapshotDonor donor;
+    private final CheckpointShare share;
     private final TreeMap<Long, Digest> digests = new TreeMap<>();
     private final MovingAverage outputBytes = new MovingAverage();
     private final long startNanos;
@@ -95,6 +97,7 @@ public final class StageReplica {
         recovery = new RecoveryController(assignment, restartPoints, spool, outcomes);
         backfill = new Backfill(assignment, restartPoints, spool, recovery, outcomes);
         donor = new SnapshotDonor(assignment);
+        share = new CheckpointShare(assignment, restartPoints);
         startNanos = hopeNanos = loop.nanos();
         stalls = new StallClock(loop, PAUSE_NANOS);
         reviewIn(0);
@@ -129,6 +132,7 @@ public final class StageReplica {
 
     /** The host calls this every second. A replica in trouble also has a timer of its own. */
     public void beat() {
+        share.review();
         if (timer == null) review();
     }
 
@@ -193,6 +197,7 @@ public final class StageReplica {
         if (timer != null) timer.cancel();
         recovery.close();
         backfill.drop();
+        share.close();
         assignment.worker.stop();
         assignment.outlets.close();
         restartPoints.close();
