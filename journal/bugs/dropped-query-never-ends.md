@@ -9,5 +9,6 @@
 That was not enough for the consoles: they give a window up only on the word of every console node, the lost ones included. So the version's end also moves back to the last window that it gave.
 
 **Test.** `TableCustodyTest.aDroppedQueryThatWaitsForASuspendedSiteEndsAndHoldsNoInput`.
+The script that first showed it passes on real processes.
 
 **Cost.** The drop's answer may name a later end than the query turns out to have.

@@ -15,6 +15,7 @@ Going back to the first text didn't bring them back.
 **Rejected.** Naming a table by its text would have made the id depend on the names of views, and stored plans have no such name.
 
 **Test.** `TableIdentityTest`: the table had 0 of 124 keys before, and the changes that are now refused got 200. `ReleasedDataTest` replaces queries with key filters that a real 0.3 ran.
+The script that first showed it passes on real processes.
 
 **Cost.** Sites send, and trios keep, the keys that such a filter leaves out; a filter inside `t` avoids that. Changing a filter inside `t` needs a drop, where it used to empty the table.
 A query with a table is planned twice.

@@ -7,5 +7,6 @@
 **Fix.** A name's newest version stays while it is stopped.
 
 **Test.** `TableCustodyTest.aStoppedQueryKeepsItsTableForLongerThanTheRetentionTime`, for both kinds of table. It got 404 before.
+The script that first showed it passes on real processes.
 
 **Cost.** The trios keep such a table up to date until somebody replaces or drops the query.

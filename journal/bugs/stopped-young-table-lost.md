@@ -8,5 +8,6 @@
 From then on the mend is refused, since a query that nobody mends must not fill the disks.
 
 **Test.** Two cases of `TableCustodyTest`. Before, the version had left the catalog by the time of the mend, which gave 0 of 124 keys.
+The script that first showed it passes on real processes.
 
 **Cost.** While such a query is stopped, every site keeps its batches past the retention time.

@@ -7,5 +7,6 @@
 **Fix.** The two are told apart. A table that no site feeds is empty and needs no input. A late resume goes on, and names the site in `tables_lack_sites`.
 
 **Test.** `TableCustodyTest.aTableWhoseOnlySiteIsSuspendedHoldsNoInput`. Its first form passed without the fix, because a union had put the table into a stage that other sites fed.
+The script that first showed it passes on real processes.
 
 **Cost.** None.

@@ -14,5 +14,6 @@ A node that finds two different tables of 0.3 under one name stops the query who
 **Rejected.** Renaming such tables in place, so that they rebuild from the input. Replicas that were seeded from the wrong rows would have gone on giving them.
 
 **Test.** `TableIdentityTest.tablesThatTakeColumnsFromDifferentFixedTablesKeepTheirOwnRows` showed a customer as a city before. `ReleasedDataTest` opens such a pair as a real 0.3 stored it.
+The script that first showed it passes on real processes.
 
 **Cost.** Ids are worked out twice. Until the last node is upgraded, new tables get the old ids.

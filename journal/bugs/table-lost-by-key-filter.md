@@ -8,5 +8,6 @@ and one more aggregate over the same rows each emptied the table.
 **Fix.** A table's input has an optimiser of its own, and its key is sorted.
 
 **Test.** `TableIdentityTest.theKeysOrderAndAnotherAggregateOfTheSameRowsKeepTheTable`, which found 0 of 124 keys before.
+The script that first showed it passes on real processes.
 
 **Cost.** An aggregate inside a table and one beside it are now computed and sent separately.

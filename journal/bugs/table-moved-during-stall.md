@@ -9,5 +9,6 @@ Each replica that stays must have the checkpoints that a next version would go o
 If the leaver is lost anyway, one is enough. If all of the version's input is still held, nothing waits. Nodes now report that window for each version, or one stuck query would have held up every other's repairs.
 
 **Test.** `TableCustodyTest.aSplitDuringAStallElsewhereLeavesNoGap`, which ended in `window-gone` before.
+The tester's script needs the split to finish during the stall, which it no longer does. A copy that needs it to begin there, and to finish afterwards, passes on real processes.
 
 **Cost.** Such a move takes one look-back longer, and waits for a stall to end. Meanwhile it takes up its zone's turn for splits. Reports have one more number for each version.

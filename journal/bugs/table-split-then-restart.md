@@ -6,5 +6,6 @@
 lets them go allows for how far the query looks back.
 
 **Test.** Two cases of `TableCustodyTest`, one with a split and one that drains both replicas. Both ended in `window-gone` before.
+The script that first showed it passes on real processes.
 
 **Cost.** With a `HOP` of an hour, a drain or a split of the table's stage takes an hour.

@@ -8,5 +8,6 @@ A refusal existed, but only once the site was known to be down.
 **Fix.** That window now never passes the oldest from which a new version may start. Whichever catalog a site has last heard of, it keeps what any later one can need.
 
 **Test.** `TableTest.aTableThatStartsInThePastJustAsASiteIsCutOffGetsThatSitesInput`, which ended in `window-gone` before. It replaces the test of the refusal, whose situation now arises only just after an upgrade.
+The script that first showed it passes on real processes.
 
 **Cost.** The catalog changes every five minutes for this, and not every 18 hours. A site that is cut off for more than a few minutes stops expiring its log until it is back.
