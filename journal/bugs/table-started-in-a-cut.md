@@ -11,3 +11,4 @@ A refusal existed, but only once the site was known to be down.
 The script that first showed it passes on real processes.
 
 **Cost.** The catalog changes every five minutes for this, and not every 18 hours. A site that is cut off for more than a few minutes stops expiring its log until it is back.
+A checkpointed table's spool goes by the same window, so it now always spans the retention time, where it used to reach three quarters of it.

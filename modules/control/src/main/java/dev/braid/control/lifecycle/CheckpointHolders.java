@@ -61,12 +61,12 @@ public final class CheckpointHolders {
     }
 
     private Query secured(Query query) {
-        var succession = new TableSuccession(view, state, query);
         long next = firstNotGiven(query);
-        TableOrigin own = succession.checkpointsFor(next);
+        boolean heldUp = next < Math.min(query.endWindow(), Windows.of(view.millis()) - Lag.ON_TIME_WINDOWS);
+        if (!heldUp && query.tableOrigin() == null && query.savedTables() == null) return query;
+        TableOrigin own = new TableSuccession(view, state, query).checkpointsFor(next);
         TableOrigin saved = query.savedTables();
         if (query.stoppedBecause() == null) {
-            boolean heldUp = next < Math.min(query.endWindow(), Windows.of(view.millis()) - Lag.ON_TIME_WINDOWS);
             if (!heldUp) saved = null;
             // New slices of a paused table start from these too.
             else if (own != null && (lacksASecondCopy(own) || query.pausedBecause() != null) && !areSame(own, saved)) saved = own;
