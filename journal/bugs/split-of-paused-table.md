@@ -10,6 +10,7 @@ So a replica that doesn't serve yet never does, and a paused replica that has ch
 The table would then have stayed paused, since it gives no snapshot, and its consoles never pass a new checkpoint. So the catalog names a paused table's last usable checkpoints, and each new slice
 stores its share of one as its own. The split then passes the test at once.
 
-**Cost.** A new slice loads the whole checkpoint for a moment, within its node's budget. The number of slices must be a multiple of the old one, or the table stays paused.
-
 **Test.** `TableCustodyTest.aTableThatIsPausedForItsSizeOutlivesASplit`, which stopped with `state-lost` before.
+The script that first showed it passes on real processes, with the table growing fast and split by order.
+
+**Cost.** A new slice loads the whole checkpoint for a moment, within its node's budget. The number of slices must be a multiple of the old one, or the table stays paused.

@@ -56,7 +56,8 @@ public final class SiteCommand extends Group {
             @Parameters(arity = "1..*", paramLabel = "SITE") List<String> names,
             @Option(
                             names = "--force",
-                            description = "Goes ahead even if consoles may disagree about the windows at the cut, or a table keeps the sites' rows.")
+                            description =
+                                    "Goes ahead even if consoles may disagree about the windows at the cut, or a table keeps the sites' rows.")
                     boolean force)
             throws IOException {
         JsonNode answer = cluster.send(

@@ -172,8 +172,21 @@ public record Query(
     /** The sites that it leaves out, but whose earlier rows may be in the checkpoints that it began with. */
     public List<String> sitesKeptInTables(Topology topology) {
         return leftOutSites.stream()
-                .filter(name -> tableOrigin != null && topology.findSite(name) instanceof Site site && tableOrigin.mayHaveRowsOf(site, topology, plan, trios))
+                .filter(name -> tableOrigin != null
+                        && topology.findSite(name) instanceof Site site
+                        && tableOrigin.mayHaveRowsOf(site, topology, plan, trios))
                 .toList();
+    }
+
+    /** For a version that is still to be added: with these trios, whose sites are then not left out. */
+    public Query counting(List<String> counted, Topology topology) {
+        List<String> sites =
+                counted.stream().map(trio -> topology.trio(trio).site()).toList();
+        return changed(copy -> {
+            copy.trios = counted;
+            copy.leftOutSites =
+                    leftOutSites.stream().filter(site -> !sites.contains(site)).toList();
+        });
     }
 
     public Query leavingOut(List<String> sites) {
@@ -227,6 +240,7 @@ public record Query(
         String stoppedBecause = stoppedBecause();
 
         long holdWindow = holdWindow();
+        List<String> trios = trios();
         List<String> leftOutSites = leftOutSites();
         Priority priority = priority();
         SortedMap<String, Long> inheritedTables = inheritedTables();

@@ -51,7 +51,9 @@ public record TableOrigin(
      * apart, but a region that the version leaves out whole takes its keys with it.
      */
     public boolean mayHaveRowsOf(Site site, Topology topology, QueryPlan plan, List<String> trios) {
-        boolean regionStays = trios.stream().anyMatch(trio -> topology.site(topology.trio(trio).site()).region().equals(site.region()));
+        boolean regionStays = trios.stream()
+                .anyMatch(trio ->
+                        topology.site(topology.trio(trio).site()).region().equals(site.region()));
         return StageTable.all(plan).stream()
                 .filter(table -> find(table) != null && (regionStays || !table.regional()))
                 .flatMap(table -> table.sources(plan).stream())
@@ -60,8 +62,14 @@ public record TableOrigin(
 
     public TableOrigin withHolders(Function<Checkpoint, List<NodeId>> holders) {
         List<Table> changed = tables.stream()
-                .map(table -> new Table(table.stage(), table.operator(), table.formerOperator(), table.regional(),
-                        table.checkpoints().stream().map(old -> new Checkpoint(old.partition(), old.window(), holders.apply(old))).toList()))
+                .map(table -> new Table(
+                        table.stage(),
+                        table.operator(),
+                        table.formerOperator(),
+                        table.regional(),
+                        table.checkpoints().stream()
+                                .map(old -> new Checkpoint(old.partition(), old.window(), holders.apply(old)))
+                                .toList()))
                 .toList();
         return new TableOrigin(version, firstWindow, inputFromWindow, changed, lackingSites);
     }

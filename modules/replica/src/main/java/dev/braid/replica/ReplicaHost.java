@@ -128,7 +128,11 @@ public final class ReplicaHost implements Replicas {
                 new InputBudget(),
                 memory,
                 new FrameCache.Budget(heapBytes));
-        keptCheckpoints = new KeptCheckpoints(platform, self, context.fetches(), checkpoint -> Objects.requireNonNull(dataflow).isHere(checkpoint.partition()));
+        keptCheckpoints = new KeptCheckpoints(
+                platform,
+                self,
+                context.fetches(),
+                checkpoint -> Objects.requireNonNull(dataflow).isHere(checkpoint.partition()));
         tables = new TableHost(
                 platform,
                 self,

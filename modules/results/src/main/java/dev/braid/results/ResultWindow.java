@@ -8,7 +8,13 @@ import java.util.List;
  * @param moreRows how many further rows were cut off because the result was too large
  * @param keptInTables those of the sites left out whose earlier rows may count all the same
  */
-public record ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson, long moreRows, List<String> keptInTables) {
+public record ResultWindow(
+        long window,
+        int missingSources,
+        List<String> leftOutSites,
+        byte[] rowsJson,
+        long moreRows,
+        List<String> keptInTables) {
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
         this(window, missingSources, leftOutSites, rowsJson, 0, List.of());
     }

@@ -56,7 +56,8 @@ final class VersionFeed implements FrameReceiver.Listener {
         this.query = query;
         this.code = code;
         this.changed = changed;
-        results = new ResultStore(context.platform, query, context.dataflow().catalog().topology());
+        results = new ResultStore(
+                context.platform, query, context.dataflow().catalog().topology());
         backfill = new ResultBackfill(context, this, results);
         next = Math.max(query.firstWindow(), results.store.end());
         startNanos = context.loop.nanos();

@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
-import dev.braid.operators.plan.Stage;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import dev.braid.control.Control;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -82,14 +79,17 @@ class TableCustodyTest extends TableScenario {
         long keys = fillAndExpire();
         long usual = cluster.heapBytes;
         cluster.heapBytes = 1;
-        List<Machine> hosts = tableReplicas().stream().map(replica -> cluster.machine(replica.node())).toList();
+        List<Machine> hosts = tableReplicas().stream()
+                .map(replica -> cluster.machine(replica.node()))
+                .toList();
         hosts.forEach(Machine::kill);
         hosts.forEach(Machine::start);
         world.runFor(Duration.ofSeconds(1));
         cluster.heapBytes = usual;
         await(() -> newest().pausedBecause() != null, 60);
         // No slice would fit there either.
-        for (Machine host : hosts) assertThat(send("POST nodes/" + host.name() + "/drain", "")).isEqualTo(200);
+        for (Machine host : hosts)
+            assertThat(send("POST nodes/" + host.name() + "/drain", "")).isEqualTo(200);
         assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": 2, \"zone\": \"r0\"}"))
                 .isEqualTo(200);
         await(this::isSplit, 60);
@@ -162,7 +162,9 @@ class TableCustodyTest extends TableScenario {
         start(REGIONAL_TABLE);
         long keys = fillAndExpire();
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
-        List<Machine> twins = tableReplicas().stream().map(replica -> cluster.machine(replica.node())).toList();
+        List<Machine> twins = tableReplicas().stream()
+                .map(replica -> cluster.machine(replica.node()))
+                .toList();
         // One twin starts afresh, so the two have no checkpoint in common.
         world.runFor(Duration.ofSeconds(62 - Windows.of(world.millis()) % 60));
         loseDisk(twins.getFirst());
@@ -171,8 +173,10 @@ class TableCustodyTest extends TableScenario {
         world.runFor(Duration.ofSeconds(15));
         long old = newest().id();
         cluster.onChange((before, after) -> {
-            if (before.queries().getLast().id() != old || after.queries().getLast().id() == old) return;
-            NodeId holder = newest().tableOrigin().checkpoints().getFirst().holders().getFirst();
+            if (before.queries().getLast().id() != old
+                    || after.queries().getLast().id() == old) return;
+            NodeId holder =
+                    newest().tableOrigin().checkpoints().getFirst().holders().getFirst();
             world.afterNanos(0, () -> loseDisk(cluster.machine(holder)));
         });
         Requests.ok(cluster, new NodeId("s0-2"), "POST sites/s1/suspend?force=true", "");
@@ -199,12 +203,24 @@ class TableCustodyTest extends TableScenario {
         feed("s2");
         long keys = fillAndExpire();
         assertThat(send("POST sites/s2/suspend", "")).isEqualTo(409);
+        // With a query that can go on, the order stands, and keeps the other from no further change.
+        assertThat(send("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements"))
+                .isEqualTo(200);
+        assertThat(Requests.ok(cluster, new NodeId("s1-1"), "POST sites/s2/suspend", "")
+                        .get("result")
+                        .asText())
+                .contains("q still waits: a LATEST table of q has rows of s2");
+        assertThat(send("POST queries", query("k", DERIVED_TABLE))).isEqualTo(200);
+        long replaced = newest().id();
         assertThat(keysAfter(10)).isEqualTo(keys);
+        assertThat(newest().id()).isEqualTo(replaced);
         assertThat(lastWindow().leftOutSites()).isEmpty();
 
         assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
         keysAfter(10);
-        assertThat(lastWindow().keptInTables()).containsExactly("s2").isEqualTo(lastWindow().leftOutSites());
+        assertThat(lastWindow().keptInTables())
+                .containsExactly("s2")
+                .isEqualTo(lastWindow().leftOutSites());
         assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(200);
         keysAfter(10);
         assertThat(lastWindow().keptInTables()).containsExactly("s2");

@@ -59,7 +59,9 @@ public record NodeReport(
 
     /** Whether a checkpoint is on its disk, as a replica's or because the catalog names it. */
     public boolean holds(Partition partition, long window) {
-        return replicas.stream().anyMatch(report -> report.partition().equals(partition) && report.checkpoints().contains(window))
+        return replicas.stream()
+                        .anyMatch(report -> report.partition().equals(partition)
+                                && report.checkpoints().contains(window))
                 || keptCheckpoints.contains(new Replicas.Kept(partition, window))
                 || keptCheckpoints.contains(new Replicas.Kept(partition, Replicas.Kept.UNTOLD));
     }

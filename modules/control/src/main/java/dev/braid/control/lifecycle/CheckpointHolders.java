@@ -38,7 +38,8 @@ public final class CheckpointHolders {
     /** Nodes of 0.3 fetch no copies, and a placer of 0.3 would take a running version's saved tables for those of a stop. */
     public void advance(Draft draft) {
         if (!state.catalog().isUpgraded()) return;
-        draft.queries.replaceAll(query -> query.hasUnboundedHistory() && state.catalog().keepsTables(query)
+        draft.queries.replaceAll(query -> query.hasUnboundedHistory()
+                        && state.catalog().keepsTables(query)
                         && state.catalog().queries().contains(query)
                 ? secured(query)
                 : query);
@@ -46,7 +47,8 @@ public final class CheckpointHolders {
 
     /** Whether one lost disk could lose some of it, and waiting would change that. */
     public boolean lacksASecondCopy(TableOrigin origin) {
-        return origin.checkpoints().stream().anyMatch(checkpoint -> isOnOneDisk(checkpoint) && spareFor(checkpoint) != null);
+        return origin.checkpoints().stream()
+                .anyMatch(checkpoint -> isOnOneDisk(checkpoint) && spareFor(checkpoint) != null);
     }
 
     public boolean canBeFetched(Checkpoint checkpoint) {
@@ -56,7 +58,8 @@ public final class CheckpointHolders {
     /** The holders that are up, and say that they have it. */
     List<NodeId> confirmed(Checkpoint checkpoint) {
         return checkpoint.holders().stream()
-                .filter(holder -> view.report(holder) instanceof NodeReport report && report.holds(checkpoint.partition(), checkpoint.window()))
+                .filter(holder -> view.report(holder) instanceof NodeReport report
+                        && report.holds(checkpoint.partition(), checkpoint.window()))
                 .toList();
     }
 
@@ -69,11 +72,13 @@ public final class CheckpointHolders {
         if (query.stoppedBecause() == null) {
             if (!heldUp) saved = null;
             // New slices of a paused table start from these too.
-            else if (own != null && (lacksASecondCopy(own) || query.pausedBecause() != null) && !areSame(own, saved)) saved = own;
+            else if (own != null && (lacksASecondCopy(own) || query.pausedBecause() != null) && !areSame(own, saved))
+                saved = own;
         }
         // A resume begins again where the version did.
         boolean originIsNeeded = !query.leftOutSites().isEmpty() || (own == null && saved == null);
-        return query.withTables(originIsNeeded ? withSpares(query.tableOrigin()) : query.tableOrigin(), withSpares(saved));
+        return query.withTables(
+                originIsNeeded ? withSpares(query.tableOrigin()) : query.tableOrigin(), withSpares(saved));
     }
 
     private long firstNotGiven(Query query) {
@@ -90,25 +95,36 @@ public final class CheckpointHolders {
     }
 
     private @Nullable TableOrigin withSpares(@Nullable TableOrigin origin) {
-        return origin == null ? null : origin.withHolders(checkpoint ->
-                isOnOneDisk(checkpoint) && spareFor(checkpoint) instanceof NodeId spare && !checkpoint.holders().contains(spare)
-                        ? Stream.concat(checkpoint.holders().stream(), Stream.of(spare)).toList()
+        return origin == null
+                ? null
+                : origin.withHolders(checkpoint -> isOnOneDisk(checkpoint)
+                                && spareFor(checkpoint) instanceof NodeId spare
+                                && !checkpoint.holders().contains(spare)
+                        ? Stream.concat(checkpoint.holders().stream(), Stream.of(spare))
+                                .toList()
                         : checkpoint.holders());
     }
 
     /** A partition that runs on one node has been on one disk all along. */
     private boolean isOnOneDisk(Checkpoint checkpoint) {
-        return confirmed(checkpoint).size() == 1 && state.replicasOf(checkpoint.partition()).size() != 1;
+        return confirmed(checkpoint).size() == 1
+                && state.replicasOf(checkpoint.partition()).size() != 1;
     }
 
     /** One that is fetching it already, or else one at another site if possible. A replica's own files are left to it. */
     private @Nullable NodeId spareFor(Checkpoint checkpoint) {
         NodeId holder = confirmed(checkpoint).getFirst();
-        String site = state.topology().contains(holder) ? state.topology().node(holder).site() : "";
+        String site = state.topology().contains(holder)
+                ? state.topology().node(holder).site()
+                : "";
         return state.topology().nodes().stream()
-                .filter(node -> !node.id().equals(holder) && !runs(node.id(), checkpoint.partition()) && freeBytes(node) >= LEAST_FREE_BYTES)
+                .filter(node -> !node.id().equals(holder)
+                        && !runs(node.id(), checkpoint.partition())
+                        && freeBytes(node) >= LEAST_FREE_BYTES)
                 .max(Comparator.comparing((Node node) -> checkpoint.holders().contains(node.id()))
-                        .thenComparing(node -> !view.isOverdue(node.id()) && !state.suspendedSites().contains(node.site()) && !state.draining().contains(node.id()))
+                        .thenComparing(node -> !view.isOverdue(node.id())
+                                && !state.suspendedSites().contains(node.site())
+                                && !state.draining().contains(node.id()))
                         .thenComparing(node -> !node.site().equals(site))
                         .thenComparingLong(this::freeBytes))
                 .map(Node::id)

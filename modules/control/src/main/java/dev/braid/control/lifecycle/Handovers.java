@@ -176,11 +176,16 @@ public final class Handovers {
 
     /** False while consoles might miss a planned change of this query or its tables can't go on, and for a while after one was given up. */
     boolean mayPlan(ClusterState state, Query query) {
+        return mayPlan(state, query, List.of());
+    }
+
+    /** The same, for a change that admits these trios. */
+    boolean mayPlan(ClusterState state, Query query, List<String> admits) {
         if (loop.nanos() - retryAtNanos < 0
                 || !silentConsoleSites(state, query.name(), List.of()).isEmpty()) return false;
         long end = Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, query.firstWindow());
         return !query.hasUnboundedHistory()
-                || successors(state, new Draft(state), Handover.planned(query, end, List.of(), 0), end)
+                || successors(state, new Draft(state), Handover.planned(query, end, admits, 0), end)
                                 .obstacle()
                         == null;
     }
@@ -334,7 +339,8 @@ public final class Handovers {
             return "the consoles at " + String.join(", ", silent) + " can't be reached either, and may have windows of "
                     + name + " that the others lack; wait, or suspend them too";
         long end = Math.max(cut(state, name), handover.earliestEnd());
-        if (new Successors(view, state, draft, handover, end, mayKeepRows).obstacle() instanceof String reason) return reason;
+        if (new Successors(view, state, draft, handover, end, mayKeepRows).obstacle() instanceof String reason)
+            return reason;
         String doubt = forced ? null : doubt(state, name, true);
         return doubt == null
                 ? null

@@ -136,7 +136,7 @@ public final class QuerySites {
                 .map(Trio::name)
                 .toList();
         List<Query> readers = draft.readersOf(newcomers);
-        if (!readers.stream().allMatch(query -> handovers.mayPlan(state, query))) return;
+        if (!readers.stream().allMatch(query -> handovers.mayPlan(state, query, newcomers))) return;
         if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()));
         for (Query query : readers)
             handovers.renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);

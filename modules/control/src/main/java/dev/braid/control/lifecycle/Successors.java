@@ -12,7 +12,9 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.replica.flow.Horizons;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +52,9 @@ final class Successors {
     private final List<Query> chain;
     private final TableSuccession succession;
     private final List<Next> versions = new ArrayList<>();
+
+    /** By their models' ids, for the versions that can't leave out the sites that they should. */
+    private final Map<Long, List<String>> countedTrios = new HashMap<>();
 
     Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut, boolean forced) {
         this.forced = forced;
@@ -104,6 +109,8 @@ final class Successors {
                     .following(next.follows())
                     .withTables(start.origin(), null)
                     .endingAt(next.endWindow(), null);
+            if (countedTrios.get(next.model().id()) instanceof List<String> trios)
+                version = version.counting(trios, draft.topology);
             draft.queries.add(version);
             long inputFrom = version.inputFromWindow();
             boolean replays = version.hasUnboundedHistory() || start.inputFromWindow() != Query.OPEN;
@@ -202,21 +209,44 @@ final class Successors {
 
     private TableSuccession.Outcome tablesAtTheCut(Query version, List<String> silentSites) {
         List<String> trios = draft.triosFor(version.plan(), silentSites);
-        TableSuccession.Outcome outcome = handover.urgent()
-                ? succession.to(version.plan(), trios, cut)
-                : succession.toUnhurried(version.plan(), trios, cut);
-        if (!(outcome instanceof TableSuccession.Start(var plan, var _, TableOrigin origin)) || origin == null) return outcome;
-        List<String> kept = lastKept().trios().stream()
+        TableSuccession.Outcome outcome = tablesAtTheCut(version.plan(), trios);
+        if (!(outcome instanceof TableSuccession.Start start) || !(start.origin() instanceof TableOrigin origin))
+            return outcome;
+        Query last = lastKept();
+        List<String> kept = last.trios().stream()
                 .filter(trio -> !trios.contains(trio))
                 .map(trio -> draft.topology.trio(trio).site())
                 .distinct()
                 .filter(site -> !(forced && draft.suspendedSites.contains(site))
-                        && origin.mayHaveRowsOf(draft.topology.site(site), draft.topology, plan, trios))
+                        && origin.mayHaveRowsOf(draft.topology.site(site), draft.topology, start.plan(), trios))
                 .toList();
-        return kept.isEmpty()
-                ? outcome
-                : new TableSuccession.Obstacle("a LATEST table of " + version.name() + " has rows of " + String.join(", ", kept)
-                        + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them");
+        if (kept.isEmpty()) return outcome;
+        if (onlyLeavesSitesOut(last, trios))
+            return new TableSuccession.Obstacle(
+                    "a LATEST table of " + version.name() + " has rows of " + String.join(", ", kept)
+                            + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them");
+        // Any other change goes ahead, and the query goes on counting its sites.
+        var counted = new TreeSet<>(last.trios());
+        counted.retainAll(Zones.trios(draft.topology, version.plan()));
+        counted.addAll(trios);
+        countedTrios.put(version.id(), List.copyOf(counted));
+        return tablesAtTheCut(version.plan(), List.copyOf(counted));
+    }
+
+    private TableSuccession.Outcome tablesAtTheCut(QueryPlan plan, List<String> trios) {
+        return handover.urgent() ? succession.to(plan, trios, cut) : succession.toUnhurried(plan, trios, cut);
+    }
+
+    private boolean onlyLeavesSitesOut(Query last, List<String> trios) {
+        return handover.successor() != null
+                && !handover.isReplacement()
+                && handover.admits().isEmpty()
+                && last.trios().containsAll(trios)
+                && last.trios().stream()
+                        .map(trio ->
+                                draft.topology.site(draft.topology.trio(trio).site()))
+                        .noneMatch(site -> site.gainedStreams().keySet().stream()
+                                .anyMatch(stream -> Zones.misses(last, site, stream)));
     }
 
     /** A version that goes on from checkpoints reads from there, whatever the others do. */

@@ -10,7 +10,6 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.health.ClusterView;
-import dev.braid.control.health.NodeReport;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
@@ -25,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,13 +100,17 @@ public final class TableSuccession {
         Start onward =
                 earlier.stoppedBecause() == null ? start(keeping, goingOn(pairs, chooser(regions), firstWindow)) : null;
         if (!canWait && onward != null && lacksASecondCopy(onward))
-            onward = Objects.requireNonNullElse(start(keeping, goingOn(pairs, chooser(regions).preferringCopies(), firstWindow)), onward);
-        boolean beginsAgain = again != null && (onward == null || !earlier.leftOutSites().isEmpty()
-                || (lacksASecondCopy(onward) && !lacksASecondCopy(again)));
+            onward = Objects.requireNonNullElse(
+                    start(keeping, goingOn(pairs, chooser(regions).preferringCopies(), firstWindow)), onward);
+        boolean beginsAgain = again != null
+                && (onward == null
+                        || !earlier.leftOutSites().isEmpty()
+                        || (lacksASecondCopy(onward) && !lacksASecondCopy(again)));
         Start start = beginsAgain ? again : onward;
         if (start == null)
-            return new Obstacle("no checkpoint of the LATEST tables of " + earlier.name() + " from before window " + firstWindow
-                    + " can be reached with the input since, so they would lose rows; wait for their replicas, or drop the query first");
+            return new Obstacle(
+                    "no checkpoint of the LATEST tables of " + earlier.name() + " from before window " + firstWindow
+                            + " can be reached with the input since, so they would lose rows; wait for their replicas, or drop the query first");
         // Until the upgrade is over, only twins make second copies.
         if ((state.catalog().isUpgraded() || (canWait && !beginsAgain)) && lacksASecondCopy(start))
             return new Obstacle("a checkpoint of the LATEST tables of " + earlier.name()
@@ -230,7 +232,9 @@ public final class TableSuccession {
 
     /** From the checkpoints that the earlier version began with, or that were set aside when it stopped. */
     private @Nullable TableOrigin beginningAgain(List<Pair> pairs, Set<String> regions) {
-        TableOrigin former = earlier.stoppedBecause() != null && earlier.savedTables() != null ? earlier.savedTables() : earlier.tableOrigin();
+        TableOrigin former = earlier.stoppedBecause() != null && earlier.savedTables() != null
+                ? earlier.savedTables()
+                : earlier.tableOrigin();
         if (former == null) return null;
         var tables = new ArrayList<TableOrigin.Table>();
         for (Pair pair : pairs) {

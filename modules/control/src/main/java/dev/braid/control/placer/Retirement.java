@@ -63,7 +63,8 @@ final class Retirement {
     private boolean setTablesAside(ClusterState state, Draft draft, Query query) {
         if (!hasTablesToMend(state, query)) return true;
         var holders = new CheckpointHolders(view, state);
-        if (query.savedTables() instanceof TableOrigin saved && saved.checkpoints().stream().allMatch(holders::canBeFetched))
+        if (query.savedTables() instanceof TableOrigin saved
+                && saved.checkpoints().stream().allMatch(holders::canBeFetched))
             return !state.catalog().isUpgraded() || !holders.lacksASecondCopy(saved);
         var succession = new TableSuccession(view, state, query);
         TableOrigin found = succession.checkpointsFor(query.endWindow());

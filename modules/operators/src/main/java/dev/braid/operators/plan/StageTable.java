@@ -4,8 +4,8 @@ import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A LATEST as its stage holds it. If the stage has unbounded history, its replicas' checkpoints are the table's only copies, and
@@ -32,7 +32,8 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
                 Lineage rows = lineages.get(latest.input()).settled();
                 String id = Digest.of(rows + " " + latest.keys() + " " + latest.order())
                         .toString();
-                boolean regional = stage.scope() == Stage.Scope.REGION && edgesBelow(stage, operators, operator).anyMatch(Stage.Edge::sameRegion);
+                boolean regional = stage.scope() == Stage.Scope.REGION
+                        && edgesBelow(stage, operators, operator).anyMatch(Stage.Edge::sameRegion);
                 tables.add(
                         new StageTable(id, rows.text(latest.deleted()), index, operator, regional, rows.tableDepth()));
             }
@@ -66,8 +67,12 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
         var feeding = new BitSet();
         edgesBelow(own, Program.decode(own.program()).operators(), operator).forEach(edge -> feeding.set(edge.from()));
         for (int index = stage - 1; index >= 0; index--)
-            if (feeding.get(index)) for (Stage.Edge edge : plan.stages().get(index).inputs()) feeding.set(edge.from());
-        return feeding.stream().mapToObj(plan.stages()::get).filter(source -> source.scope() == Stage.Scope.SITE).toList();
+            if (feeding.get(index))
+                for (Stage.Edge edge : plan.stages().get(index).inputs()) feeding.set(edge.from());
+        return feeding.stream()
+                .mapToObj(plan.stages()::get)
+                .filter(source -> source.scope() == Stage.Scope.SITE)
+                .toList();
     }
 
     private static Stream<Stage.Edge> edgesBelow(Stage stage, List<Operator> operators, int index) {

@@ -52,8 +52,12 @@ public final class CheckpointShare {
         Partition own = assignment.partition;
         return saved.checkpoints().stream()
                 .filter(checkpoint -> checkpoint.partition() instanceof Partition old
-                        && old.query() == own.query() && old.stage() == own.stage() && old.zone().equals(own.zone())
-                        && old.slices() < own.slices() && own.slices() % old.slices() == 0 && old.overlaps(own))
+                        && old.query() == own.query()
+                        && old.stage() == own.stage()
+                        && old.zone().equals(own.zone())
+                        && old.slices() < own.slices()
+                        && own.slices() % old.slices() == 0
+                        && old.overlaps(own))
                 .min(Comparator.comparingLong(TableOrigin.Checkpoint::window))
                 .orElse(null);
     }
@@ -72,7 +76,9 @@ public final class CheckpointShare {
                         () -> {
                             CompiledQuery code = assignment.code.get();
                             if (!code.dividesState(own.stage())) return new byte[0];
-                            return code.restore(own.stage(), whole, account).freeze().encode(own.slice(), own.slices(), assignment.context.loop()::yieldCpu);
+                            return code.restore(own.stage(), whole, account)
+                                    .freeze()
+                                    .encode(own.slice(), own.slices(), assignment.context.loop()::yieldCpu);
                         },
                         share -> {
                             account.close();

@@ -49,7 +49,8 @@ public final class KeptCheckpoints {
         onDisk.retainAll(named.keySet().stream().map(KeptCheckpoints::nameOf).toList());
         if (copy != null && (!named.containsKey(copy.checkpoint) || hasReplica.test(copy.checkpoint))) endCopy();
         named.forEach((checkpoint, directory) -> {
-            if (!onDisk.contains(nameOf(checkpoint)) && new Checkpoints(platform, directory).windows().contains(checkpoint.window()))
+            if (!onDisk.contains(nameOf(checkpoint))
+                    && new Checkpoints(platform, directory).windows().contains(checkpoint.window()))
                 onDisk.add(nameOf(checkpoint));
         });
         if (!reviewing) review();
@@ -63,13 +64,17 @@ public final class KeptCheckpoints {
     private void review() {
         if (copy != null && !copy.persist()) endCopy();
         List<Map.Entry<Checkpoint, String>> lacking = directories.entrySet().stream()
-                .filter(entry -> !onDisk.contains(nameOf(entry.getKey())) && !hasReplica.test(entry.getKey()) && entry.getKey().holders().size() > 1)
+                .filter(entry -> !onDisk.contains(nameOf(entry.getKey()))
+                        && !hasReplica.test(entry.getKey())
+                        && entry.getKey().holders().size() > 1)
                 .toList();
         reviewing = !lacking.isEmpty();
         if (!reviewing) return;
         if (copy == null) {
             Map.Entry<Checkpoint, String> next = lacking.get(turn % lacking.size());
-            List<NodeId> others = next.getKey().holders().stream().filter(holder -> !holder.equals(self)).toList();
+            List<NodeId> others = next.getKey().holders().stream()
+                    .filter(holder -> !holder.equals(self))
+                    .toList();
             copy = new Copy(next.getKey(), next.getValue(), others.get(turn / lacking.size() % others.size()));
             turn++;
         }
@@ -111,7 +116,10 @@ public final class KeptCheckpoints {
 
         private void write() {
             if (fetch.isWhole())
-                files.write(new Checkpoints.Checkpoint(checkpoint.window(), fetch.bytes()), Checkpoints.NONE, () -> onDisk.add(nameOf(checkpoint)));
+                files.write(
+                        new Checkpoints.Checkpoint(checkpoint.window(), fetch.bytes()),
+                        Checkpoints.NONE,
+                        () -> onDisk.add(nameOf(checkpoint)));
         }
     }
 }

@@ -133,18 +133,23 @@ public final class ResultCheck {
     }
 
     private List<String> keptInTables(Query query) {
-        return deliveries.of(query.name()).get(query.firstWindow()) instanceof ResultWindow first ? first.keptInTables() : List.of();
+        return deliveries.of(query.name()).get(query.firstWindow()) instanceof ResultWindow first
+                ? first.keptInTables()
+                : List.of();
     }
 
     /** A table that goes on from checkpoints has the earlier rows of those sites that the earlier version counted, if its windows say so. */
     private List<ReferenceRun.Input> inputs(Query query, long window) {
         if (query.tableOrigin() instanceof TableOrigin origin
-                && !origin.tables().isEmpty() && window < origin.tables().getFirst().startWindow() - 1)
+                && !origin.tables().isEmpty()
+                && window < origin.tables().getFirst().startWindow() - 1)
             for (Query earlier : catalog.queries())
                 if (earlier.id() == origin.version()) {
                     var absent = new HashSet<>(query.leftOutSites());
                     keptInTables(query).forEach(absent::remove);
-                    return inputs(earlier, window).stream().filter(input -> !absent.contains(input.site())).toList();
+                    return inputs(earlier, window).stream()
+                            .filter(input -> !absent.contains(input.site()))
+                            .toList();
                 }
         return counted.getOrDefault(window, Map.of()).entrySet().stream()
                 .filter(input ->

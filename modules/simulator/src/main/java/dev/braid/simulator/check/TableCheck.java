@@ -38,10 +38,17 @@ public final class TableCheck {
                 if (!couldGoOn(version, partition, _ -> true, cluster.unlucky::contains))
                     throw new Violation(
                             "table-unsafe",
-                            "in version " + after.version() + " of the catalog, no disk could give " + partition + " of " + version.name() + " from window " + firstNotGiven(version));
-            if (version.tableOrigin() instanceof TableOrigin origin && before.queries().stream().noneMatch(known -> known.id() == version.id()))
+                            "in version " + after.version() + " of the catalog, no disk could give " + partition
+                                    + " of " + version.name() + " from window " + firstNotGiven(version));
+            if (version.tableOrigin() instanceof TableOrigin origin
+                    && before.queries().stream().noneMatch(known -> known.id() == version.id()))
                 for (TableOrigin.Checkpoint checkpoint : origin.checkpoints())
-                    if (isRead(checkpoint, version) && checkpoint.holders().size() < 2 && before.placement().ofPartition(checkpoint.partition()).size() != 1)
+                    if (isRead(checkpoint, version)
+                            && checkpoint.holders().size() < 2
+                            && before.placement()
+                                            .ofPartition(checkpoint.partition())
+                                            .size()
+                                    != 1)
                         throw new Violation("table-on-one-disk", version.name() + " goes on from " + checkpoint);
         }
     }
@@ -49,7 +56,9 @@ public final class TableCheck {
     /** Whether every table could go on without these nodes' disks. */
     public boolean survivesWithout(Collection<NodeId> lost) {
         return cluster.catalog().queries().stream()
-                .allMatch(version -> partitionsOf(version).stream().allMatch(partition -> couldGoOn(version, partition, node -> !lost.contains(node), _ -> false)));
+                .allMatch(version -> partitionsOf(version).stream()
+                        .allMatch(
+                                partition -> couldGoOn(version, partition, node -> !lost.contains(node), _ -> false)));
     }
 
     private List<Partition> partitionsOf(Query version) {
@@ -57,37 +66,53 @@ public final class TableCheck {
         return cluster.catalog().placement().ofQuery(version.id()).stream()
                 .filter(Replica::serving)
                 .map(Replica::partition)
-                .filter(partition -> version.plan().stages().get(partition.stage()).historyWindows() == Stage.UNBOUNDED)
+                .filter(partition ->
+                        version.plan().stages().get(partition.stage()).historyWindows() == Stage.UNBOUNDED)
                 .distinct()
                 .toList();
     }
 
     private boolean couldGoOn(Query version, Partition partition, Predicate<NodeId> counts, Predicate<NodeId> trusted) {
         Catalog catalog = cluster.catalog();
-        if (version.inputFromWindow() >= catalog.safeBeforeWindow() && originOf(version).allMatch(checkpoint -> checkpoint.holders().stream()
-                .filter(counts)
-                .anyMatch(node -> trusted.test(node) || hasInherited(node, checkpoint)))) return true;
+        if (version.inputFromWindow() >= catalog.safeBeforeWindow()
+                && originOf(version)
+                        .allMatch(checkpoint -> checkpoint.holders().stream()
+                                .filter(counts)
+                                .anyMatch(node -> trusted.test(node) || hasInherited(node, checkpoint)))) return true;
         long newest = firstNotGiven(version) - Horizons.lookBack(version.plan());
         return catalog.placement().ofPartition(partition).stream()
                 .filter(Replica::serving)
                 .map(Replica::node)
                 .filter(counts)
-                .anyMatch(node -> trusted.test(node) || has(node, version, partition, window -> window <= newest && window >= catalog.safeBeforeWindow()));
+                .anyMatch(node -> trusted.test(node)
+                        || has(
+                                node,
+                                version,
+                                partition,
+                                window -> window <= newest && window >= catalog.safeBeforeWindow()));
     }
 
     private Stream<TableOrigin.Checkpoint> originOf(Query version) {
-        return Stream.ofNullable(version.tableOrigin()).flatMap(origin -> origin.checkpoints().stream()).filter(checkpoint -> isRead(checkpoint, version));
+        return Stream.ofNullable(version.tableOrigin())
+                .flatMap(origin -> origin.checkpoints().stream())
+                .filter(checkpoint -> isRead(checkpoint, version));
     }
 
     /** That of a region which is left out is only noted for later. */
     private boolean isRead(TableOrigin.Checkpoint checkpoint, Query version) {
         String zone = checkpoint.partition().zone();
-        return zone.isEmpty() || version.trios().stream().anyMatch(trio -> cluster.topology.site(cluster.topology.trio(trio).site()).region().equals(zone));
+        return zone.isEmpty()
+                || version.trios().stream()
+                        .anyMatch(trio -> cluster.topology
+                                .site(cluster.topology.trio(trio).site())
+                                .region()
+                                .equals(zone));
     }
 
     private boolean hasInherited(NodeId node, TableOrigin.Checkpoint checkpoint) {
         return cluster.catalog().queries().stream()
-                .anyMatch(former -> former.id() == checkpoint.partition().query() && has(node, former, checkpoint.partition(), window -> window == checkpoint.window()));
+                .anyMatch(former -> former.id() == checkpoint.partition().query()
+                        && has(node, former, checkpoint.partition(), window -> window == checkpoint.window()));
     }
 
     private boolean has(NodeId node, Query version, Partition partition, LongPredicate wanted) {

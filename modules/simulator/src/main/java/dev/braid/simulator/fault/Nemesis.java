@@ -1,8 +1,8 @@
 package dev.braid.simulator.fault;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.simulator.cluster.Census;
 import dev.braid.simulator.check.TableCheck;
+import dev.braid.simulator.cluster.Census;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;

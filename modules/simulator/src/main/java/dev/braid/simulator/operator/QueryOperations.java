@@ -28,7 +28,7 @@ public final class QueryOperations {
                 this::drop,
                 this::backUpAndRestore,
                 this::renameColumn,
- this::sliceTable,
+                this::sliceTable,
                 this::setRetention);
     }
 
@@ -74,7 +74,8 @@ SELECT COUNT(*) AS targets, SUM(n) AS %s FROM LATEST(TABLE counts, DESCRIPTOR(ts
     }
 
     private void sliceTable() {
-        client.request("slice a table", "PUT slices/peaks", "{\"stage\": 1, \"slices\": " + client.random.nextInt(2, 4) + "}");
+        client.request(
+                "slice a table", "PUT slices/peaks", "{\"stage\": 1, \"slices\": " + client.random.nextInt(2, 4) + "}");
     }
 
     /** Long enough that a console which a storm holds up is not overtaken by it. */
