@@ -4,7 +4,7 @@
 
 **Cause.** A stop noted checkpoints only if the table couldn't be rebuilt at that moment, and the replicas went 5 s later. A stopped version also held no input, so noted checkpoints became useless with time too.
 
-**Fix.** A stopped version keeps its replicas until its checkpoints are noted, unless it could run again from its start. The input since then is held, until a log nears its size limit.
+**Fix.** A stopped version keeps its replicas until its checkpoints are noted, unless it could run again from its start. The input since then is held, until a log nears its size limit, or a trio's disks are within hours of being full.
 From then on the mend is refused, since a query that nobody mends must not fill the disks.
 
 **Test.** Two cases of `TableCustodyTest`. Before, the version had left the catalog by the time of the mend, which gave 0 of 124 keys.

@@ -240,6 +240,22 @@ class TableCustodyTest extends TableScenario {
         assertThat(lastWindow().keptInTables()).isEmpty();
     }
 
+    @Test
+    void aStoppedTableLetsGoOfItsInputBeforeThatFillsTheDisks() {
+        start(DERIVED_TABLE);
+        fillAndExpire();
+        stopQuery();
+        long stopped = newest().endWindow();
+        feed("s0");
+        world.runFor(Duration.ofSeconds(150));
+        assertThat(oldestKept()).isLessThan(stopped);
+        for (NodeId member : cluster.ingestNodes(site("s0")))
+            cluster.machine(member).disk().capacityBytes =
+                    cluster.machine(member).disk().usedBytes() + (8 << 20);
+        await(() -> oldestKept() > stopped, 60);
+        assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(409);
+    }
+
     private ResultWindow lastWindow() {
         return deliveries.of("q").lastEntry().getValue();
     }

@@ -22,6 +22,7 @@ import java.util.List;
 /** Slow tasks: trios' seats, versions that have ended, and how much input must be kept. */
 final class Maintenance {
     private static final long LONGEST_STEP_WINDOWS = 300;
+    private static final List<String> DISK_WARNINGS = List.of("ingest-disk-filling", "ingest-disk-full");
 
     private final ClusterView view;
     private final NodeFitness fitness;
@@ -83,12 +84,22 @@ final class Maintenance {
                 safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(resultsSafe));
         // A query that nobody mends must not fill the disks.
         for (Query query : state.catalog().queries())
-            if (Retirement.hasTablesToMend(state, query)) {
+            if (Retirement.hasTablesToMend(state, query) && !isSomeTrioFillingUp(state)) {
                 long needed = new TableSuccession(view, state, query).inputNeededFor(query.endWindow());
                 if (needed >= fitsFrom && needed >= draft.safeBeforeWindow) safe = Math.min(safe, needed);
             }
         // A site that is cut off goes by the last version that it heard of, so that must keep whatever a later one may
         // start from.
         if (safe >= due) draft.safeBeforeWindow = Math.min(safe, state.oldestInput(now));
+    }
+
+    /** It takes batches for as long as two members have room. */
+    private boolean isSomeTrioFillingUp(ClusterState state) {
+        return state.topology().trios().stream()
+                .anyMatch(trio -> trio.members().stream()
+                                .filter(member -> view.details(member).warnings().stream()
+                                        .anyMatch(warning -> DISK_WARNINGS.contains(warning.code())))
+                                .count()
+                        >= Math.min(2, trio.members().size()));
     }
 }
