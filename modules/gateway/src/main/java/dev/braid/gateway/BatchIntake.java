@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import java.nio.charset.StandardCharsets;
 import dev.braid.frame.Batch;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.Schema;
@@ -114,7 +115,8 @@ final class BatchIntake {
     /** A binary batch names no columns, so a client with another idea of them could be misread without any error. */
     private void checkColumns(@Nullable String declared, StreamDefinition stream) {
         if (declared == null || stream.schema().equals(matchingColumns.get(declared))) return;
-        if (!stream.schema().encodesLike(declared))
+        // The header is UTF-8, and comes with a character for each byte. Clients read the columns from the refusal.
+        if (!stream.schema().encodesLike(new String(declared.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8)))
             throw new Refusal(
                     400,
                     "Braid-Columns doesn't match the columns of " + stream.name() + ": "

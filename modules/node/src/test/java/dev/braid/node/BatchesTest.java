@@ -1,5 +1,6 @@
 package dev.braid.node;
 
+import dev.braid.frame.Schema;
 import static dev.braid.node.TestNode.BATCHES;
 import static dev.braid.node.TestNode.INGEST;
 import static dev.braid.node.TestNode.READ;
@@ -84,6 +85,19 @@ class BatchesTest {
         for (int length = 0; length < bytes.length(); length++)
             assertThat(post(bytes.substring(0, length), type).status()).isEqualTo(400);
         assertThat(node.member.saved).hasSize(2);
+    }
+
+    @Test
+    void declaredColumnsAreReadAsUtf8AndAMismatchNamesTheRightOnes() throws IOException {
+        post(batch(10));
+        String bytes = new String(node.member.saved.getFirst().bytes(), StandardCharsets.ISO_8859_1);
+        String type = "Content-Type: application/vnd.braid.batch";
+        String columns = "ts TIMESTAMP NOT NULL, задержка BIGINT";
+        node.member.redefinePings(Schema.parse(columns));
+        String onTheWire = new String(columns.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
+        assertThat(post(bytes, type, "Braid-Columns: " + onTheWire).status()).isEqualTo(200);
+        assertThat(post(bytes, type, "Braid-Columns: ? TIMESTAMP").json().get("error").asText())
+                .startsWith("Braid-Columns doesn't match the columns of pings: ts TIMESTAMP NOT NULL, ");
     }
 
     /** Flipping the low bits of a text by the product of two CRCs' polynomials changes neither. */

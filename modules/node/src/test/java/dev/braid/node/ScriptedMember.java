@@ -91,6 +91,10 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
         catalog = Catalog.first(catalog.topology(), catalog.streams(), List.of(query), List.of(), firstWindow);
     }
 
+    void redefinePings(Schema schema) {
+        catalog = Catalog.first(catalog.topology(), List.of(StreamDefinition.withDefaultGraces("pings", schema)), List.of(), List.of(), firstWindow);
+    }
+
     /** As while some node still runs release 0.3. */
     void beforeUpgrade() {
         catalog = new Catalog(
