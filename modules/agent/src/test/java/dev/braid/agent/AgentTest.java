@@ -181,6 +181,10 @@ class AgentTest {
             csv   | TIMESTAMP | ts,v~1799145600,05/01/27 11:40 +01 | --time-pattern=dd/MM/yy HH:mm X | 1799145600000
             csv   | TIMESTAMP | ts,v~1799145600,05/01/2027 10:40   | --time-pattern=dd/MM/uuuu HH:mm | 1799145600000
             csv   | TIMESTAMP | ts,v~1799145600,2027-01-05 11:40   | --zone=Europe/Paris | 1799145600000
+            csv   | TIMESTAMP | ts,v~1799145600000,05012027104000  | --time-pattern=ddMMyyyyHHmmss | 1799145600000
+            csv   | TIMESTAMP | ts,v~1799145600,2027-01-05 11:40 Europe/Paris | --zone=UTC | 1799145600000
+            csv   | TIMESTAMP | ts,v~1799145600,2027-10-31 02:30+01:00 | --zone=Europe/Paris | 1824946200000
+            csv   | TIMESTAMP | ts,v~1799145600,31/10/2027 02:30 CET | --time-pattern=dd/MM/yyyy HH:mm z | 1824946200000
             csv   | VARCHAR   | ts, v~1799145600, "a, b"           | --zone=UTC | "a, b"
             csv   | VARCHAR   | ts,v~1799145600, a                 | --zone=UTC | " a"
             jsonl | VARCHAR   | {"ts": 1799145600, "v": 1.10}      | --zone=UTC | "1.10"
@@ -194,6 +198,16 @@ class AgentTest {
             csv   | ts,v~20270105104000,1              | --zone=UTC | looks like a date
             csv   | ts,v~30/02/2027 10:40,1            | --time-pattern=dd/MM/yyyy HH:mm | not a time
             csv   | ts,v~2027-10-31 02:30,1            | --zone=Europe/Paris | twice or never
+            csv   | ts,v~20270105104000.123,1          | --zone=UTC | looks like a date
+            csv   | ts,v~20270105104000123,1           | --zone=UTC | looks like a date
+            csv   | ts,v~05012027104000,1              | --zone=UTC | looks like a date
+            csv   | ts,v~1012027104000,1               | --time-pattern=ddMMyyyyHHmmss | doesn't fit
+            csv   | ts,v~300220271040,1                | --time-pattern=ddMMyyyyHHmm | doesn't fit
+            csv   | ts,v~20270105104000.123,1          | --time-pattern=yyyyMMddHHmmss | doesn't fit
+            csv   | ts,v~2027-10-31 02:30 CET,1        | --zone=UTC | twice or never
+            csv   | ts,v~2027-03-28 02:30 Europe/Paris,1 | --zone=UTC | twice or never
+            jsonl | {"ts": 1e999999999, "v": 1}        | --zone=UTC | not a time
+            jsonl | ~{"v": 1, "id": 12e45678901234}    | --zone=UTC | line 2
             jsonl | {"ts": 1799145600, "v": 1, "v": 2} | --zone=UTC | Duplicate field
             """)
     void valuesWithNoSingleMeaningAreRefused(String format, String text, String option, String cause) {
@@ -215,5 +229,16 @@ class AgentTest {
                 {"ts":1171158060000,"prefix":"198.51.100.0/24","kind":"announce","origin_as":null,"as_path":"64500 {64501,64502}","peer":"192.0.2.1"}
                 {"ts":1171158060000,"prefix":"198.51.100.0/24","kind":"announce","origin_as":4200000000,"as_path":"64500 4200000000","peer":"192.0.2.1#7"}
                 """);
+    }
+
+    @Test
+    void aResavedRisMessageKeepsItsOriginAndAnUnknownTypeIsRefused() throws Exception {
+        String message = """
+                {"type":"ris_message","data":{"timestamp":1799145600,"peer":"::1","type":"UPDATE","path":[1.0,6939.0],
+                "announcements":[{"prefixes":["10.0.0.0/8"]}]}}""";
+        assertThat(printText("ris-live", message)).contains("\"origin_as\":6939,\"as_path\":\"1 6939\"");
+        assertThat(printText("ris-live", message.replace("UPDATE", "KEEPALIVE"))).isEmpty();
+        assertThatThrownBy(() -> printText("ris-live", message.replace("UPDATE", "Update"))).hasMessageContaining("Update");
+        assertThatThrownBy(() -> printText("ris-live", message.replace("ris_message", "ris_msg"))).hasMessageContaining("not a RIS Live");
     }
 }

@@ -44,7 +44,7 @@ public final class JsonLines implements Format {
             case BIGINT, DECIMAL, DOUBLE ->
                 value.isNumber() ? TextValues.plainNumber(value.asText()) : values.parse(field, value.asText());
             case TIMESTAMP, BOOLEAN, INET, CIDR ->
-                values.parse(field, value.isNumber() ? value.decimalValue().toPlainString() : value.asText());
+                values.parse(field, Records.plainText(value));
         };
     }
 }

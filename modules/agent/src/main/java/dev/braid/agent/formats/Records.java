@@ -72,14 +72,30 @@ public final class Records {
             long line = lines != null
                     ? lines.firstLineOfRecord()
                     : json.currentTokenLocation().getLineNr();
-            if (token == JsonToken.START_OBJECT) handle(line, new Labelled(null, JSON.readTree(json)), sink, handler);
+            if (token == JsonToken.START_OBJECT) handle(line, new Labelled(null, tree(json)), sink, handler);
             else if (token == JsonToken.VALUE_STRING && before == JsonToken.START_ARRAY) {
                 String label = json.getText();
-                JsonNode value = json.nextToken() == JsonToken.END_ARRAY ? JSON.nullNode() : JSON.readTree(json);
+                JsonNode value = json.nextToken() == JsonToken.END_ARRAY ? JSON.nullNode() : tree(json);
                 handle(line, new Labelled(label, value), sink, handler);
             } else if (token.isScalarValue()) throw new JsonParseException(json, "an object was expected");
             if (lines != null && json.getParsingContext().inRoot()) lines.startRecord(false);
         }
+    }
+
+    /** The parser's exception for an exponent that no number can have is an unchecked one. */
+    private static JsonNode tree(JsonParser json) throws IOException {
+        try {
+            return JSON.readTree(json);
+        } catch (NumberFormatException e) {
+            throw new JsonParseException(json, "a number is out of range", e);
+        }
+    }
+
+    /** A value's text, with a number written out in digits unless its exponent would make that endless. */
+    static String plainText(JsonNode value) {
+        return value.isNumber() && Math.abs((long) value.decimalValue().scale()) < 100
+                ? value.decimalValue().toPlainString()
+                : value.asText();
     }
 
     static <T> void handle(long line, T record, Format.Sink sink, Handler<T> handler) throws IOException {

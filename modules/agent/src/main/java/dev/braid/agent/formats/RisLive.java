@@ -1,5 +1,6 @@
 package dev.braid.agent.formats;
 
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.agent.sessions.BgpRoute;
 import dev.braid.frame.Net;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 /** RIS Live messages: a row for each prefix that an update announces or withdraws. */
 public final class RisLive implements Format {
     private static final String END_OF_TABLE = "eor";
+    private static final Set<String> TYPES = Set.of("ris_message", "ris_error", "ris_rrc_list", "ris_subscribe_ok", "pong");
 
     private final TextValues values;
     private final RouteChanges changes;
@@ -27,7 +29,7 @@ public final class RisLive implements Format {
         Records.objects(text, sink, message -> {
             JsonNode data = message.path("data");
             String type = message.path("type").asText();
-            if (!type.startsWith("ris_") && !type.equals("pong"))
+            if (!TYPES.contains(type))
                 throw new MalformedException("this is not a RIS Live message");
             if (type.equals("ris_error")) sink.remark("RIS Live says " + data);
             if (!type.equals("ris_message")) return;
@@ -37,7 +39,8 @@ public final class RisLive implements Format {
                     if (data.path("state").asText().matches("down|connected"))
                         changes.resetSession(millis(data), peer(data), sink);
                 }
-                default -> {}
+                case "OPEN", "KEEPALIVE", "NOTIFICATION", "ROUTE_REFRESH" -> {}
+                default -> throw new MalformedException("RIS Live has no message of the type \"" + data.path("type").asText() + "\"");
             }
         });
     }
@@ -75,8 +78,8 @@ public final class RisLive implements Format {
     }
 
     private static String hop(JsonNode hop) {
-        return hop.isArray()
-                ? hop.valueStream().map(JsonNode::asText).collect(Collectors.joining(",", "{", "}"))
-                : hop.asText();
+        if (hop.isArray()) return hop.valueStream().map(RisLive::hop).collect(Collectors.joining(",", "{", "}"));
+        // Tools that resave JSON may write every number with a fraction.
+        return hop.isNumber() ? Records.plainText(hop).replaceFirst("\\.0+$", "") : hop.asText();
     }
 }

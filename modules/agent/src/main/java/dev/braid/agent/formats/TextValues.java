@@ -1,5 +1,10 @@
 package dev.braid.agent.formats;
 
+import java.time.temporal.TemporalQueries;
+import java.util.List;
+import java.time.ZoneOffset;
+import java.time.Year;
+import java.time.Instant;
 import dev.braid.frame.Field;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
@@ -26,9 +31,11 @@ public final class TextValues {
     private static final Pattern AMBIGUOUS = Pattern.compile("[+-]?[1-9]\\d{0,2}[.,]\\d{3}");
     private static final Pattern GROUPED =
             Pattern.compile("[+-]?[1-9]\\d{0,2}([., '\u00a0\u202f])\\d{3}(\\1\\d{3})*((?!\\1)[.,]\\d+)?");
-    /** As milliseconds, these would be in the 1970s or the 2600s. */
+    /** As milliseconds, these would be in the 1970s. */
     private static final Pattern COMPACT_TIME =
-            Pattern.compile("20\\d\\d(0[1-9]|1[0-2])[0-3]\\d[0-2]\\d([0-5]\\d){1,2}");
+            Pattern.compile("20\\d\\d(0[1-9]|1[0-2])[0-3]\\d[0-2]\\d[0-5]\\d(\\.\\d*)?");
+
+    private static final ZonedDateTime SAMPLE_TIME = ZonedDateTime.parse("2027-11-22T13:44:55.678Z");
 
     private static final DateTimeFormatter UNAMBIGUOUS = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
@@ -96,19 +103,15 @@ public final class TextValues {
         return millis(text, tsCounts);
     }
 
-    /** A number that doesn't fit the pattern is seconds or a fraction of them: whichever puts it between 1973 and 5138. */
+    /** Another column may be in seconds since 1970 or a fraction of them, so a number need not fit the pattern. */
     private long millis(String text, boolean counts) {
         boolean number = PLAIN.matcher(text).matches();
         if (number && times.equals(UNAMBIGUOUS)) return epochMillis(text);
         try {
-            TemporalAccessor time = times.parseBest(text, ZonedDateTime::from, LocalDateTime::from);
-            if (counts && time instanceof LocalDateTime local && zone.getRules().getTransition(local) != null)
-                throw new MalformedException(text + " comes twice or never in " + zone
-                        + ", as the clocks change then; write it with its offset, or give an offset as --zone");
-            return (time instanceof LocalDateTime local ? local.atZone(zone) : (ZonedDateTime) time)
-                    .toInstant()
-                    .toEpochMilli();
+            return instant(text, counts).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
+            if (number && resemblesPattern(text))
+                throw new MalformedException(text + " doesn't fit --time-pattern; it may be no real date, or have lost a leading 0");
             if (number) return epochMillis(text);
             throw new MalformedException(
                     "\"" + text + "\" is not a time that can be read only one way. Write it like 2027-01-05 10:40:00,"
@@ -116,12 +119,46 @@ public final class TextValues {
         }
     }
 
+    private Instant instant(String text, boolean counts) {
+        TemporalAccessor time = times.parse(text);
+        ZoneId named = time.query(TemporalQueries.zoneId());
+        if (time.query(TemporalQueries.offset()) != null) return Instant.from(time);
+        var local = LocalDateTime.from(time);
+        ZoneId where = named != null ? named : zone;
+        List<ZoneOffset> offsets = where.getRules().getValidOffsets(local);
+        if (offsets.size() == 1 || !counts) return local.atZone(where).toInstant();
+        // A pattern with the zone's abbreviation tells CET from CEST.
+        List<ZoneOffset> written = offsets.stream()
+                .filter(offset -> times.withLocale(Locale.ENGLISH).format(ZonedDateTime.ofLocal(local, where, offset)).equalsIgnoreCase(text))
+                .toList();
+        if (written.size() == 1) return local.toInstant(written.getFirst());
+        throw new MalformedException(text + " comes twice or never in " + where
+                + ", as the clocks change then; write it with its offset" + (named != null ? "" : ", or give an offset as --zone"));
+    }
+
+    /** Whether a number has as many digits as the pattern's dates, or is one of them without its first 0. */
+    private boolean resemblesPattern(String number) {
+        String sample = times.format(SAMPLE_TIME);
+        if (!PLAIN.matcher(sample).matches()) return false;
+        if (wholeDigits(new BigDecimal(number)) == wholeDigits(new BigDecimal(sample))) return true;
+        try {
+            return Math.abs(times.parse("0" + number, Year::from).getValue() - SAMPLE_TIME.getYear()) < 100;
+        } catch (DateTimeException _) {
+            return false;
+        }
+    }
+
+    private static int wholeDigits(BigDecimal number) {
+        return number.precision() - number.scale();
+    }
+
+    /** The unit is whichever puts it between 1973 and 2286. Dates of 14 or 17 digits would come after that. */
     private static long epochMillis(String text) {
         var number = new BigDecimal(text);
-        int digits = number.precision() - number.scale();
+        int digits = wholeDigits(number);
         if (number.signum() <= 0 || digits < 9 || digits > 20)
             throw new MalformedException(text + " is not a time since 1970 in seconds or a fraction of them");
-        if (COMPACT_TIME.matcher(text).matches())
+        if ((digits - 9) % 3 == 2 || text.startsWith("0") || COMPACT_TIME.matcher(text).matches())
             throw new MalformedException(
                     text + " looks like a date; give its form, as in --time-pattern yyyyMMddHHmmss");
         if (number.scale() < 0)
