@@ -13,6 +13,7 @@ import json
 import os
 import queue
 import random
+import socket
 import sys
 import threading
 import time
@@ -24,6 +25,8 @@ MOST_IN_FLIGHT = 4
 MOST_WAITING = 14_400  # an hour of batches
 TRIO_CHECK_SECONDS = 60
 COMPLAINT_SECONDS = 5
+TIMEOUT_SECONDS = 3
+SLOWEST_BYTES_PER_SECOND = 4000
 
 
 def now_ms():
@@ -36,15 +39,19 @@ class Node:
         self.idle = queue.SimpleQueue()
         self.not_before = 0.0
 
-    def request(self, method, path, body, headers):
-        """Returns the status, or 0 for no reply, and the reply. After a failure the node is left alone for a while."""
+    def request(self, method, path, body, headers, patience=TIMEOUT_SECONDS):
+        """Returns the status (0 for no reply, and 408 if it took too long) and the reply. After a failure the node is left alone for a while."""
         secure = self.url.scheme == "https"
         try:
             connection = self.idle.get_nowait()
         except queue.Empty:
-            connection = (http.client.HTTPSConnection if secure else http.client.HTTPConnection)(self.url.netloc, timeout=3)
-        pause = 0.2
+            connection = (http.client.HTTPSConnection if secure else http.client.HTTPConnection)(self.url.netloc, timeout=TIMEOUT_SECONDS)
+        pause, connected = 0.2, False
         try:
+            if not connection.sock:
+                connection.connect()
+            connection.sock.settimeout(patience)
+            connected = True
             connection.request(method, self.url.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
             pause = float(response.getheader("Retry-After", pause))
@@ -54,7 +61,7 @@ class Node:
             self.idle.put(connection)
         except (OSError, ValueError, TypeError, http.client.HTTPException) as error:
             connection.close()
-            status, reply = 0, {"error": str(error)}
+            status, reply = 408 if connected and isinstance(error, socket.timeout) else 0, {"error": str(error)}
         if status != 200:
             self.not_before = time.monotonic() + pause + random.uniform(0, 0.1)
         return status, reply
@@ -73,6 +80,7 @@ class Probe:
         self.receipt_seconds = FAILOVER_MS / 1000
         self.failures = 0
         self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
+        self.slow_upload = threading.Lock()
         self.rows, self.start, self.newest = [], now_ms() - 1, 0
         self.waiting = queue.Queue(MOST_WAITING)
         self.cut()
@@ -81,9 +89,10 @@ class Probe:
         self.joined.wait(5)  # until then the site doesn't wait for this source, and its rows could be late
 
     def add(self, row):
+        """Raises TypeError or ValueError for a row that JSON can't carry, which would otherwise cost its whole batch."""
         with self.lock:
             self.newest = max(now_ms(), self.start, self.newest)
-            self.rows.append({**row, "ts": self.newest})
+            self.rows.append(json.loads(json.dumps({**row, "ts": self.newest}, allow_nan=False)))
 
     def close(self):
         """Tells the site not to wait, and returns once every batch is saved or refused."""
@@ -108,7 +117,7 @@ class Probe:
     def keep_sending(self):
         while True:
             batch = self.waiting.get()
-            status, reply = self.deliver(json.dumps(batch).encode())
+            status, reply = self.deliver_patiently(json.dumps(batch).encode())
             if status == 200 and reply["open_from"] <= batch["until"]:
                 self.joined.set()
             late = any(row["ts"] // 1000 in reply.get("late_windows", []) for row in batch["rows"])
@@ -117,9 +126,25 @@ class Probe:
                 print(f"probe: some rows count in no result: {status} {reply}", file=sys.stderr)
             self.waiting.task_done()
 
-    def deliver(self, body):
-        """Asks one node, a second if that is slower than usual or fails, and never more than two at once."""
-        replies, asked, failing, refusing, hedge_at = queue.SimpleQueue(), {}, set(), set(), 0.0
+    def deliver_patiently(self, body):
+        """Large batches that time out may be filling the link. They then go one at a time, and get ever longer."""
+        patience = TIMEOUT_SECONDS
+        outcome = self.deliver(body, patience)
+        if outcome:
+            return outcome
+        with self.slow_upload:
+            while not outcome:
+                patience *= 2
+                outcome = self.deliver(body, patience)
+        return outcome
+
+    def deliver(self, body, patience):
+        """Asks one node, a second if that is slower than usual or fails, and never more than two at once.
+
+        Returns None if the body may need more patience.
+        """
+        replies, asked, failing, hedge_at = queue.SimpleQueue(), {}, set(), 0.0
+        refusing, blaming = set(), set()
         began = time.monotonic()
         while True:
             now = time.monotonic()
@@ -127,7 +152,7 @@ class Probe:
             if free and (not asked or (len(asked) == 1 and now >= hedge_at)):
                 asked[free[0]] = now
                 hedge_at = now + min(max(0.05, 3 * self.receipt_seconds), 0.8 * FAILOVER_MS / 1000)
-                threading.Thread(target=self.ask, args=(free[0], body, replies), daemon=True).start()
+                threading.Thread(target=self.ask, args=(free[0], body, patience, replies), daemon=True).start()
             try:
                 node, status, reply = replies.get(timeout=0.02)
             except queue.Empty:
@@ -143,7 +168,10 @@ class Probe:
                 return status, reply
             if 400 <= status < 500 and status not in (408, 429):
                 refusing.add(node)
-                if status in (400, 409, 413, 422) or refusing.issuperset(self.given):
+                if status in (400, 409, 413, 422):
+                    blaming.add(node)
+                # One node may have an old catalog or a wrong clock.
+                if 2 * len(blaming) > len(self.nodes) or refusing.issuperset(self.given):
                     return status, reply
             if status not in (429, 503):
                 failing.add(node)
@@ -152,6 +180,9 @@ class Probe:
             if now >= max(self.complain_at, began + COMPLAINT_SECONDS):
                 self.complain_at = now + COMPLAINT_SECONDS
                 print(f"probe: still trying after: {status} {reply.get('error')}", file=sys.stderr)
+            if status == 408 and patience < len(body) / SLOWEST_BYTES_PER_SECOND:
+                self.nodes = sorted(self.nodes, key=lambda other: other is node)
+                return None
 
     def move_to(self, urls, scheme):
         """Moves to the source's own trio if that can be reached from here, which it may not be from behind a proxy."""
@@ -160,9 +191,9 @@ class Probe:
         if len(usable) > 1:
             self.nodes = usable
 
-    def ask(self, node, body, replies):
+    def ask(self, node, body, patience, replies):
         path = self.path + (f"?site={urllib.parse.quote(self.site)}" if self.site else "")
-        replies.put((node, *node.request("POST", path, body, self.headers)))
+        replies.put((node, *node.request("POST", path, body, self.headers, patience)))
 
 
 def main():
@@ -170,8 +201,13 @@ def main():
         sys.exit(__doc__)
     probe = Probe(sys.argv[1], sys.argv[2], sys.argv[3:], os.environ["BRAID_TOKEN"].strip(), os.environ.get("BRAID_SITE"))
     try:
-        for line in filter(str.strip, sys.stdin):
-            probe.add(json.loads(line))
+        for number, line in enumerate(sys.stdin.buffer, 1):
+            try:
+                if line.strip():
+                    probe.add(json.loads(line))
+            except (TypeError, ValueError, RecursionError) as error:
+                probe.failures += 1
+                print(f"probe: skipped line {number}: {error}", file=sys.stderr)
     finally:
         probe.close()
     sys.exit(1 if probe.failures else 0)

@@ -1,5 +1,7 @@
 package dev.braid.cli;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.Executors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -80,6 +82,46 @@ class PythonProbeTest {
         assertThat(requests).anyMatch(request -> request.startsWith("site=rtm"));
     }
 
+    @Test
+    void aLineThatJsonCannotCarryCostsOnlyItself() throws Exception {
+        start(node(exchange -> {
+            requests.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+        }));
+        try (var input = probe.outputWriter()) {
+            input.write("{\"rtt_us\": NaN}\n[1]\ngarbage\n{\"rtt_us\": 18250}\n");
+        }
+        assertThat(probe.waitFor()).isOne();
+        assertThat(requests).anyMatch(body -> body.contains("18250")).noneMatch(body -> body.contains("NaN"));
+        assertThat(probe.errorReader().lines()).hasSize(3);
+    }
+
+    @Test
+    void aLargeBatchThatNeedsLongerThanTheUsualTimeGetsIt() throws Exception {
+        start(node(exchange -> {
+            if (exchange.getRequestBody().readAllBytes().length > 100_000) LockSupport.parkNanos(3_300_000_000L);
+            reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+        }));
+        probe.outputWriter().write("{\"note\": \"" + "x".repeat(100_000) + "\"}\n");
+        sendOneRow();
+    }
+
+    @Test
+    void oneNodesRefusalOfABatchIsNotFinal() throws Exception {
+        var refusal = new CountDownLatch(1);
+        HttpHandler waiting = exchange -> {
+            if (refusal.getCount() > 0) exchange.close();
+            else reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+        };
+        start(node(waiting), node(waiting), node(exchange -> {
+            exchange.sendResponseHeaders(422, 0);
+            exchange.getResponseBody().write("{}".getBytes(StandardCharsets.UTF_8));
+            exchange.close();
+            refusal.countDown();
+        }));
+        sendOneRow();
+    }
+
     private void start(String... nodes) throws IOException {
         var command = new ArrayList<>(List.of(
                 "python3", Installation.ROOT.resolve("examples/probe.py").toString(), "p", "s"));
@@ -98,6 +140,7 @@ class PythonProbeTest {
 
     private String node(HttpHandler handler) throws IOException {
         var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
         servers.add(server);
         return "127.0.0.1:" + server.getAddress().getPort();
