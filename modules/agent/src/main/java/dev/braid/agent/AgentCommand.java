@@ -33,7 +33,11 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code braid agent}. */
-@Command(name = "agent", description = "Feeds a stream from other tools' output.", sortOptions = false)
+@Command(
+        name = "agent",
+        description = "Feeds a stream from other tools' output.",
+        sortOptions = false,
+        exitCodeOnExecutionException = 2)
 public final class AgentCommand implements Tool {
     private static final String STANDARD_INPUT = "-";
 
@@ -107,23 +111,35 @@ public final class AgentCommand implements Tool {
     private void print() throws IOException, InterruptedException {
         Schema schema = input.schema();
         var printer = new RowPrinter(
-                new RowLayout(schema, input.key), spec.commandLine().getOut());
+                new RowLayout(schema, schema, input.key), spec.commandLine().getOut());
         var changes = new RouteChanges(schema.equals(RouteChanges.SCHEMA) ? new RouteTable() : null);
-        for (String name : inputs) read(name, input.newFormat(schema, changes, true), printer, _ -> {});
+        for (String name : inputs) {
+            Format format = input.newFormat(schema, changes, true);
+            if (isLive(name) || !input.isRouting()) {
+                read(name, format, printer, _ -> {});
+                continue;
+            }
+            // What a session's end withdraws depends on the order, which must be the one that sending has.
+            var sorted = new Replay(printer, _ -> {}, Double.POSITIVE_INFINITY);
+            read(name, format, sorted, _ -> {});
+            sorted.finish();
+        }
     }
 
     private void send() throws IOException, InterruptedException {
         String name = source != null ? source : InetAddress.getLocalHost().getHostName() + "-" + input.format;
         Nodes reached = nodes();
         Schema schema = input.schema();
-        // The stream may have been made without a peer column.
-        if (schema.equals(RouteChanges.SCHEMA) && !sender(reached, schema).columnsMatch(name, progress::delayed))
-            schema = RouteChanges.WITHOUT_PEER;
-        var layout = new RowLayout(schema, input.key);
+        Schema sent = schema;
+        if (schema.equals(RouteChanges.SCHEMA)) {
+            sent = RouteChanges.upToPeer(BatchSender.columnsOf(reached, site, input.stream(), name, progress::delayed));
+            if (sent.equals(RouteChanges.WITHOUT_PEER)) schema = sent;
+        }
+        var layout = new RowLayout(schema, sent, input.key);
         Path directory = spool.resolve(URLEncoder.encode(
                 input.stream() + " " + name + " " + nodes.getFirst().getAuthority(), StandardCharsets.UTF_8));
         try (var writer = new StreamWriter(
-                sender(reached, schema), name, schema, directory, progress.listener(schema, this::flushRoutes))) {
+                sender(reached, sent), name, sent, directory, progress.listener(sent, this::flushRoutes))) {
             // Opened only now, when the writer has locked the directory.
             boolean bySession = input.isRouting() && schema.equals(RouteChanges.SCHEMA);
             try (var opened = bySession ? new RouteLog(directory.resolve("routes"), System::nanoTime) : null) {
@@ -149,7 +165,7 @@ public final class AgentCommand implements Tool {
     private void send(String name, Format format, RowLayout layout, StreamWriter writer)
             throws IOException, InterruptedException {
         Format.Sink now = values -> {
-            writer.addRow(values.subList(1, layout.schema().size()), layout.source(values), layout.key(values));
+            writer.addRow(layout.sent(values), layout.source(values), layout.key(values));
             progress.rowSent();
         };
         if (isLive(name)) {
@@ -159,16 +175,13 @@ public final class AgentCommand implements Tool {
             });
             return;
         }
-        var replay = new Replay(now, speed);
         var checked = new Rows(layout.schema());
-        Format.Sink checking = values -> {
-            // Checked before it is held back, while its line is still known.
-            if (values.getFirst() == null) values.set(0, System.currentTimeMillis());
+        Format.Sink check = values -> {
             RowValues.append(checked, layout.columns(values));
             checked.truncate(0);
-            replay.row(values);
         };
-        read(name, format, checking, _ -> {});
+        var replay = new Replay(now, check, speed);
+        read(name, format, replay, _ -> {});
         replay.finish();
     }
 

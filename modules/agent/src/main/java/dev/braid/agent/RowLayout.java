@@ -6,6 +6,7 @@ import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +14,16 @@ import org.jspecify.annotations.Nullable;
 /** Finds a row's columns, its own source, and the key whose rows must keep their order. */
 final class RowLayout {
     private final Schema schema;
+    private final int unfilledColumns;
     private final List<Integer> keyColumns;
 
-    /** With no key named, a stream that has a prefix is taken for routes, whose key is the prefix and the peer. */
-    RowLayout(Schema schema, List<String> key) {
+    /**
+     * With no key named, a stream that has a prefix is taken for routes, whose key is the prefix and the peer.
+     *
+     * @param sent the schema's columns, and before its last any others that the stream has there
+     */
+    RowLayout(Schema schema, Schema sent, List<String> key) {
+        unfilledColumns = sent.size() - schema.size();
         this.schema = schema;
         for (String name : key)
             if (schema.indexOf(name) < 1) throw new MalformedException("--key: the stream has no column " + name);
@@ -31,6 +38,14 @@ final class RowLayout {
 
     List<@Nullable Object> columns(List<@Nullable Object> values) {
         return values.subList(0, schema.size());
+    }
+
+    /** Every value that is sent but {@code ts}. */
+    List<@Nullable Object> sent(List<@Nullable Object> values) {
+        if (unfilledColumns == 0) return values.subList(1, schema.size());
+        var sent = new ArrayList<@Nullable Object>(values.subList(1, schema.size()));
+        sent.addAll(sent.size() - 1, Collections.nCopies(unfilledColumns, null));
+        return sent;
     }
 
     @Nullable

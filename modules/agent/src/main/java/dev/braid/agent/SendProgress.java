@@ -70,6 +70,11 @@ final class SendProgress {
             }
 
             @Override
+            public void change(long millis, Format.Change change) throws IOException {
+                rows.change(millis, change);
+            }
+
+            @Override
             public boolean isLive() {
                 return live;
             }

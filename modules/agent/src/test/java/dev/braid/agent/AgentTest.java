@@ -237,8 +237,11 @@ class AgentTest {
                 {"type":"ris_message","data":{"timestamp":1799145600,"peer":"::1","type":"UPDATE","path":[1.0,6939.0],
                 "announcements":[{"prefixes":["10.0.0.0/8"]}]}}""";
         assertThat(printText("ris-live", message)).contains("\"origin_as\":6939,\"as_path\":\"1 6939\"");
-        assertThat(printText("ris-live", message.replace("UPDATE", "KEEPALIVE"))).isEmpty();
-        assertThatThrownBy(() -> printText("ris-live", message.replace("UPDATE", "Update"))).hasMessageContaining("Update");
-        assertThatThrownBy(() -> printText("ris-live", message.replace("ris_message", "ris_msg"))).hasMessageContaining("not a RIS Live");
+        assertThat(printText("ris-live", message.replace("UPDATE", "KEEPALIVE")))
+                .isEmpty();
+        assertThatThrownBy(() -> printText("ris-live", message.replace("UPDATE", "Update")))
+                .hasMessageContaining("Update");
+        assertThatThrownBy(() -> printText("ris-live", message.replace("ris_message", "ris_msg")))
+                .hasMessageContaining("not a RIS Live");
     }
 }

@@ -5,20 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
+import dev.braid.agent.formats.BgpDump;
 import dev.braid.agent.formats.RouteChanges;
+import dev.braid.agent.formats.TextValues;
+import dev.braid.agent.sessions.BgpRoute;
+import dev.braid.agent.sessions.RouteTable;
 import dev.braid.frame.Batch;
 import dev.braid.frame.JsonRows;
+import dev.braid.frame.NetText;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.PrintWriter;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +86,7 @@ class FeedsTest {
             jsonl | {"target":"::1","rtt_us":1000}~~garbage~{"target":"::1","rtt_us":2000}~{~"target":"::1",~"rtt_us":3000}~ | 3
             jsonl | {"target":"::1","rtt_us":1000}~{"target":"\u00ff::1"}~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000} | 2
             jsonl | {"target":"::1","rtt_us":1000}~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000}~{"target":"::1 | 4
+            jsonl | {"target":"::1","rtt_us":1000}~{"target":"::1","id":12e45678901234}~{"target":"::1","rtt_us":2000}~{"target":"::1","rtt_us":3000} | 2
             csv   | ts,target,rtt_us~,::1,1000~,"::1,7~,::1,2000~,::1,3000 | 3
             csv   | ts,target,rtt_us~,::1,1000~,::1~,::1,2000~,"::1",3000 | 3
             fping | ::1 : [0], 64 bytes, 1.0 ms~::1 : [1], 6~::1 : [2], 64 bytes, 2.0 ms~::1 : [3], 64 bytes, 3.0 ms | 2
@@ -158,13 +167,14 @@ class FeedsTest {
         return sendRoutes(RouteChanges.WITHOUT_PEER, receipts, List.of(text));
     }
 
-    /** Runs an agent for each text, all with one spool. */
+    /** Runs an agent for each text, all with one spool. A text that is a file's name has that file replayed. */
     private Run sendRoutes(Schema schema, Function<Batch, String> receipts, List<String> texts) throws Exception {
         var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
             boolean matches = schema.encodesLike(exchange.getRequestHeaders().getFirst("Braid-Columns"));
             String body = matches
                     ? receipts.apply(Batch.decode(exchange.getRequestBody().readAllBytes()))
-                    : "{}";
+                    : "{\"error\": \"Braid-Columns doesn't match the columns of route_changes: " + schema.describe()
+                            + "\"}";
             exchange.sendResponseHeaders(matches ? 200 : 400, 0);
             exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
             exchange.close();
@@ -175,6 +185,7 @@ class FeedsTest {
             for (String text : texts)
                 runs.add(pipe(
                         text,
+                        text.startsWith("/") ? text : "-",
                         "--format=bgpdump",
                         "--to=http://127.0.0.1:" + node.getAddress().getPort(),
                         "--spool=" + directory,
@@ -205,6 +216,61 @@ class FeedsTest {
                         """, "BGP4MP|1171158061|STATE|192.0.2.1|1|" + states));
         assertThat(run.log()).contains("1 rows sent, 1 saved");
         assertThat(saved).anyMatch(rows -> rows.contains("\"10.0.0.0/8\",\"kind\":\"withdraw\""));
+    }
+
+    /** The kind, prefix and peer of each row that the runs save. */
+    private Set<String> savedRoutes(Schema schema, String... texts) throws Exception {
+        Set<String> saved = ConcurrentHashMap.newKeySet();
+        sendRoutes(
+                schema,
+                batch -> {
+                    var rows = new Rows(schema);
+                    batch.appendTo(rows);
+                    for (int row = 0; row < rows.size(); row++)
+                        saved.add(new String(JsonRows.object(rows, row), StandardCharsets.UTF_8)
+                                .replaceAll(
+                                        ".*\"prefix\":\"(.*?)\",\"kind\":\"(.*?)\".*\"peer\":\"(.*?)\".*", "$2 $1 $3"));
+                    return "{\"saved\": " + rows.size() + ", \"open_from\": 0}";
+                },
+                List.of(texts));
+        return saved;
+    }
+
+    private String file(String text) throws Exception {
+        return Files.writeString(directory.resolve("updates"), text).toString();
+    }
+
+    @Test
+    void aPeerColumnIsFoundAfterOtherAddedColumns() throws Exception {
+        assertThat(savedRoutes(
+                        Schema.parse(RouteChanges.WITHOUT_PEER.describe() + ", note VARCHAR, n BIGINT, peer VARCHAR"),
+                        "BGP4MP|1171158060|A|::1|1|10.0.0.0/8|1 9|IGP~BGP4MP|1171158060|STATE|::1|1|6|1"))
+                .containsOnly("announce 10.0.0.0/8 ::1", "withdraw 10.0.0.0/8 ::1");
+    }
+
+    @Test
+    void aSessionsEndInAnUnsortedFileWithdrawsWhatCameBeforeItInTime() throws Exception {
+        String file = file("""
+                BGP4MP|1171158060.2|A|::1|1|11.0.0.0/8|1 9|IGP
+                BGP4MP|1171158060.1|STATE|::1|1|6|1
+                BGP4MP|1171158060.0|A|::1|1|10.0.0.0/8|1 9|IGP
+                """);
+        assertThat(savedRoutes(RouteChanges.SCHEMA, file))
+                .containsOnly("announce 10.0.0.0/8 ::1", "withdraw 10.0.0.0/8 ::1", "announce 11.0.0.0/8 ::1");
+        assertThat(pipe("", "--print", "--format=bgpdump", file).each("kind", "prefix"))
+                .containsExactly("announce 10.0.0.0/8", "withdraw 10.0.0.0/8", "announce 11.0.0.0/8");
+    }
+
+    @Test
+    void aReplayForgetsARouteOnlyOnceItsWithdrawalIsPlayed() throws Exception {
+        var sessions = new RouteTable();
+        sessions.add("::1", new BgpRoute(NetText.prefix("10.0.0.0/8"), ""));
+        var replay = new Replay(_ -> {}, _ -> {}, 1);
+        new BgpDump(new TextValues(null, ZoneOffset.UTC, false), new RouteChanges(sessions), false)
+                .read(new BufferedReader(new StringReader("BGP4MP|1171158060|W|::1|1|10.0.0.0/8")), replay);
+        assertThat(sessions.of("::1")).hasSize(1);
+        replay.finish();
+        assertThat(sessions.of("::1")).isEmpty();
     }
 
     @Test

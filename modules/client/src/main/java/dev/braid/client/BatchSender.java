@@ -18,7 +18,6 @@ public final class BatchSender {
     static final int MOST_RELAYED_IN_FLIGHT = 32;
     private static final int MOST_REMEMBERED_SOURCES = 100_000;
 
-    private final Schema schema;
     private final IngestEndpoint endpoint;
     private final Map<String, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
     private final SourceQueue relayed;
@@ -35,7 +34,6 @@ public final class BatchSender {
     public BatchSender(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis) {
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
             throw new IllegalArgumentException("the failover time must be from 1 to 5,000 ms");
-        this.schema = schema;
         var siteName = new SiteName(nodes, site);
         endpoint = new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, false);
         relayed = new SourceQueue(
@@ -43,9 +41,9 @@ public final class BatchSender {
     }
 
     /**
-     * Sends a batch until it is saved or refused, when and where {@link SendSchedule} says. One node's word is enough
-     * about the batch itself. Any other refusal is final only when every node has given it, since a node may have left the
-     * trio, or not yet know a new secret or stream.
+     * Sends a batch until it is saved or refused, when and where {@link SendSchedule} says. A refusal of the batch itself
+     * is final once most nodes have given it. Any other is final only when every node has, since a node may have left the
+     * trio, or not yet know a new secret, stream or column.
      *
      * @param trouble hears of each failed attempt
      */
@@ -60,16 +58,22 @@ public final class BatchSender {
         return queueOf(batch.source()).send(batch, mayLeave, trouble);
     }
 
-    /** Asks whether the stream has this sender's columns, with an empty batch that is too old to be saved. */
-    public boolean columnsMatch(String source, Consumer<IOException> trouble)
-            throws RefusedException, InterruptedException {
+    /**
+     * A stream's columns, as {@link Schema#describe()} gives them. An ingest token can't read the catalog, so this sends an
+     * empty batch under columns that no stream has, and reads the refusal.
+     */
+    public static String columnsOf(
+            Nodes nodes, @Nullable String site, String stream, String source, Consumer<IOException> trouble)
+            throws IOException, InterruptedException {
+        Schema impossible = Schema.parse("? TIMESTAMP NOT NULL");
         try {
-            send(Batch.of(source, 0, 1, true, new Rows(schema)), trouble);
-            return true;
+            new BatchSender(nodes, site, stream, impossible)
+                    .send(Batch.of(source, 0, 1, true, new Rows(impossible)), trouble);
         } catch (RefusedException refusal) {
-            if (!refusal.blamesContent()) throw refusal;
-            return refusal.status() != 400;
+            if (refusal.knownColumns().isEmpty()) throw refusal;
+            return refusal.knownColumns();
         }
+        throw new IOException("the nodes don't tell the columns of " + stream + "; a proxy must pass on Braid-Columns");
     }
 
     /** Sends a batch's rows as a one-off, which overlaps nothing and whose source is never awaited. All share one queue. */

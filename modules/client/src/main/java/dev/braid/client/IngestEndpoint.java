@@ -9,6 +9,7 @@ import dev.braid.frame.Schema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -23,9 +24,14 @@ final class IngestEndpoint {
 
         record Failed(IOException cause, boolean overloaded, long retryAfterMillis) implements Outcome {}
 
+        /** The node was reached, and the request took too long. */
+        record TimedOut(IOException cause) implements Outcome {}
+
         /** Nothing was sent. */
         record Withheld() implements Outcome {}
     }
+
+    private static final int PROMPT_MILLIS = 500;
 
     final Nodes nodes;
     final int failoverMillis;
@@ -45,32 +51,64 @@ final class IngestEndpoint {
         columns = schema.describe();
     }
 
-    Outcome post(URI node, Batch batch, int declaredMillis, BooleanSupplier mayLeave) {
-        boolean overloaded = false;
-        long retryAfterMillis = 0;
+    /**
+     * Call it on a virtual thread.
+     *
+     * @param others the nodes that could take the batch instead
+     */
+    Outcome post(SendSchedule.Offer<URI, ?> offer, Batch batch, List<URI> others, BooleanSupplier mayLeave) {
         try {
-            HttpURLConnection connection = site.open(node, path);
+            HttpURLConnection connection = site.open(offer.node(), path);
             connection.setRequestProperty("Content-Type", oneOffs ? "application/json" : "application/vnd.braid.batch");
             connection.setRequestProperty("Braid-Columns", columns);
             // With one address there is no second node to promise.
-            if (nodes.count() > 1) connection.setRequestProperty("Braid-Failover-Ms", String.valueOf(declaredMillis));
+            if (nodes.count() > 1)
+                connection.setRequestProperty("Braid-Failover-Ms", String.valueOf(offer.failoverMillis()));
             connection.setDoOutput(true);
+            connection.setReadTimeout(0);
+            try (var _ = new Deadline(Nodes.TIMEOUT_MILLIS, () -> false)) {
+                connection.connect();
+            }
             // Connecting can outlast an outage, so the question comes after it.
-            connection.connect();
             if (!mayLeave.getAsBoolean()) {
                 connection.disconnect();
                 return new Outcome.Withheld();
             }
             connection.getOutputStream().write(oneOffs ? asOneOff(batch) : batch.bytes());
-            overloaded = connection.getResponseCode() == 429;
+            try (var deadline = new Deadline(offer.patienceMillis(), () -> isAloneInSilence(offer.node(), others))) {
+                return exchange(connection, deadline);
+            }
+        } catch (IOException failure) {
+            return new Outcome.Failed(failure, false, 0);
+        }
+    }
+
+    private Outcome exchange(HttpURLConnection connection, Deadline deadline) {
+        int status = 0;
+        long retryAfterMillis = 0;
+        try {
+            status = connection.getResponseCode();
             retryAfterMillis = RetryAfter.millis(connection.getHeaderField("Retry-After"));
             try (InputStream body = Replies.bodyOf(connection)) {
                 site.learnFrom(connection);
                 return saved(Replies.JSON.readTree(body), connection.getHeaderFieldInt("Braid-Batch-Format", 1) >= 3);
             }
+        } catch (RefusedException refusal) {
+            return new Outcome.Failed(refusal.givenColumns(columns), false, retryAfterMillis);
         } catch (IOException failure) {
-            return new Outcome.Failed(failure, overloaded, retryAfterMillis);
+            if (deadline.hasPassed())
+                return new Outcome.TimedOut(
+                        new SocketTimeoutException(connection.getURL().getAuthority() + " gave no answer in time"));
+            if (status == HttpURLConnection.HTTP_CLIENT_TIMEOUT) return new Outcome.TimedOut(failure);
+            return new Outcome.Failed(failure, status == 429, retryAfterMillis);
         }
+    }
+
+    /** Tells a failed node from a link that the upload itself fills, over which every node is slow. */
+    private boolean isAloneInSilence(URI node, List<URI> others) {
+        return !others.isEmpty()
+                && !answers(node, Nodes.TIMEOUT_MILLIS)
+                && others.stream().anyMatch(other -> answers(other, PROMPT_MILLIS));
     }
 
     /**
@@ -81,11 +119,21 @@ final class IngestEndpoint {
         boolean plain = nodes.addresses().stream().anyMatch(node -> "http".equals(node.getScheme()));
         if (!address.startsWith("https://") && !(plain && address.startsWith("http://"))) return false;
         try {
-            HttpURLConnection connection = nodes.open(URI.create(address), "/ready");
+            return answers(URI.create(address), Nodes.TIMEOUT_MILLIS);
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+
+    private boolean answers(URI node, int withinMillis) {
+        try {
+            HttpURLConnection connection = nodes.open(node, "/ready");
+            connection.setConnectTimeout(withinMillis);
+            connection.setReadTimeout(withinMillis);
             int status = connection.getResponseCode();
             connection.disconnect();
             return status == 200 || status == 503;
-        } catch (IOException | IllegalArgumentException _) {
+        } catch (IOException _) {
             return false;
         }
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Nodes(
         List<URI> addresses, String token, @Nullable SSLSocketFactory tls) {
     /** After this long a silent node is left for another: well within the 5 s that a site allows a source for that. */
-    private static final int TIMEOUT_MILLIS = 3000;
+    static final int TIMEOUT_MILLIS = 3000;
 
     public Nodes {
         if (addresses.isEmpty()) throw new IllegalArgumentException("name at least one node");

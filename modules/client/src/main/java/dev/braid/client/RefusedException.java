@@ -1,16 +1,47 @@
 package dev.braid.client;
 
 import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A node's final no: asking again would not help. */
 public final class RefusedException extends IOException {
     private static final long serialVersionUID = 1;
 
+    private static final Pattern OTHER_COLUMNS =
+            Pattern.compile("Braid-Columns doesn't match the columns of .*?: (ts .*)", Pattern.DOTALL);
+
     private final int status;
+    private final String reason;
+    private final boolean blamesContent;
 
     RefusedException(int status, String reason) {
+        this(status, reason, status == 400 || status == 409 || status == 413 || status == 422);
+    }
+
+    private RefusedException(int status, String reason, boolean blamesContent) {
         super("refused with " + status + ": " + reason);
         this.status = status;
+        this.reason = reason;
+        this.blamesContent = blamesContent;
+    }
+
+    /** The stream's columns as the node knows them, if those are why it refused. Otherwise empty. */
+    String knownColumns() {
+        Matcher mismatch = OTHER_COLUMNS.matcher(reason);
+        return mismatch.matches() ? mismatch.group(1) : "";
+    }
+
+    /** The other 422, for a clock that is ahead, must stop a writer: its rows would be refused too. */
+    boolean saysExpired() {
+        return status == 422 && reason.contains("older than");
+    }
+
+    /** A node that lacks only the sender's last columns may yet hear of them, as it may of a new stream. */
+    RefusedException givenColumns(String declared) {
+        String known = knownColumns().replace(" NOT NULL", "");
+        boolean behind = !known.isEmpty() && declared.replace(" NOT NULL", "").startsWith(known + ", ");
+        return behind ? new RefusedException(status, reason, false) : this;
     }
 
     public int status() {
@@ -19,6 +50,6 @@ public final class RefusedException extends IOException {
 
     /** Otherwise the token, the address or the stream is at fault, and the same batch may be saved once that is mended. */
     boolean blamesContent() {
-        return status == 400 || status == 409 || status == 413 || status == 422;
+        return blamesContent;
     }
 }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The oldest batch goes first. A batch whose receipt is slower than recent ones is hedged, which means offered to a
  * second node too. Early hedges have a budget, and the one that keeps the declared {@link FailoverTime} needs none.
- * While the whole site is slow, a source spreads its batches over the nodes, so that each takes what it can.
+ * While the whole site is slow, a source spreads its batches over the nodes, so that each takes what it can. After a
+ * timeout, the {@link Uplink} limits the bytes in flight, hedges included.
  *
  * @param <N> a node
  * @param <B> a batch
@@ -29,8 +30,13 @@ public final class SendSchedule<N, B> {
     private static final long MOST_BACKOFF_MILLIS = 400;
     private static final long HOME_RETRY_MILLIS = 10_000;
 
-    /** One request. Report its outcome once, to {@link #saved} or {@link #failed}. */
-    public record Offer<N, B>(N node, B batch, long atMillis, int failoverMillis) {}
+    /**
+     * One request. Report its outcome once, to {@link #saved} or {@link #failed}.
+     *
+     * @param bytesInFlight those of all the source's requests, this one's included
+     */
+    public record Offer<N, B>(
+            N node, B batch, long atMillis, int failoverMillis, int patienceMillis, long bytesInFlight) {}
 
     private final class Target {
         final N node;
@@ -46,11 +52,13 @@ public final class SendSchedule<N, B> {
     private final class Pending {
         final B batch;
         final long order;
+        final int bytes;
         final List<Offer<N, B>> open = new ArrayList<>(2);
         int offers;
         long firstOfferMillis;
 
-        Pending(B batch, long order) {
+        Pending(B batch, long order, int bytes) {
+            this.bytes = bytes;
             this.batch = batch;
             this.order = order;
         }
@@ -61,6 +69,7 @@ public final class SendSchedule<N, B> {
     private final int mostInFlight;
     private final long leastHedgeMillis;
     private final FailoverTime failover;
+    private final Uplink uplink = new Uplink();
     private List<Target> targets;
     private Target home;
     private Target preferred;
@@ -96,7 +105,11 @@ public final class SendSchedule<N, B> {
 
     /** Batches with a lower order go first. */
     public void add(B batch, long order) {
-        pending.add(new Pending(batch, order));
+        add(batch, order, 0);
+    }
+
+    void add(B batch, long order, int bytes) {
+        pending.add(new Pending(batch, order, bytes));
         pending.sort(Comparator.comparingLong(each -> each.order));
     }
 
@@ -118,8 +131,16 @@ public final class SendSchedule<N, B> {
     /** The next request to make now. After a null, ask again at {@link #wakeMillis()} or when anything has changed. */
     public @Nullable Offer<N, B> next(long nowMillis) {
         wakeMillis = NEVER;
+        long bytesInFlight = 0;
+        for (Pending batch : pending) bytesInFlight += (long) batch.bytes * batch.open.size();
+        // An older batch keeps its room while it waits. If newer ones passed it, the site would not wait for it.
+        long reservedBytes = 0;
         for (int place = 0; place < pending.size(); place++) {
             Pending batch = pending.get(place);
+            boolean hasRoom = (place == 0 && batch.open.isEmpty())
+                    || uplink.hasRoomFor(bytesInFlight + reservedBytes + batch.bytes);
+            if (batch.open.isEmpty()) reservedBytes += batch.bytes;
+            if (!hasRoom) continue;
             Target target = choose(batch, nowMillis);
             if (target == null) continue;
             boolean triesHome = triesHome(batch, nowMillis);
@@ -133,7 +154,13 @@ public final class SendSchedule<N, B> {
             if (batch.offers++ == 0) batch.firstOfferMillis = nowMillis;
             Target asked = triesHome ? home : target;
             asked.unanswered++;
-            batch.open.add(new Offer<>(asked.node, batch.batch, nowMillis, failover.declare(batch.order)));
+            batch.open.add(new Offer<>(
+                    asked.node,
+                    batch.batch,
+                    nowMillis,
+                    failover.declare(batch.order),
+                    uplink.patienceMillis(batch.bytes),
+                    bytesInFlight + batch.bytes));
             return batch.open.getLast();
         }
         return null;
@@ -156,6 +183,7 @@ public final class SendSchedule<N, B> {
         }
         if (batch == null) return;
         remove(offer.batch());
+        uplink.saved(batch.bytes, offer.bytesInFlight(), tookMillis, !pending.isEmpty());
         failover.saved(batch.order, offer.failoverMillis(), tookMillis);
         // A busy site needs all its nodes, also those that were the last to start.
         if (failover.isSiteBusy()) for (Target target : targets) target.failures /= 2;
@@ -179,6 +207,12 @@ public final class SendSchedule<N, B> {
         long pause = Math.max(backoff, retryAfterMillis) + random.nextLong(1 + Math.min(backoff, 200));
         target.notBeforeMillis = Math.max(target.notBeforeMillis, nowMillis + pause);
         if (targets.stream().allMatch(each -> each.failures > 0)) failover.siteIsBusy();
+    }
+
+    /** Comes before {@link #failed}. If another node has given the receipt meanwhile, the link was not at fault. */
+    void tookTooLong(Offer<N, B> offer) {
+        for (Pending batch : pending)
+            if (batch.open.contains(offer)) uplink.timedOut(batch.bytes, offer.patienceMillis());
     }
 
     private long dueMillis(Pending batch, int place) {

@@ -6,8 +6,12 @@ import dev.braid.frame.Batch;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -27,7 +31,7 @@ final class SourceQueue {
         final Batch batch;
         final BooleanSupplier mayLeave;
         final Condition changed = lock.newCondition();
-        final Set<URI> refusing = new HashSet<>();
+        final Map<URI, RefusedException> refusals = new HashMap<>();
         final Set<URI> failing = new HashSet<>();
         final Queue<IOException> troubles = new ArrayDeque<>();
 
@@ -72,7 +76,7 @@ final class SourceQueue {
         lock.lock();
         try {
             waiting.add(delivery);
-            schedule.add(delivery, batch.from());
+            schedule.add(delivery, batch.from(), batch.bytes().length);
             startWhatIsDue();
             while (true) {
                 if (delivery.troubles.poll() instanceof IOException cause) tellUnlocked(trouble, cause);
@@ -105,14 +109,18 @@ final class SourceQueue {
     }
 
     private void startWhatIsDue() {
-        while (schedule.next(nowMillis()) instanceof Offer<URI, Delivery> offer)
-            Thread.startVirtualThread(() -> attempt(offer));
+        while (schedule.next(nowMillis()) instanceof Offer<URI, Delivery> offer) {
+            List<URI> others = schedule.nodes().stream()
+                    .filter(node -> !node.equals(offer.node()))
+                    .toList();
+            Thread.startVirtualThread(() -> attempt(offer, others));
+        }
         if (waiting.peek() instanceof Delivery timekeeper) timekeeper.changed.signal();
     }
 
-    private void attempt(Offer<URI, Delivery> offer) {
+    private void attempt(Offer<URI, Delivery> offer, List<URI> others) {
         Delivery delivery = offer.batch();
-        Outcome outcome = endpoint.post(offer.node(), delivery.batch, offer.failoverMillis(), delivery.mayLeave);
+        Outcome outcome = endpoint.post(offer, delivery.batch, others, delivery.mayLeave);
         locked(() -> {
             switch (outcome) {
                 case Outcome.Saved(Answer answer, List<String> trio) -> {
@@ -124,6 +132,10 @@ final class SourceQueue {
                     }
                 }
                 case Outcome.Failed failed -> failed(offer, failed);
+                case Outcome.TimedOut(IOException cause) -> {
+                    schedule.tookTooLong(offer);
+                    failed(offer, new Outcome.Failed(cause, false, 0));
+                }
                 case Outcome.Withheld _ -> {
                     schedule.withdraw(offer);
                     delivery.withheld = true;
@@ -138,17 +150,38 @@ final class SourceQueue {
         List<URI> given = endpoint.nodes.addresses();
         schedule.failed(offer, nowMillis(), failed.overloaded(), failed.retryAfterMillis());
         if (failed.cause() instanceof RefusedException refusal) {
-            delivery.refusing.add(offer.node());
-            if (refusal.blamesContent() || delivery.refusing.containsAll(given)) {
-                delivery.refusal = refusal;
+            delivery.refusals.put(offer.node(), refusal);
+            delivery.refusal = verdict(delivery.refusals, given);
+            if (delivery.refusal != null) {
                 schedule.remove(delivery);
                 return;
             }
         }
-        delivery.troubles.add(failed.cause());
+        // The next node will soon agree, or save it.
+        if (!(failed.cause() instanceof RefusedException refusal && refusal.blamesContent()))
+            delivery.troubles.add(failed.cause());
         // A trio that a receipt named may have been replaced since, which the given nodes would know.
         if (failed.retryAfterMillis() == 0) delivery.failing.add(offer.node());
         if (delivery.failing.containsAll(schedule.nodes())) schedule.use(given);
+    }
+
+    /**
+     * One node may have an old catalog or a wrong clock, so it takes most of them to condemn a batch, and all to refuse
+     * anything else. Null until then.
+     */
+    private @Nullable RefusedException verdict(Map<URI, RefusedException> refusals, List<URI> given) {
+        List<RefusedException> blaming = refusals.values().stream()
+                .filter(RefusedException::blamesContent)
+                .toList();
+        // A stream only gains columns, so the node that knows of the most has the newest catalog.
+        if (2 * blaming.size() > schedule.nodes().size())
+            return Collections.max(
+                    blaming, Comparator.comparingInt(each -> each.knownColumns().length()));
+        if (!refusals.keySet().containsAll(given)) return null;
+        return refusals.values().stream()
+                .filter(each -> !each.blamesContent())
+                .findFirst()
+                .orElse(null);
     }
 
     private void moveTo(List<String> trio) {

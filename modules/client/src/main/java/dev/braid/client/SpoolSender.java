@@ -115,9 +115,10 @@ final class SpoolSender implements AutoCloseable {
             Iterator<Receipt> receipts = answer.receiptsOf(parts).iterator();
             for (Batch part : parts) tell(() -> listener.saved(part, receipts.next()));
         } catch (RefusedException refusal) {
-            // An empty last batch only ends a wait, and there is none if its time is already covered or has expired.
-            boolean needless =
-                    batch.last() && batch.rowCount() == 0 && (refusal.status() == 409 || refusal.status() == 422);
+            // An empty batch only ends a wait, and there is none if its time has expired, or a last one's is already
+            // covered.
+            boolean needless = batch.rowCount() == 0
+                    && (batch.last() ? refusal.status() == 409 || refusal.status() == 422 : refusal.saysExpired());
             if (!needless) throw refusal;
         }
         return true;

@@ -262,9 +262,9 @@ class ClientTest {
         assertThat(saved).containsKey(0L);
     }
 
-    /** As from a node that has been replaced, has yet to load a new secret, or has yet to hear of a new stream. */
+    /** As from a node that has been replaced, has yet to load a new secret, or has yet to hear of a new stream or column, or has a wrong clock. */
     @ParameterizedTest
-    @ValueSource(ints = {421, 401, 404})
+    @ValueSource(ints = {421, 401, 404, 400, 422})
     void aRefusalByOneNodeIsNotTheSites(int status) throws Exception {
         var refusals = new CountDownLatch(1);
         String refuser = node(exchange -> {
@@ -384,6 +384,47 @@ class ClientTest {
         }));
         assertThatThrownBy(writer::close).hasMessageContaining("422");
         assertThat(saved).containsKeys(10L, 11L);
+    }
+
+    @Test
+    void emptyBatchesThatHaveExpiredAreDroppedButAClockThatIsAheadStopsTheWriter() throws Exception {
+        spoolEmptyBatches(3);
+        String node = node(exchange -> {
+            Batch batch = Batch.decode(exchange.getRequestBody().readAllBytes());
+            if (batch.from() < 10) reply(exchange, 422, "{\"error\": \"the batch is older than what the site keeps\"}");
+            else {
+                remember(batch);
+                reply(exchange, 200, "{\"saved\": 0}");
+            }
+        });
+        try (var writer = writer(node)) {
+            writer.add("192.0.2.7", 1);
+        }
+        assertThat(savedRows()).isEqualTo(1);
+        assertThat(spool).isDirectoryNotContaining("glob:**.refused");
+
+        var ahead = writer(node(exchange -> reply(exchange, 422, "{\"error\": \"it ends ahead of the clock\"}")));
+        assertThatThrownBy(ahead::close).hasMessageContaining("ahead");
+    }
+
+    @Test
+    void theNextRunSendsWhatASiteWithoutTheNewestColumnHeldUp() throws Exception {
+        spoolEmptyBatches(1);
+        HttpHandler behind = exchange -> reply(
+                exchange,
+                400,
+                "{\"error\": \"Braid-Columns doesn't match the columns of m: ts TIMESTAMP NOT NULL, target INET\"}");
+        assertThatThrownBy(writer(node(behind), node(behind), node(behind))::close)
+                .hasMessageContaining("columns");
+        writer(node(this::save)).close();
+        assertThat(saved).containsKey(0L);
+    }
+
+    @Test
+    void twoNodesCondemnABatchWhileTheThirdIsDown() throws Exception {
+        HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
+        var sender = new BatchSender(Nodes.of("t", node(overlap), node(_ -> {}), node(overlap)), null, "m", SCHEMA);
+        assertThatThrownBy(() -> sender.send(empty(0), _ -> {})).hasMessageContaining("409");
     }
 
     @Test

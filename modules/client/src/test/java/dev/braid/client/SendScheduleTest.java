@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.SendSchedule.Offer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SendScheduleTest {
     private final SendSchedule<String, Integer> schedule =
@@ -141,5 +144,87 @@ class SendScheduleTest {
         receiptsTake(5, 1);
         schedule.use(List.of("d", "e", "f"));
         assertThat(receiptsTake(5, 1)).isIn("d", "e", "f");
+    }
+
+    /**
+     * Sends a backlog, four batches at a time, over a link that its requests share equally. The last 64 kB of a request that
+     * timed out still leave its socket. Returns how long that took.
+     */
+    private long catchUp(int batches, int bytes, double bytesPerMilli, int roundTripMillis) {
+        final class Upload {
+            final Offer<String, Integer> offer;
+            double left = bytes;
+            long sentAt;
+            boolean ended;
+
+            Upload(Offer<String, Integer> offer) {
+                this.offer = offer;
+            }
+        }
+        var uploads = new ArrayList<Upload>();
+        var saved = new HashSet<Integer>();
+        for (; saved.size() < batches && now < 1_000_000; now += 10) {
+            for (; made < Math.min(batches, saved.size() + 4); made++) schedule.add(made, made, bytes);
+            for (var offer : due()) uploads.add(new Upload(offer));
+            var sending = uploads.stream().filter(upload -> upload.left > 0).toList();
+            for (Upload upload : sending) {
+                upload.left -= 10 * bytesPerMilli / sending.size();
+                upload.sentAt = now;
+            }
+            for (Upload upload : uploads) {
+                if (upload.ended) continue;
+                if (upload.left <= 0 && now >= upload.sentAt + roundTripMillis) {
+                    schedule.saved(upload.offer, now);
+                    saved.add(upload.offer.batch());
+                    upload.ended = true;
+                } else if (now >= upload.offer.atMillis() + upload.offer.patienceMillis()) {
+                    timeOut(upload.offer);
+                    upload.left = Math.min(upload.left, 64_000);
+                    upload.ended = true;
+                }
+            }
+        }
+        return now;
+    }
+
+    private void timeOut(Offer<String, Integer> offer) {
+        schedule.tookTooLong(offer);
+        schedule.failed(offer, now, false, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"370000, 125", "8000000, 125", "4000000, 2500", "100000, 125", "40000, 16", "12000, 8"})
+    void aBacklogGetsMostOfANarrowLink(int bytes, int bytesPerMilli) {
+        long sentBeforeAnyTimeout = 8L * Math.min(bytes, 64_000);
+        assertThat(catchUp(10, bytes, bytesPerMilli, 20))
+                .isLessThan(15_000 + (14L * bytes + sentBeforeAnyTimeout) / bytesPerMilli);
+    }
+
+    @Test
+    void aWideLinkWithALongRoundTripIsFilledAgainAfterATimeout() {
+        schedule.add(-1, -1, 100_000);
+        timeOut(due().getFirst());
+        schedule.remove(-1);
+        assertThat(catchUp(100, 100_000, 10_000, 600)).isLessThan(100 * 250);
+    }
+
+    @Test
+    void nothingPassesALargeBatchThatTimedOutAndACaughtUpSourceHedgesAgain() {
+        schedule.add(0, 0, 6_000_000);
+        Offer<String, Integer> stuck = due().getFirst();
+        now += stuck.patienceMillis();
+        timeOut(stuck);
+        schedule.add(1, 1, 100);
+        Offer<String, Integer> again = due().getFirst();
+        now += 2500;
+        assertThat(again.batch()).isZero();
+        assertThat(due()).isEmpty();
+        schedule.saved(again, now);
+        schedule.saved(due().getFirst(), now += 5);
+
+        schedule.add(2, 2, 6_000_000);
+        assertThat(due()).singleElement().matches(offer -> offer.patienceMillis() == stuck.patienceMillis());
+        now += 2000;
+        assertThat(due()).hasSize(1);
     }
 }

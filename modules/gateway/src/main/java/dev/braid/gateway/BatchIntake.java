@@ -1,6 +1,5 @@
 package dev.braid.gateway;
 
-import java.nio.charset.StandardCharsets;
 import dev.braid.frame.Batch;
 import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.Schema;
@@ -17,6 +16,7 @@ import dev.braid.platform.Metrics;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +116,8 @@ final class BatchIntake {
     private void checkColumns(@Nullable String declared, StreamDefinition stream) {
         if (declared == null || stream.schema().equals(matchingColumns.get(declared))) return;
         // The header is UTF-8, and comes with a character for each byte. Clients read the columns from the refusal.
-        if (!stream.schema().encodesLike(new String(declared.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8)))
+        if (!stream.schema()
+                .encodesLike(new String(declared.getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8)))
             throw new Refusal(
                     400,
                     "Braid-Columns doesn't match the columns of " + stream.name() + ": "

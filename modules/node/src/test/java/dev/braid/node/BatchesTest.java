@@ -1,6 +1,5 @@
 package dev.braid.node;
 
-import dev.braid.frame.Schema;
 import static dev.braid.node.TestNode.BATCHES;
 import static dev.braid.node.TestNode.INGEST;
 import static dev.braid.node.TestNode.READ;
@@ -9,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.Schema;
 import dev.braid.ingest.ExportOutcome;
 import dev.braid.ingest.SaveOutcome;
 import java.io.IOException;
@@ -96,7 +96,10 @@ class BatchesTest {
         node.member.redefinePings(Schema.parse(columns));
         String onTheWire = new String(columns.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
         assertThat(post(bytes, type, "Braid-Columns: " + onTheWire).status()).isEqualTo(200);
-        assertThat(post(bytes, type, "Braid-Columns: ? TIMESTAMP").json().get("error").asText())
+        assertThat(post(bytes, type, "Braid-Columns: ? TIMESTAMP")
+                        .json()
+                        .get("error")
+                        .asText())
                 .startsWith("Braid-Columns doesn't match the columns of pings: ts TIMESTAMP NOT NULL, ");
     }
 

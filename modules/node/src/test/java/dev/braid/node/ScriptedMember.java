@@ -92,7 +92,12 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     }
 
     void redefinePings(Schema schema) {
-        catalog = Catalog.first(catalog.topology(), List.of(StreamDefinition.withDefaultGraces("pings", schema)), List.of(), List.of(), firstWindow);
+        catalog = Catalog.first(
+                catalog.topology(),
+                List.of(StreamDefinition.withDefaultGraces("pings", schema)),
+                List.of(),
+                List.of(),
+                firstWindow);
     }
 
     /** As while some node still runs release 0.3. */

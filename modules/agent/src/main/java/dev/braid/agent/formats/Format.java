@@ -15,6 +15,11 @@ public interface Format {
          */
         void row(List<@Nullable Object> values) throws IOException;
 
+        /** Takes a change whose rows depend on the changes before it, so that it must be made in its turn. */
+        default void change(long millis, Change change) throws IOException {
+            change.make(this);
+        }
+
         /** A file can be mended and read again, and a live input can't, so there a bad record is skipped. */
         default boolean isLive() {
             return false;
@@ -27,6 +32,10 @@ public interface Format {
 
         /** Takes a message from the tool that wrote the input. */
         default void remark(String message) {}
+    }
+
+    interface Change {
+        void make(Sink sink) throws IOException;
     }
 
     void read(BufferedReader text, Sink sink) throws IOException;

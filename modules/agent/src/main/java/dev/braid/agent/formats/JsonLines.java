@@ -43,8 +43,7 @@ public final class JsonLines implements Format {
             case VARCHAR -> value.asText();
             case BIGINT, DECIMAL, DOUBLE ->
                 value.isNumber() ? TextValues.plainNumber(value.asText()) : values.parse(field, value.asText());
-            case TIMESTAMP, BOOLEAN, INET, CIDR ->
-                values.parse(field, Records.plainText(value));
+            case TIMESTAMP, BOOLEAN, INET, CIDR -> values.parse(field, Records.plainText(value));
         };
     }
 }

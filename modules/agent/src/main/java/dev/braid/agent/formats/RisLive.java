@@ -1,6 +1,5 @@
 package dev.braid.agent.formats;
 
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.agent.sessions.BgpRoute;
 import dev.braid.frame.Net;
@@ -8,13 +7,15 @@ import dev.braid.wire.MalformedException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** RIS Live messages: a row for each prefix that an update announces or withdraws. */
 public final class RisLive implements Format {
     private static final String END_OF_TABLE = "eor";
-    private static final Set<String> TYPES = Set.of("ris_message", "ris_error", "ris_rrc_list", "ris_subscribe_ok", "pong");
+    private static final Set<String> TYPES =
+            Set.of("ris_message", "ris_error", "ris_rrc_list", "ris_subscribe_ok", "pong");
 
     private final TextValues values;
     private final RouteChanges changes;
@@ -29,8 +30,7 @@ public final class RisLive implements Format {
         Records.objects(text, sink, message -> {
             JsonNode data = message.path("data");
             String type = message.path("type").asText();
-            if (!TYPES.contains(type))
-                throw new MalformedException("this is not a RIS Live message");
+            if (!TYPES.contains(type)) throw new MalformedException("this is not a RIS Live message");
             if (type.equals("ris_error")) sink.remark("RIS Live says " + data);
             if (!type.equals("ris_message")) return;
             switch (data.path("type").asText()) {
@@ -40,7 +40,9 @@ public final class RisLive implements Format {
                         changes.resetSession(millis(data), peer(data), sink);
                 }
                 case "OPEN", "KEEPALIVE", "NOTIFICATION", "ROUTE_REFRESH" -> {}
-                default -> throw new MalformedException("RIS Live has no message of the type \"" + data.path("type").asText() + "\"");
+                default ->
+                    throw new MalformedException("RIS Live has no message of the type \""
+                            + data.path("type").asText() + "\"");
             }
         });
     }

@@ -2,9 +2,13 @@ package dev.braid.agent.formats;
 
 import dev.braid.agent.sessions.BgpRoute;
 import dev.braid.agent.sessions.SessionRoutes;
+import dev.braid.client.RowValues;
+import dev.braid.frame.Field;
 import dev.braid.frame.Net;
 import dev.braid.frame.NetText;
+import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,28 +25,54 @@ public final class RouteChanges {
     public static final Schema SCHEMA = Schema.parse(WITHOUT_PEER.describe() + ", peer VARCHAR");
 
     private final @Nullable SessionRoutes sessions;
+    private final Rows checked;
 
     /** @param sessions null for a stream without a {@code peer} column */
     public RouteChanges(@Nullable SessionRoutes sessions) {
         this.sessions = sessions;
+        checked = new Rows(sessions == null ? WITHOUT_PEER : SCHEMA);
+    }
+
+    /** The columns to send to a stream with these. It may have no {@code peer}, or have gained other columns before it. */
+    public static Schema upToPeer(String columns) {
+        int peer = columns.indexOf(", peer ");
+        if (peer < 0) return WITHOUT_PEER;
+        if (!columns.startsWith(", peer VARCHAR", peer))
+            throw new MalformedException("the stream's column peer must be a VARCHAR");
+        List<Field> before = Schema.parse(columns.substring(0, peer)).fields();
+        var fields = new ArrayList<>(WITHOUT_PEER.fields());
+        before.stream().skip(fields.size()).forEach(fields::add);
+        fields.add(SCHEMA.fields().getLast());
+        return new Schema(List.copyOf(fields));
     }
 
     /** A path that ends in a set or a confederation has no single origin. */
     void announce(long millis, String peer, BgpRoute route, String path, Format.Sink sink) throws IOException {
         String last = path.substring(path.lastIndexOf(' ') + 1);
         Long origin = last.matches("\\d{1,10}") ? Long.valueOf(last) : null;
-        if (sessions != null) sessions.add(peer, route);
-        sink.row(row(millis, peer, route, "announce", origin, path.isEmpty() ? null : path));
+        List<@Nullable Object> row = row(millis, peer, route, "announce", origin, path.isEmpty() ? null : path);
+        // Now, while its line is known. A replay makes the change much later.
+        RowValues.append(checked, row);
+        checked.truncate(0);
+        sink.change(millis, rows -> {
+            if (sessions != null) sessions.add(peer, route);
+            rows.row(row);
+        });
     }
 
     void withdraw(long millis, String peer, BgpRoute route, Format.Sink sink) throws IOException {
-        sink.row(row(millis, peer, route, "withdraw", null, null));
-        if (sessions != null) sessions.remove(peer, route);
+        sink.change(millis, rows -> {
+            rows.row(row(millis, peer, route, "withdraw", null, null));
+            if (sessions != null) sessions.remove(peer, route);
+        });
     }
 
     /** For a session that goes down, or that comes up, since its end may have been missed. */
     void resetSession(long millis, String peer, Format.Sink sink) throws IOException {
-        if (sessions != null) for (BgpRoute route : sessions.of(peer)) withdraw(millis, peer, route, sink);
+        if (sessions == null) return;
+        sink.change(millis, rows -> {
+            for (BgpRoute route : sessions.of(peer)) withdraw(millis, peer, route, rows);
+        });
     }
 
     private List<@Nullable Object> row(

@@ -1,23 +1,23 @@
 package dev.braid.agent.formats;
 
-import java.time.temporal.TemporalQueries;
-import java.util.List;
-import java.time.ZoneOffset;
-import java.time.Year;
-import java.time.Instant;
 import dev.braid.frame.Field;
 import dev.braid.frame.Type;
 import dev.braid.wire.MalformedException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.Year;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -111,7 +111,8 @@ public final class TextValues {
             return instant(text, counts).toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             if (number && resemblesPattern(text))
-                throw new MalformedException(text + " doesn't fit --time-pattern; it may be no real date, or have lost a leading 0");
+                throw new MalformedException(
+                        text + " doesn't fit --time-pattern; it may be no real date, or have lost a leading 0");
             if (number) return epochMillis(text);
             throw new MalformedException(
                     "\"" + text + "\" is not a time that can be read only one way. Write it like 2027-01-05 10:40:00,"
@@ -129,11 +130,14 @@ public final class TextValues {
         if (offsets.size() == 1 || !counts) return local.atZone(where).toInstant();
         // A pattern with the zone's abbreviation tells CET from CEST.
         List<ZoneOffset> written = offsets.stream()
-                .filter(offset -> times.withLocale(Locale.ENGLISH).format(ZonedDateTime.ofLocal(local, where, offset)).equalsIgnoreCase(text))
+                .filter(offset -> times.withLocale(Locale.ENGLISH)
+                        .format(ZonedDateTime.ofLocal(local, where, offset))
+                        .equalsIgnoreCase(text))
                 .toList();
         if (written.size() == 1) return local.toInstant(written.getFirst());
-        throw new MalformedException(text + " comes twice or never in " + where
-                + ", as the clocks change then; write it with its offset" + (named != null ? "" : ", or give an offset as --zone"));
+        throw new MalformedException(
+                text + " comes twice or never in " + where + ", as the clocks change then; write it with its offset"
+                        + (named != null ? "" : ", or give an offset as --zone"));
     }
 
     /** Whether a number has as many digits as the pattern's dates, or is one of them without its first 0. */
@@ -158,7 +162,9 @@ public final class TextValues {
         int digits = wholeDigits(number);
         if (number.signum() <= 0 || digits < 9 || digits > 20)
             throw new MalformedException(text + " is not a time since 1970 in seconds or a fraction of them");
-        if ((digits - 9) % 3 == 2 || text.startsWith("0") || COMPACT_TIME.matcher(text).matches())
+        if ((digits - 9) % 3 == 2
+                || text.startsWith("0")
+                || COMPACT_TIME.matcher(text).matches())
             throw new MalformedException(
                     text + " looks like a date; give its form, as in --time-pattern yyyyMMddHHmmss");
         if (number.scale() < 0)
