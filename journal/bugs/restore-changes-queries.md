@@ -22,3 +22,5 @@ Our first version put the needed definitions at the very front, and an older tes
 **Test.** `DefinitionsTest` draws replacements, added columns and queries, and demands equal plans after two generations of backup and restore.
 
 **Cost.** A restore is refused until an upgrade from 0.3 has finished. A view of the cluster file that was replaced later now keeps the file's text for new queries; the answer says so.
+
+**Afterwards** a developer of the planner (a model) read the guess, and saw that it passed over a newest meaning which this release refuses, and called the one before it certain. A test showed that, and such a query is now named too.

@@ -144,6 +144,33 @@ class UnrulyClientsTest {
         TestNode.await("the stalled stream closed", () -> node.metric("braid_console_streams") == 0);
     }
 
+    /** Its megabytes would buy it over a minute, which is longer than the wire waits. */
+    @Test
+    void anUploadThatFallsSilentIsDroppedHoweverMuchOfItHasCome() throws Exception {
+        node = new TestNode(directory, "", Sockets.best(), TIGHT);
+        Wire dead =
+                connect().send(Wire.head("POST", BATCHES, INGEST, "Content-Length: 3000000") + " ".repeat(2_900_000));
+        assertThat(dead.reply().status()).isEqualTo(408);
+    }
+
+    @Test
+    void receiptsThatNobodyReadsStayWithinABudget() throws Exception {
+        node = new TestNode(directory, "", Sockets.best(), new HttpLimits(20, 4 << 20, 1, 300, 10, 300));
+        node.member.saveOutcome = null;
+        String bad = batch(10_000).replace("{\"ts\":1500,\"rtt_us\":42}", "[]");
+        Wire deaf = connect();
+        for (int i = 0; i < 60; i++) deaf.request("POST", BATCHES, INGEST, bad);
+        TestNode.await("all wait for their receipts", () -> node.member.unanswered.size() == 60);
+        node.onLoop(() ->
+                node.member.unanswered.reversed().forEach(reply -> reply.accept(new SaveOutcome.Saved(List.of(), 0))));
+        assertThat(node.metric("braid_http_replies_total{status=\"503\"}")).isGreaterThan(40);
+
+        node.member.saveOutcome = new SaveOutcome.Saved(List.of(), 0);
+        TestNode.await(
+                "another's long receipt",
+                () -> node.call("POST", BATCHES, INGEST, bad).status() == 200);
+    }
+
     @Test
     void largeBodiesThatFillTheirBudgetGet429WhileSmallOnesGoOn() throws Exception {
         node = new TestNode(directory, "", Sockets.best(), TIGHT);

@@ -14,6 +14,11 @@ final class FrameReceiver implements FrameStreams.Sink {
     /** A frame this small takes less time to render than to pass to another thread and back. */
     private static final int SMALL_BYTES = 8192;
 
+    /** Every sender holds the frames that are allowed and have not arrived, so these are bounded in bytes too. */
+    private static final long AHEAD_BYTES = 8 << 20;
+
+    private static final int LEAST_AHEAD = 2;
+
     private static final long RETRY_NANOS = 1_000_000_000;
 
     /** Takes what comes. */
@@ -38,7 +43,13 @@ final class FrameReceiver implements FrameStreams.Sink {
     private final Runnable retry = this::pump;
     private Producer producer;
     private long next;
+    private long wantedBefore;
     private long allowedBefore;
+
+    /** That of the largest recent frame, and a guess until one has come. */
+    private long frameBytes = 1 << 20;
+
+    private boolean measured;
     private boolean warm;
     private boolean busy;
 
@@ -70,7 +81,13 @@ final class FrameReceiver implements FrameStreams.Sink {
     }
 
     void lookAhead(int windows) {
-        long end = Math.min(next + windows, listener.limit());
+        wantedBefore = Math.max(wantedBefore, Math.min(next + windows, listener.limit()));
+        allow();
+    }
+
+    private void allow() {
+        long end = Math.min(
+                Math.min(wantedBefore, listener.limit()), next + Math.max(LEAST_AHEAD, AHEAD_BYTES / frameBytes));
         if (end <= allowedBefore) return;
         allowedBefore = end;
         subscription.allowBefore(end);
@@ -113,6 +130,8 @@ final class FrameReceiver implements FrameStreams.Sink {
 
     @Override
     public void frame(long window, byte[] frame) {
+        frameBytes = Math.max(Math.max(1, frame.length), measured ? frameBytes * 7 / 8 : 0);
+        measured = true;
         if (window >= next) frames.put(window, frame);
         pump();
     }
@@ -131,6 +150,7 @@ final class FrameReceiver implements FrameStreams.Sink {
         worker.endWindow();
         frames.remove(window);
         next++;
+        allow();
         listener.rendered(window, stored);
     }
 }

@@ -39,6 +39,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -62,6 +63,9 @@ final class Rig {
 
     /** Nodes that hear of no new catalog. */
     final Set<String> deaf = new TreeSet<>();
+
+    /** Lets a test watch what console nodes ask for. */
+    UnaryOperator<FrameStreams> resultStreams = streams -> streams;
 
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
     long heapBytes = 384L << 20;
@@ -327,7 +331,8 @@ final class Rig {
                 new Program(
                         overlay,
                         new ReplicaHost(platform, self, overlay, overlay, ingest, compiler, heapBytes),
-                        new ResultKeeper(platform, self, overlay, overlay, (_, _, _) -> true, compiler)));
+                        new ResultKeeper(
+                                platform, self, overlay, resultStreams.apply(overlay), (_, _, _) -> true, compiler)));
         tell(self.name());
     }
 

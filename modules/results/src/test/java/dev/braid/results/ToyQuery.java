@@ -43,6 +43,7 @@ final class ToyQuery implements CompiledQuery {
     static final class Knobs {
         int frameBytes = 300;
         int extraSiteBytes;
+        int extraFinalBytes;
         int stateBytes = 2000;
         int brokenSalt = -1;
         int limitedSalt = -1;
@@ -229,7 +230,7 @@ final class ToyQuery implements CompiledQuery {
         @Override
         public byte[] finish() {
             touched = true;
-            if (stage == FINAL_STAGE) return encode(sums, 0);
+            if (stage == FINAL_STAGE) return encode(sums, knobs.extraFinalBytes);
             if (salt < knobs.heapBytesBySalt.length) meter.accept(knobs.heapBytesBySalt[salt]);
             if (knobs.limitedSalt == salt) throw new QueryLimitException("too many groups");
             long[] totals = weighted();

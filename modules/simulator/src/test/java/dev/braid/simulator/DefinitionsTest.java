@@ -204,6 +204,18 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
     }
 
     @Test
+    void soDoesOneWhoseNewestViewCanNoLongerBePlanned() {
+        ObjectNode backup = (ObjectNode) new Cluster(STREAMS + slow(1) + OUTER + query("doubtful")).backup();
+        backup.withArray("definitions").add("CREATE OR REPLACE VIEW worse AS SELECT * FROM slow WHERE rtt_us > 1_000");
+        backup.get("queries").forEach(query -> ((ObjectNode) query).remove(List.of("plan", "planned_on")));
+        assertThat(new Cluster(STREAMS)
+                        .call("POST catalog/restore", backup.toString())
+                        .get("problems")
+                        .toString())
+                .contains("doubtful may give other rows");
+    }
+
+    @Test
     void whatCanNotRunIsNamedAndTheRestIsRestored() {
         var cluster = new Cluster(
                 STREAMS + slow(1) + OUTER + query("sound") + "CREATE QUERY kinds AS SELECT kind FROM route_changes;");

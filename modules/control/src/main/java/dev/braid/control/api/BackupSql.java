@@ -26,6 +26,8 @@ final class BackupSql {
     /** A query, and the place among the backup's definitions at which it was planned. */
     record Planned(Planner.DeclaredQuery query, int place) {}
 
+    private record Guess(Planned planned, boolean isSure) {}
+
     /** The most meanings that are tried for a query whose backup doesn't say which it had. */
     private static final int MOST_GUESSES = 16;
 
@@ -179,19 +181,13 @@ final class BackupSql {
                     || !outlines.getFirst().name().equals(name))
                 throw new Refusal(400, "the backup's SQL for " + name + " is not that query");
             Collection<String> names = outlines.getFirst().mentions();
-            List<Planned> meanings = query.has("planned_on")
-                    ? List.of(plan(
-                            sql,
-                            names,
-                            Math.clamp(
-                                    query.path("planned_on").asInt(),
-                                    0,
-                                    saved.all().size())))
-                    : guess(sql, names, plan);
-            Planned planned = meanings.getFirst();
+            int place =
+                    Math.clamp(query.path("planned_on").asInt(), 0, saved.all().size());
+            Guess guess = query.has("planned_on") ? new Guess(plan(sql, names, place), true) : guess(sql, names, plan);
+            Planned planned = guess.planned();
             if (!need(name, saved.reached(names, planned.place(), outliner))) return;
             queries.add(planned);
-            if (meanings.size() > 1)
+            if (!guess.isSure())
                 problems.add(name
                         + " may give other rows than it did: something that it reads was changed, and the backup doesn't"
                         + " say whether before or after it was made. It now reads the newest that fits");
@@ -200,11 +196,12 @@ final class BackupSql {
         }
     }
 
-    /** For a query made by 0.3 or earlier: its different plans, newest first, or only the one with its fingerprint. */
-    private List<Planned> guess(String sql, Collection<String> names, String fingerprint) {
+    /** For a query made by 0.3 or earlier: the meaning with its fingerprint, or else the newest that plans. */
+    private Guess guess(String sql, Collection<String> names, String fingerprint) {
         var tried = new HashSet<BitSet>();
         var meanings = new LinkedHashMap<Digest, Planned>();
         SqlException first = null;
+        boolean newestPlans = true;
         for (int place = saved.all().size(); place >= 0; place--) {
             if (!tried.add(saved.reached(names, place, outliner))) continue;
             if (tried.size() > MOST_GUESSES && meanings.size() > 1) break;
@@ -213,14 +210,16 @@ final class BackupSql {
                 Digest key = Definitions.key(sql, planned.query().plan());
                 Digest formerKey = Definitions.key(sql, planned.query().formerPlan());
                 if (fingerprint(key).equals(fingerprint)
-                        || fingerprint(formerKey).equals(fingerprint)) return List.of(planned);
+                        || fingerprint(formerKey).equals(fingerprint)) return new Guess(planned, true);
                 meanings.putIfAbsent(key, planned);
             } catch (SqlException mistake) {
                 if (first == null) first = mistake;
+                // This release may refuse what the query was running on.
+                newestPlans &= !meanings.isEmpty();
             }
         }
         if (meanings.isEmpty()) throw Objects.requireNonNull(first);
-        return List.copyOf(meanings.values());
+        return new Guess(meanings.firstEntry().getValue(), newestPlans && meanings.size() == 1);
     }
 
     private Planned plan(String sql, Collection<String> names, int place) {

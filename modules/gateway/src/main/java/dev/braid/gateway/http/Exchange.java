@@ -37,6 +37,7 @@ public final class Exchange {
     private @Nullable IntConsumer dropped;
     private @Nullable ReplyStream stream;
     private @Nullable FullHttpResponse unwritten;
+    private int chargedBytes;
     private boolean received;
     private boolean answering;
     private boolean answered;
@@ -93,8 +94,20 @@ public final class Exchange {
 
     public void reply(int status, String contentType, byte[] content) {
         if (answering) return;
+        boolean open = channel.isActive();
+        if (open && content.length > ReplyBudget.LARGE_BYTES) {
+            if (!connection.takeReplyRoom(content.length)) {
+                replyHeaders
+                        .remove(HttpHeaderNames.CONTENT_ENCODING)
+                        .remove(HttpHeaderNames.ETAG)
+                        .remove(HttpHeaderNames.CACHE_CONTROL);
+                refuse(new Refusal(503, "this node holds too many replies that haven't been read; ask again"));
+                return;
+            }
+            chargedBytes = content.length;
+        }
         answering = true;
-        if (channel.isActive()) {
+        if (open) {
             if (!received && !canSkipBody()) keepAlive = false;
             if (status == 429 || status == 503) header(HttpHeaderNames.RETRY_AFTER, "1");
             if (status == 401) header(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
@@ -154,8 +167,10 @@ public final class Exchange {
     boolean writeReply() {
         FullHttpResponse reply = unwritten;
         unwritten = null;
-        if (reply != null) channel.write(reply, channel.voidPromise());
-        return reply != null;
+        if (reply == null) return false;
+        if (chargedBytes == 0) channel.write(reply, channel.voidPromise());
+        else channel.write(reply).addListener(_ -> connection.releaseReplyRoom(chargedBytes));
+        return true;
     }
 
     void finishAnswer() {

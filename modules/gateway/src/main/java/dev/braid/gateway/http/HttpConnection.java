@@ -35,6 +35,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Netty closes a connection that has over 128 requests unanswered. */
     private static final int MOST_AT_ONCE = 64;
 
+    /** How long a client may leave large replies unread while the room for them is short. */
+    private static final int CROWDING_SECONDS = 3;
+
     private final HttpServer server;
     private final HttpLimits limits;
     private final Channel channel;
@@ -52,6 +55,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private int stateSeconds;
 
     private int stalledSeconds;
+    private int silentSeconds;
+    private long unreadBytes;
 
     HttpConnection(HttpServer server, HttpLimits limits, Channel channel, Executor loop) {
         this.loop = loop;
@@ -62,6 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        silentSeconds = 0;
         waiting.add((HttpObject) message);
         proceed();
     }
@@ -128,16 +134,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     void tick(int seconds) {
         stateSeconds += seconds;
+        silentSeconds = paused ? 0 : silentSeconds + seconds;
         stalledSeconds = channel.isWritable() ? 0 : stalledSeconds + seconds;
         Exchange current = exchanges.peekLast();
-        if (stalledSeconds > limits.stalledSeconds()) {
+        boolean crowdsOthersOut = unreadBytes > 0 && server.replyBudget().isShort();
+        if (stalledSeconds
+                > (crowdsOthersOut ? Math.min(CROWDING_SECONDS, limits.stalledSeconds()) : limits.stalledSeconds())) {
             reset(channel);
         } else if (current == null) {
             if (stateSeconds > (trusted && !closing ? limits.idleSeconds() : limits.strangerSeconds())) channel.close();
-        } else if (!current.received() && stateSeconds > limits.secondsForBody(current.receivedBytes())) {
+        } else if (!current.received()
+                && (silentSeconds > limits.bodySeconds()
+                        || stateSeconds > limits.secondsForBody(current.receivedBytes()))) {
             if (current.answered()) channel.close();
             else current.breakOff(new Refusal(408, "the body came too slowly"));
-            stateSeconds = 0;
+            stateSeconds = silentSeconds = 0;
         }
     }
 
@@ -158,6 +169,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     BodyBudget bodyBudget() {
         return server.bodyBudget();
+    }
+
+    boolean takeReplyRoom(int bytes) {
+        if (!server.replyBudget().tryTake(bytes)) return false;
+        unreadBytes += bytes;
+        return true;
+    }
+
+    void releaseReplyRoom(int bytes) {
+        unreadBytes -= bytes;
+        server.replyBudget().release(bytes);
     }
 
     void countReply(int status) {

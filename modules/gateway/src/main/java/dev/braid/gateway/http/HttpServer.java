@@ -60,6 +60,7 @@ public final class HttpServer {
 
     private final Metrics metrics;
     private final BodyBudget bodyBudget;
+    private final ReplyBudget replyBudget;
     private final Set<HttpConnection> trusted = new LinkedHashSet<>();
     private final SequencedSet<HttpConnection> strangers = new LinkedHashSet<>();
     private final Metrics.@Nullable Counter[] repliesByStatus = new Metrics.Counter[600];
@@ -73,6 +74,7 @@ public final class HttpServer {
         this.metrics = metrics;
 
         bodyBudget = new BodyBudget(limits.bodyBytes(), () -> handler.overloaded());
+        replyBudget = new ReplyBudget(limits.bodyBytes());
         metrics.gauge("braid_http_connections", "Open client connections", () -> trusted.size() + strangers.size());
         metrics.gauge("braid_http_body_bytes", "Memory held by requests that await an answer", bodyBudget::usedBytes);
     }
@@ -126,6 +128,10 @@ public final class HttpServer {
 
     boolean secure() {
         return certificate != null;
+    }
+
+    ReplyBudget replyBudget() {
+        return replyBudget;
     }
 
     BodyBudget bodyBudget() {
