@@ -58,7 +58,9 @@ export class App {
 
   /** @param {string} query */
   feed(query) {
-    return this.#source(`feed ${query}`, () => new Feed(this.cluster, query, () => this.refresh()));
+    const feed = this.#source(`feed ${query}`, () => new Feed(this.cluster, query, () => this.refresh()));
+    feed.noteVersion(this.queries?.find(({ name }) => name === query)?.id);
+    return feed;
   }
 
   /** A page under /v1, kept fresh. @param {string} path @param {number} seconds */
@@ -94,7 +96,7 @@ export class App {
       (text) => ({ text, failed: false }),
       (error) => ({ text: messageOf(error), failed: true }),
     );
-    this.notice = { ...outcome, until: Date.now() + NOTICE_MS };
+    this.notice = { ...outcome, until: performance.now() + NOTICE_MS };
     this.refresh();
   }
 
@@ -130,7 +132,7 @@ export class App {
     if (this.#closed) return;
     if (document.hidden) return this.suspend();
     this.#asked.clear();
-    this.poll('session', 30, () => this.cluster.checkSession());
+    this.poll('session', this.cluster.clock.hasStepped ? 1 : 30, () => this.cluster.checkSession());
     this.#draw(this);
     for (const [key, source] of this.#sources) {
       if (this.#asked.has(key)) continue;

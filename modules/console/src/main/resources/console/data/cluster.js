@@ -1,3 +1,4 @@
+import { Clock } from './clock.js';
 import { RETRY_MS, sleep } from './events.js';
 
 /** @import { Session } from './replies.js' */
@@ -57,7 +58,7 @@ export class Gateway {
 
   failed() {
     this.failures = Math.min(MOST_FAILURES, this.failures + 1);
-    this.failedAt = Date.now();
+    this.failedAt = performance.now();
   }
 }
 
@@ -67,7 +68,7 @@ export class Cluster {
   onSignedOut = () => {};
   #own = new Gateway(new URL('.', location.href));
   #gateways = [this.#own];
-  #clockOffsetMs = 0;
+  clock = new Clock();
 
   /** @type {Session} */
   session = { name: '', role: '', read_token: '', node: '', other_gateways: [], server_time: 0 };
@@ -94,9 +95,8 @@ export class Cluster {
     return this.#gateways.toSorted((a, b) => a.failures - b.failures || (a.failures && a.failedAt - b.failedAt));
   }
 
-  /** By the nodes' clock, since a laptop's can be minutes off. */
   now() {
-    return Date.now() + this.#clockOffsetMs;
+    return this.clock.now();
   }
 
   /** Only the page's own gateway can remove the cookie. Until it does, no page of this browser uses it. */
@@ -111,7 +111,12 @@ export class Cluster {
 
   async checkSession() {
     if (localStorage.getItem(SIGNED_OUT)) return this.onSignedOut('');
-    return this.#minding(this.#askForSession({}));
+    try {
+      await this.#minding(this.#askForSession({}));
+    } catch (error) {
+      for (const gateway of this.gateways) if (gateway !== this.#own && (await this.#askForTime(gateway))) break;
+      throw error;
+    }
   }
 
   /**
@@ -169,16 +174,26 @@ export class Cluster {
     }
   }
 
+  /** @param {Gateway} gateway @returns {Promise<boolean>} whether it answered */
+  async #askForTime(gateway) {
+    const askedAt = performance.now();
+    try {
+      const response = await this.get(gateway, 'session', { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+      this.clock.set((await response.json()).server_time, askedAt, performance.now());
+      return true;
+    } catch {
+      return false;
+    }
+  }
+
   /** @param {RequestInit} options */
   async #askForSession(options) {
-    const askedAt = Date.now();
+    const askedAt = performance.now();
     const signal = AbortSignal.timeout(READ_TIMEOUT_MS);
     const response = await request(new URL('v1/session', this.#own.base), { ...options, signal });
-    const answeredAt = Date.now();
+    const answeredAt = performance.now();
     this.session = await response.json();
-    // The node read its clock between the two readings here, so the offset moves no further than that proves.
-    const time = this.session.server_time;
-    this.#clockOffsetMs = Math.min(time - askedAt, Math.max(time - answeredAt, this.#clockOffsetMs));
+    this.clock.set(this.session.server_time, askedAt, answeredAt);
     const known = new Map(this.#gateways.map((gateway) => [gateway.base.href, gateway]));
     const others = this.session.other_gateways.map((address) => new URL(address)).filter((url) => this.#mayUse(url));
     this.#gateways = [this.#own, ...others.map((url) => known.get(url.href) ?? new Gateway(url))];

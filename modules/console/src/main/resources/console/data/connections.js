@@ -37,7 +37,10 @@ export class Connections {
       const gateway = this.#cluster.gateways.find((free) => this.#connections.every((other) => other.gateway !== free));
       if (gateway) {
         connection.gateway = gateway;
-        await this.#listen(connection, gateway).catch((error) => this.#onFailure(error, gateway));
+        const failure = await this.#listen(connection, gateway).catch((error) => error);
+        // The feeds' subscriptions at this gateway may be a newer connection's by now.
+        if (!this.#connections.includes(connection)) return;
+        if (failure) this.#onFailure(failure, gateway);
         connection.gateway = undefined;
         for (const feed of this.#feeds.values()) feed.disconnected(gateway);
       }
@@ -67,12 +70,14 @@ export class Connections {
     /** @type {Promise<void> | undefined} */
     let askedAgain;
     for await (const event of readEvents((signal) => this.#cluster.live(gateway, path, signal), stream.signal)) {
+      if (stream.signal.aborted) return;
       gateway.answered();
       feeds.get(event.data.query)?.receive(gateway, event);
       // A query that has ended may be mended, and a new one may not have reached this gateway yet.
       if (event.type === 'end') askedAgain ??= sleep(4 * RETRY_MS).then(() => stream.abort());
     }
-    await askedAgain;
+    if (askedAgain && !stream.signal.aborted)
+      await new Promise((resolve) => stream.signal.addEventListener('abort', resolve));
   }
 
   /** @param {unknown} error @param {Gateway} gateway */

@@ -11,7 +11,7 @@ const LONGEST_REPLAY_SECONDS = 300;
  * What one gateway says of this query. A subscription that doesn't resume begins with a window that was ready before
  * the page asked, so that window is not timed.
  * @typedef {{gateway: Gateway, heardAt: number, waitingFor: string[], pausedBecause?: string,
- *   timed: boolean, after: number}} Subscription
+ *   stale?: boolean, gaveWindows?: boolean, timed: boolean, after: number}} Subscription
  */
 
 /** A query's results: the live ones that `Connections` hands it from two gateways, and the history that is wanted. */
@@ -23,10 +23,14 @@ export class Feed {
 
   /** @type {Map<Gateway, Subscription>} */
   #subscriptions = new Map();
-  /** @type {AbortController | undefined} */
-  #running;
+  #running = false;
   #followsOn = false;
-  #loading = false;
+  /** @type {AbortController | undefined} */
+  #loading;
+  /** @type {number | undefined} */
+  #version;
+  /** After an end, or a break that could hide one, the name may be another query's. */
+  #mayBeAnother = false;
   #cluster;
   #onChange;
 
@@ -50,14 +54,14 @@ export class Feed {
 
   start() {
     if (this.#running) return;
-    this.#running = new AbortController();
+    this.#running = true;
     this.startedAt = this.#cluster.now();
     this.#followsOn = false;
   }
 
   stop() {
-    this.#running?.abort();
-    this.#running = undefined;
+    this.#running = false;
+    this.#loading?.abort();
     this.#subscriptions.clear();
     // The storage is small, so it gets only the marks that matter.
     const late = [...this.windows.arrivals].filter(([, arrival]) => arrival.late);
@@ -68,7 +72,14 @@ export class Feed {
   want(from, to) {
     this.windows.want(from, to);
     const missing = this.windows.missing();
-    if (missing && !this.#loading && this.#running) this.#load(missing.from, missing.to, this.#running.signal);
+    if (missing && !this.#loading && this.#running) this.#load(missing.from, missing.to);
+  }
+
+  /** Only the gateways know which windows a new version shares with the last. @param {number | undefined} id */
+  noteVersion(id) {
+    if (id === undefined || id === this.#version) return;
+    if (this.#version !== undefined) this.#forgetRows();
+    this.#version = id;
   }
 
   /** @param {Gateway} gateway @returns {string} this query's part of the request */
@@ -90,14 +101,25 @@ export class Feed {
   receive(gateway, { type, data }) {
     const subscription = this.#subscriptions.get(gateway);
     if (!subscription) return;
+    if (!this.heard.length || (type === 'end' && subscription.gaveWindows)) this.#mayBeAnother = true;
     subscription.heardAt = this.#cluster.now();
     if (type === 'status')
-      Object.assign(subscription, { waitingFor: data.waiting_for, pausedBecause: data.paused_because });
+      Object.assign(subscription, {
+        stale: data.stale,
+        waitingFor: data.waiting_for,
+        pausedBecause: data.paused_because,
+      });
     if (type === 'end') this.#end(gateway, data.error);
     if (type !== 'window') return;
     if (data.window > subscription.after) this.refusal = '';
+    // An ended query repeats its last window whenever it is asked.
+    if (this.#mayBeAnother && !this.windows.has(data)) {
+      this.#mayBeAnother = false;
+      this.#forgetRows();
+    }
     this.windows.add(data, subscription.timed ? subscription.heardAt : undefined);
-    subscription.timed = this.#followsOn = true;
+    subscription.timed = subscription.gaveWindows = this.#followsOn = true;
+    subscription.stale = false;
     this.#onChange();
   }
 
@@ -109,25 +131,32 @@ export class Feed {
     this.#followsOn = false;
   }
 
-  /** @param {number} from @param {number} to @param {AbortSignal} stop */
-  async #load(from, to, stop) {
+  #forgetRows() {
+    this.#loading?.abort();
+    this.windows.forgetRows();
+  }
+
+  /** @param {number} from @param {number} to */
+  async #load(from, to) {
     const gateway = this.#cluster.gateways[0];
     if (!gateway) return;
-    this.#loading = true;
+    this.#loading = new AbortController();
+    const stop = this.#loading.signal;
     const path = `queries/${encodeURIComponent(this.query)}/windows?from=${from}`;
     try {
       for await (const { type, data } of readEvents((signal) => this.#cluster.get(gateway, path, { signal }), stop)) {
+        stop.throwIfAborted();
         if (type === 'end') throw new Refusal(410, data);
         if (type !== 'window') continue;
         this.windows.add(data);
         if (data.window >= to) break;
       }
     } catch (error) {
-      const oldest = error instanceof Refusal ? error.body.oldest_window : undefined;
+      const oldest = error instanceof Refusal && !stop.aborted ? error.body.oldest_window : undefined;
       if (oldest !== undefined && oldest > from) this.windows.oldest = oldest;
-      else await sleep(4 * RETRY_MS);
+      else if (!stop.aborted) await sleep(4 * RETRY_MS);
     }
-    this.#loading = false;
+    this.#loading = undefined;
     this.#onChange();
   }
 }

@@ -6,11 +6,11 @@ import { DEADLINE_MS, endOf } from './windows.js';
 /**
  * @typedef {'connecting' | 'live' | 'late' | 'stale' | 'empty'} State
  * @typedef {{windows: Windows, refusal: string, startedAt: number,
- *   heard: {waitingFor: string[], pausedBecause?: string}[]}} Listener
+ *   heard: {waitingFor: string[], pausedBecause?: string, stale?: boolean}[]}} Listener
  */
 
 /**
- * Goes by the page's clock, so that it needs no word from a gateway to turn stale.
+ * Goes by the page's clock, so that it needs no word from a gateway to turn stale, but it doesn't overrule them all.
  * @param {Listener} feed @param {number} now
  * @param {boolean} [emptyIsGood] an empty list of troubles isn't a lack of data
  * @returns {{state: State, cause: string}}
@@ -19,9 +19,10 @@ export function freshness(feed, now, emptyIsGood = false) {
   const { newest, arrivals } = feed.windows;
   if (feed.refusal) return { state: 'stale', cause: `The results have ended: ${feed.refusal}` };
   if (newest === undefined || now > endOf(newest + 1) + DEADLINE_MS) return overdue(feed, now);
+  if (feed.heard.length && feed.heard.every((line) => line.stale)) return overdue(feed, now);
   const arrival = arrivals.get(newest);
   if (arrival?.late) return { state: 'late', cause: 'The newest window missed its deadline' };
-  if (!emptyIsGood && !feed.windows.get(newest)?.rows.length)
+  if (!emptyIsGood && feed.windows.get(newest)?.rows.length === 0)
     return { state: 'empty', cause: 'On time, but the window has no rows' };
   return { state: 'live', cause: 'Results are on time' };
 }

@@ -5,7 +5,8 @@
  * @typedef {Record<string, Value>} Row
  * @typedef {{name: string, type: string}} Column
  * @typedef {{name: string, columns: Column[]}} Stream
- * @typedef {{name: string, state: string, stopped_because: string | null, columns: Column[], sql: string}} Query
+ * @typedef {{name: string, id: number, state: string, stopped_because: string | null, columns: Column[],
+ *   sql: string}} Query
  * @typedef {{region: string, query: string, running: boolean}} RegionalFeed
  * @typedef {{window: number, late: boolean, missing_sources: number, left_out_sites?: string[], more_rows?: number,
  *   rows: Row[]}} Result

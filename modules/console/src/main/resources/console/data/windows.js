@@ -56,6 +56,17 @@ export class Windows {
     return absent.length ? { from: Math.min(...absent), to: Math.max(...absent) } : undefined;
   }
 
+  /** Whether it holds this window, with these rows. @param {Result} result */
+  has(result) {
+    return JSON.stringify(this.get(result.window)?.rows) === JSON.stringify(result.rows);
+  }
+
+  /** Those that are wanted are then missing. */
+  forgetRows() {
+    this.#results.clear();
+    this.oldest = 0;
+  }
+
   /** @param {Result} result @param {number} [arrivedAt] left out for history, whose delay says nothing */
   add(result, arrivedAt) {
     const { window } = result;

@@ -55,12 +55,12 @@ function dashboard(app, query) {
   const names = [...new Set([...sites.map((site) => site.region), ...all.map((anomaly) => anomaly.region)])].sort();
   const stale = freshness(feed, app.cluster.now()).state === 'stale';
   const outdated = stale && (app.place.at === undefined || app.place.at > (feed.windows.newest ?? 0));
-  const known = Boolean(feed.windows.get(window)) && !outdated;
-  const regions = { names, sites, health, history, anomalies: all, window: last, known };
   const measured = health?.rows.length !== 0;
 
   const incomplete = (feed.windows.missing()?.to ?? -1) > last - span;
   const results = incomplete ? [] : feed.windows.between(last - span + 1, last);
+  const known = Boolean(feed.windows.get(window)) && !outdated && !incomplete;
+  const regions = { names, sites, health, history, results, anomalies: all, window: last, known };
   const exports =
     span === 1
       ? exportRows(app, 'Export CSV', query, results)
@@ -70,6 +70,8 @@ function dashboard(app, query) {
   if (!feed.windows.get(window)) emptiness = absence(feed, window);
   else if (all.length) emptiness = 'No listed anomaly passes the filters. Each second lists only its worst.';
   else if (!measured) emptiness = 'No data: no probe measured anything in this second.';
+  else if (incomplete) emptiness = 'Loading…';
+  else if (results.some((result) => result.left_out_sites)) emptiness = 'No anomalies in what was counted.';
 
   return html`
     ${timeline(app, feed, { emptyIsGood: measured })}

@@ -6,7 +6,7 @@ import { middleOf, sitePoints, worldMap } from './world-map.js';
 
 /** @import { App } from '../app.js' */
 /** @import { Anomaly } from '../data/anomalies.js' */
-/** @import { Result, Row, Site } from '../data/replies.js' */
+/** @import { Result, Site } from '../data/replies.js' */
 
 /**
  * @typedef {object} Regions
@@ -14,6 +14,7 @@ import { middleOf, sitePoints, worldMap } from './world-map.js';
  * @property {Site[]} sites
  * @property {Result | undefined} health
  * @property {Result[]} history of the anomalies
+ * @property {Result[]} results those that the anomalies are ranked from
  * @property {Anomaly[]} anomalies
  * @property {number} window
  * @property {boolean} known whether the anomalies of the time shown have arrived
@@ -64,16 +65,21 @@ function listed(scores) {
   return { style: gradeOf(Math.max(...scores)), sign: scores.length, words: `${scores.length} listed` };
 }
 
-/** A tick takes evidence: the region measured something, and none of it is listed. @param {Regions} regions @param {string} name */
+/**
+ * A tick takes evidence: the region measured something, the ranking read all its sites, and none of it is listed.
+ * @param {Regions} regions @param {string} name
+ */
 function unlisted(regions, name) {
-  if (!regions.known || !regions.health) return { style: 'silent', sign: '?', words: 'not known' };
+  const evidence = [regions.health, ...regions.results];
+  if (!regions.known || !evidence.every((result) => covers(regions, result, name)))
+    return { style: 'silent', sign: '?', words: 'not known' };
   if (!healthOf(regions, name)) return { style: 'silent', sign: '∅', words: 'no data' };
   return { style: 'calm', sign: '✓', words: 'none listed' };
 }
 
 /** Each region's measurements now, and its worst score second by second. @param {App} app @param {Regions} regions */
 export function regionMatrix(app, regions) {
-  const recent = new Map(regions.history.map((result) => [result.window, result.rows]));
+  const recent = new Map(regions.history.map((result) => [result.window, result]));
   const seconds = range(regions.window - MATRIX_SECONDS + 1, regions.window);
   return html`
     <section class="card scroll">
@@ -90,7 +96,7 @@ export function regionMatrix(app, regions) {
               <tr class=${name === app.place.region ? 'chosen' : ''}>
                 <td><a href=${toggle(app, name)}>${name}</a></td>
                 ${healthCells(regions, name)}
-                <td><div class="cells">${seconds.map((second) => cell(app, name, second, recent.get(second)))}</div></td>
+                <td><div class="cells">${seconds.map((second) => cell(app, regions, name, second, recent.get(second)))}</div></td>
               </tr>`,
           )}
         </tbody>
@@ -101,7 +107,8 @@ export function regionMatrix(app, regions) {
 /** @param {Regions} regions @param {string} name */
 function healthCells(regions, name) {
   const row = healthOf(regions, name);
-  if (!row) return html`<td colspan="5" class="quiet middle">${regions.health ? 'no data' : 'not known'}</td>`;
+  const absence = covers(regions, regions.health, name) ? 'no data' : 'not known';
+  if (!row) return html`<td colspan="5" class="quiet middle">${absence}</td>`;
   const [sent, lost] = [Number(row.sent), Number(row.lost)];
   return html`
     <td class="number">${count(row.probes)}</td>
@@ -111,13 +118,24 @@ function healthCells(regions, name) {
     <td class="number">${millis(sent > lost ? Number(row.rtt_p99_ms) * 1000 : null)}</td>`;
 }
 
-/** @param {App} app @param {string} region @param {number} at @param {Row[] | undefined} rows */
-function cell(app, region, at, rows) {
-  const score = Number(rows?.find((row) => row.region === region)?.score ?? 0);
-  const calm = rows ? 'calm' : '';
+/** @param {App} app @param {Regions} regions @param {string} region @param {number} at @param {Result} [result] */
+function cell(app, regions, region, at, result) {
+  const score = Number(result?.rows.find((row) => row.region === region)?.score ?? 0);
+  const calm = covers(regions, result, region) ? 'calm' : '';
   return html`
     <a class=${score ? gradeOf(score) : calm} tabindex="-1" aria-hidden="true" href=${app.link({ at, region })}
-      title="${clock(at)} UTC: ${rows ? count(score) : 'not known'}"></a>`;
+      title="${clock(at)} UTC: ${score || calm ? count(score) : 'not known'}"></a>`;
+}
+
+/**
+ * Whether a window would have all of a region's rows. A site that the page hasn't heard of may be in any region.
+ * @param {Regions} regions @param {Result | undefined} result @param {string} region
+ */
+function covers({ sites }, result, region) {
+  if (!result || result.more_rows) return false;
+  const isElsewhere = (/** @type {string} */ name) =>
+    sites.some((site) => site.name === name && site.region !== region);
+  return (result.left_out_sites ?? []).every(isElsewhere);
 }
 
 /** @param {Regions} regions @param {string} name */

@@ -38,7 +38,7 @@ export function shell(app) {
 
 /** @param {App} app */
 function notice({ notice }) {
-  if (!notice || notice.until < Date.now()) return nothing;
+  if (!notice || notice.until < performance.now()) return nothing;
   return html`<p class="notice ${notice.failed ? 'failure' : ''}">${sentence(notice.text)}</p>`;
 }
 
