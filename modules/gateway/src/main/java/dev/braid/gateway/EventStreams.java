@@ -60,7 +60,7 @@ final class EventStreams {
         });
         var stream = new EventStream(exchange, pass, false);
         starts.forEach(stream::subscribe);
-        refused.forEach(stream::tellEnd);
+        if (!refused.isEmpty()) stream.tellEnds(refused);
     }
 
     private record Start(String query, ResultFeed feed, long window) {}
@@ -146,12 +146,8 @@ final class EventStreams {
             open.values().forEach(Subscription::cancel);
         }
 
-        void tellEnd(String query, Refusal cause) {
-            if (single && !reply.begun()) {
-                reply.fail(cause);
-                return;
-            }
-            EventEncoder.end(query, cause, reply);
+        void tellEnds(Map<String, Refusal> causes) {
+            causes.forEach((query, cause) -> EventEncoder.end(query, cause, reply));
             if (open.isEmpty()) reply.end();
             else reply.flush();
         }
@@ -200,7 +196,8 @@ final class EventStreams {
                 Subscription subscription = open.remove(query);
                 if (subscription == null) return;
                 subscription.cancel();
-                tellEnd(query, cause);
+                if (single && !reply.begun()) reply.fail(cause);
+                else tellEnds(Map.of(query, cause));
             }
         }
     }

@@ -81,6 +81,15 @@ class EventStreamTest {
     }
 
     @Test
+    void eachQueryGetsItsEndThoughNoneCanBeServed() throws IOException {
+        try (Wire wire = node.connect().request("GET", "/v1/windows?queries=other,slow:" + (first - 1), READ, "")) {
+            assertThat(wire.replyHead().status()).isEqualTo(200);
+            assertThat(wire.event("end")).contains("no query named other");
+            assertThat(wire.event("end")).contains("\"query\":\"slow\"", "\"oldest_window\":" + first);
+        }
+    }
+
+    @Test
     void aConsoleThatStopsReadingHoldsUpNobodyAndMissesNothing() throws Exception {
         String rows = "[\"" + "x".repeat(100_000) + "\"]";
         try (Wire stalled = node.connect().request("GET", WINDOWS, READ, "")) {
