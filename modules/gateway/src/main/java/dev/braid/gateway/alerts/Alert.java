@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -22,21 +23,23 @@ import java.util.TreeMap;
  */
 record Alert(SortedMap<String, String> labels, SortedMap<String, String> annotations) {
     private static final JsonFactory JSON = new JsonFactory();
+    private static final String NAME_LABEL = "alertname";
+    private static final String PLACE_LABEL = "braid_row";
 
     /** An alert, and the time for which it is asserted. */
     record Lease(Alert alert, long startsMillis, long endsMillis) {}
 
-    /** The first {@code most} rows of a window. */
-    static List<Alert> of(String query, ResultWindow window, int most) {
+    static List<Alert> of(String query, ResultWindow window) {
         var alerts = new ArrayList<Alert>();
         var rowsByLabels = new HashMap<Map<String, String>, Integer>();
         try (JsonParser json = JSON.createParser(window.rowsJson())) {
+            List<String> names = labelNames(columns(window));
             json.nextToken();
-            while (alerts.size() < most && json.nextToken() == JsonToken.START_OBJECT) {
-                Alert alert = read(query, json);
+            while (json.nextToken() == JsonToken.START_OBJECT) {
+                Alert alert = read(query, json, names);
                 // Rows that differ only in numbers, such as that of an AS, would be taken for one alert.
                 int place = rowsByLabels.merge(new TreeMap<>(alert.labels), 1, Integer::sum);
-                if (place > 1) alert.labels.put("braid_row", Integer.toString(place));
+                if (place > 1) alert.labels.put(PLACE_LABEL, Integer.toString(place));
                 alerts.add(alert);
             }
         } catch (IOException impossible) {
@@ -67,20 +70,40 @@ record Alert(SortedMap<String, String> labels, SortedMap<String, String> annotat
         return bytes.toByteArray();
     }
 
-    private static Alert read(String query, JsonParser json) throws IOException {
+    private static Alert read(String query, JsonParser json, List<String> names) throws IOException {
         var alert = new Alert(new TreeMap<>(), new TreeMap<>());
-        for (String column; (column = json.nextFieldName()) != null; ) {
+        for (int column = 0; json.nextFieldName() != null; column++) {
             JsonToken value = json.nextToken();
             if (value == JsonToken.VALUE_NULL || json.getText().isEmpty()) continue;
-            (value == JsonToken.VALUE_STRING ? alert.labels : alert.annotations).put(labelName(column), json.getText());
+            (value == JsonToken.VALUE_STRING ? alert.labels : alert.annotations).put(names.get(column), json.getText());
         }
-        alert.labels.put("alertname", query);
+        alert.labels.put(NAME_LABEL, query);
         return alert;
     }
 
-    /** Alertmanager refuses any other name. */
-    private static String labelName(String column) {
-        return column.replaceAll("\\W|^(?=\\d|$)", "_");
+    /** Every row has all the columns, in the same order. */
+    private static List<String> columns(ResultWindow window) throws IOException {
+        var columns = new ArrayList<String>();
+        try (JsonParser json = JSON.createParser(window.rowsJson())) {
+            json.nextToken();
+            json.nextToken();
+            for (String column; (column = json.nextFieldName()) != null; json.nextToken()) columns.add(column);
+        }
+        return columns;
+    }
+
+    /** A name for each column that Alertmanager accepts, and that nothing else has. A column that can keep its own does. */
+    private static List<String> labelNames(List<String> columns) {
+        var names = new ArrayList<String>();
+        var taken = new HashSet<>(List.of(NAME_LABEL, PLACE_LABEL));
+        for (String column : columns) {
+            String plain = column.replaceAll("\\W|^(?=\\d|$)", "_");
+            String name = plain;
+            for (int n = 2; (!name.equals(column) && columns.contains(name)) || !taken.add(name); n++)
+                name = plain + "_" + n;
+            names.add(name);
+        }
+        return names;
     }
 
     private static void write(JsonGenerator out, String name, Map<String, String> pairs) throws IOException {

@@ -50,7 +50,9 @@ public final class Alerts {
                 "Rows that came too late to alert, or past the limit",
                 "query",
                 query);
+        // Each Alertmanager is denied the same rows, which count once.
+        Metrics.Counter counted = client.equals(clients.getFirst()) ? skipped : _ -> {};
         subscriptions.subscribe(
-                feed, WindowSubscriptions.newest(feed), new FiringAlerts(loop, query, client, skipped, lookAgain));
+                feed, WindowSubscriptions.newest(feed), new FiringAlerts(loop, query, client, counted, lookAgain));
     }
 }

@@ -35,16 +35,21 @@ final class FiringAlerts implements WindowSubscriber {
         Alert alert;
         final long startsMillis;
         long seenMillis;
-        long sentMillis;
+        long renewAtSteadyMillis = Long.MIN_VALUE;
+        long leaseEndsSteadyMillis = Long.MIN_VALUE;
         long seenWhenSentMillis;
 
         Firing(Alert alert, long startsMillis) {
             this.alert = alert;
             this.startsMillis = startsMillis;
         }
+
+        boolean isLeased(long steadyMillis) {
+            return steadyMillis < leaseEndsSteadyMillis;
+        }
     }
 
-    private final Loop loop;
+    private final AlertClock clock;
     private final String query;
     private final Destination destination;
     private final Metrics.Counter skipped;
@@ -52,10 +57,11 @@ final class FiringAlerts implements WindowSubscriber {
     private final Map<Map<String, String>, Firing> firing = new LinkedHashMap<>();
     private boolean stale;
     private boolean posting;
-    private long retryAtMillis;
+    private long newestEndMillis;
+    private long retryAtSteadyMillis = Long.MIN_VALUE;
 
     FiringAlerts(Loop loop, String query, Destination destination, Metrics.Counter skipped, Runnable ended) {
-        this.loop = loop;
+        clock = new AlertClock(loop);
         this.query = query;
         this.destination = destination;
         this.skipped = skipped;
@@ -69,9 +75,11 @@ final class FiringAlerts implements WindowSubscriber {
 
     @Override
     public void window(ResultWindow window, boolean late) {
-        long endMillis = Windows.endMillis(window.window());
-        boolean recent = loop.wallMillis() - endMillis <= FORGET_AFTER_MILLIS;
-        for (Alert alert : Alert.of(query, window, MOST_FIRING + 1)) {
+        newestEndMillis = Windows.endMillis(window.window());
+        clock.hasPassed(newestEndMillis);
+        boolean recent = isRecent(newestEndMillis, clock.millis());
+        skipped.add(window.moreRows());
+        for (Alert alert : Alert.of(query, window)) {
             Firing known = firing.get(alert.labels());
             if (known == null) {
                 if (!recent || firing.size() == MOST_FIRING) {
@@ -82,7 +90,7 @@ final class FiringAlerts implements WindowSubscriber {
                 firing.put(alert.labels(), known);
             }
             known.alert = alert;
-            known.seenMillis = endMillis;
+            known.seenMillis = newestEndMillis;
         }
     }
 
@@ -94,16 +102,18 @@ final class FiringAlerts implements WindowSubscriber {
     /** It comes with every status, so at least once a second. */
     @Override
     public void flush() {
-        long now = loop.wallMillis();
-        firing.values()
-                .removeIf(each ->
-                        now - each.seenMillis > (held(each, now) ? HOLD_WHILE_STALE_MILLIS : FORGET_AFTER_MILLIS));
-        if (posting || now < retryAtMillis) return;
+        long now = clock.millis();
+        long steady = clock.steadyMillis();
+        if (posting) return;
+        // An alert keeps its place for as long as it fires.
+        firing.values().removeIf(each -> !isRecent(each.seenMillis, now) && !each.isLeased(steady));
+        if (steady < retryAtSteadyMillis) return;
         List<Firing> due = firing.values().stream()
-                .filter(each -> now - each.sentMillis >= RENEW_AFTER_MILLIS)
-                .filter(each -> each.seenMillis > each.seenWhenSentMillis || held(each, now))
+                .filter(each -> steady >= each.renewAtSteadyMillis)
+                .filter(each -> (each.seenMillis > each.seenWhenSentMillis && isRecent(each.seenMillis, now))
+                        || isHeld(each, now, steady))
                 .toList();
-        if (!due.isEmpty()) post(due, now);
+        if (!due.isEmpty()) post(due, now, steady);
     }
 
     @Override
@@ -111,12 +121,22 @@ final class FiringAlerts implements WindowSubscriber {
         ended.run();
     }
 
-    /** Once a lease has run out, as during a pause of this node, renewing it would notify again. */
-    private boolean held(Firing alert, long now) {
-        return stale && now - alert.sentMillis < LEASE_MILLIS;
+    private static boolean isRecent(long seenMillis, long now) {
+        return now - seenMillis <= FORGET_AFTER_MILLIS;
     }
 
-    private void post(List<Firing> due, long now) {
+    /**
+     * Once a lease has run out, as during a pause of this node, renewing it would notify again. Windows that are late
+     * still show that a row has gone.
+     */
+    private boolean isHeld(Firing alert, long now, long steady) {
+        return stale
+                && alert.isLeased(steady)
+                && isRecent(alert.seenMillis, newestEndMillis)
+                && now - alert.seenMillis <= HOLD_WHILE_STALE_MILLIS;
+    }
+
+    private void post(List<Firing> due, long now, long steady) {
         long[] seen = due.stream().mapToLong(each -> each.seenMillis).toArray();
         posting = true;
         destination.post(
@@ -125,9 +145,10 @@ final class FiringAlerts implements WindowSubscriber {
                         .toList()),
                 taken -> {
                     posting = false;
-                    if (!taken) retryAtMillis = loop.wallMillis() + RETRY_AFTER_MILLIS;
+                    if (!taken) retryAtSteadyMillis = clock.steadyMillis() + RETRY_AFTER_MILLIS;
                     for (int i = 0; taken && i < seen.length; i++) {
-                        due.get(i).sentMillis = now;
+                        due.get(i).renewAtSteadyMillis = steady + RENEW_AFTER_MILLIS;
+                        due.get(i).leaseEndsSteadyMillis = steady + LEASE_MILLIS;
                         due.get(i).seenWhenSentMillis = seen[i];
                     }
                 });

@@ -8,16 +8,20 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.braid.gateway.live.MemoryFeed;
 import dev.braid.gateway.live.WindowSubscriptions;
 import dev.braid.platform.Loop;
+import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FiringAlertsTest {
@@ -26,11 +30,14 @@ class FiringAlertsTest {
     private final World world = new World(1);
     private final Map<String, Long> leaseEnds = new HashMap<>();
     private final List<JsonNode> notifications = new ArrayList<>();
+    private final Machine node;
     private boolean reachable = true;
+    private long skipped;
     private Loop loop;
 
     FiringAlertsTest() {
-        world.add("node", "node:1", platform -> loop = platform.loop()).start();
+        node = world.add("node", "node:1", platform -> loop = platform.loop());
+        node.start();
     }
 
     @Test
@@ -96,6 +103,82 @@ class FiringAlertsTest {
         assertThat(notifications).hasSize(1);
     }
 
+    @Test
+    void aSlowClockResolvesNothing() {
+        MemoryFeed feed = sender();
+        run(feed, 20, row(1));
+        node.stepClock(-90_000);
+        for (int second = 0; second < 200; second++) {
+            run(feed, 1, row(1));
+            assertThat(firing()).isOne();
+        }
+        run(feed, 80, "[]");
+        assertThat(firing()).isZero();
+        assertThat(notifications).hasSize(1);
+    }
+
+    @Test
+    void aFastClockDoesNotHoldAnAlertWhoseRowHasGone() {
+        node.stepClock(10_000);
+        MemoryFeed feed = sender();
+        run(feed, 20, row(1));
+        assertThat(firing()).isOne();
+        run(feed, 130, "[]");
+        assertThat(firing()).isZero();
+    }
+
+    @Test
+    void eachColumnKeepsALabelOfItsOwn() {
+        run(sender(), 2, """
+                [{"город":"Oslo","линия":"L1","a b":null,"a-b":"dash","a_b":"plain","alertname":"x","braid_row":"y"}]""");
+        assertThat(notifications.getFirst().get("labels")).hasToString("""
+                {"_____":"Oslo","______2":"L1","a_b":"plain","a_b_3":"dash",\
+                "alertname":"incidents","alertname_2":"x","braid_row_2":"y"}""");
+    }
+
+    @Test
+    void theLimitHoldsUntilLeasesEndAndEverySkippedRowIsCounted() {
+        MemoryFeed feed = sender();
+        run(feed, 1, links(0, 3000));
+        run(feed, 50, "[]");
+        run(feed, 1, links(3000, 6000));
+        run(feed, 1, "[]");
+        assertThat(firing()).isEqualTo(1000);
+        assertThat(skipped).isEqualTo(5000);
+        run(feed, 10, "[]");
+        run(feed, 2, links(3000, 3005));
+        assertThat(firing()).isEqualTo(5);
+    }
+
+    @Test
+    void rowsThatWereCutOffAreCounted() {
+        new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, () -> {})
+                .window(
+                        new ResultWindow(FIRST, 0, List.of(), "[]".getBytes(StandardCharsets.UTF_8), 7, List.of()),
+                        false);
+        assertThat(skipped).isEqualTo(7);
+    }
+
+    @Test
+    void anAlertGoesOnThoughItsRowMovesFarDown() {
+        MemoryFeed feed = sender();
+        run(feed, 1, links(1499, 1500));
+        run(feed, 90, links(0, 1500));
+        assertThat(leaseEnds.get("{\"alertname\":\"incidents\",\"link\":\"1499\"}"))
+                .isGreaterThan(world.millis());
+    }
+
+    private long firing() {
+        return leaseEnds.values().stream().filter(end -> end > world.millis()).count();
+    }
+
+    private static String links(int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj(link -> "{\"link\":\"" + link + "\"}")
+                .toList()
+                .toString();
+    }
+
     private void run(MemoryFeed feed, int seconds, String rows) {
         for (int i = 0; i < seconds; i++) {
             world.runFor(ofSeconds(1));
@@ -110,7 +193,8 @@ class FiringAlertsTest {
     private MemoryFeed sender() {
         var feed = new MemoryFeed(loop, FIRST);
         new WindowSubscriptions(loop)
-                .subscribe(feed, FIRST, new FiringAlerts(loop, "incidents", this::receive, _ -> {}, () -> {}));
+                .subscribe(
+                        feed, FIRST, new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, () -> {}));
         return feed;
     }
 
