@@ -10,5 +10,6 @@ If the leaver is lost anyway, one is enough. If all of the version's input is st
 
 **Test.** `TableCustodyTest.aSplitDuringAStallElsewhereLeavesNoGap`, which ended in `window-gone` before.
 The tester's script needs the split to finish during the stall, which it no longer does. A copy that needs it to begin there, and to finish afterwards, passes on real processes.
+The simulator's `TableCheck` holds every catalog against the disks. With the new test switched off, it failed 2 of 24 seeds that all began with expired input; with it on, 40 such seeds passed.
 
 **Cost.** Such a move takes one look-back longer, and waits for a stall to end. Meanwhile it takes up its zone's turn for splits. Reports have one more number for each version.

@@ -153,7 +153,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
 
         var tables = new TableCheck(cluster, deliveries);
         cluster.onChange(tables::check);
-        var nemesis = new Nemesis(cluster, tables);
+        var nemesis = new Nemesis(cluster, tables::survivesWithout);
         var texts = new TextCheck(cluster);
         var onCall = new OnCall(cluster, sources, texts);
         var churn = new Churn(cluster, sources, traffic);

@@ -1,7 +1,6 @@
 package dev.braid.simulator.fault;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.simulator.check.TableCheck;
 import dev.braid.simulator.cluster.Census;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
@@ -9,8 +8,10 @@ import dev.braid.wire.Windows;
 import dev.braid.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,12 +36,12 @@ public final class Nemesis {
     private boolean huntsPlacer;
     private long undoneMillis;
 
-    public Nemesis(SimulatedCluster cluster, TableCheck tables) {
+    public Nemesis(SimulatedCluster cluster, Predicate<Collection<NodeId>> tablesSurviveWithout) {
         this.cluster = cluster;
         world = cluster.world;
         random = world.forkRandom();
         dice = new Dice(random);
-        nodeFaults = new NodeFaults(cluster, tables, random);
+        nodeFaults = new NodeFaults(cluster, tablesSurviveWithout, random);
         kinds.addAll(nodeFaults.kinds());
         networkFaults = new NetworkFaults(cluster, random);
         kinds.addAll(networkFaults.kinds());

@@ -5,13 +5,13 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.simulator.check.TableCheck;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -35,12 +36,12 @@ final class NodeFaults {
     private final List<NodeId> unlucky;
     private final Set<NodeId> harmedDisks = new HashSet<>();
     private final Set<NodeId> flippedDisks = new HashSet<>();
-    private final TableCheck tables;
+    private final Predicate<Collection<NodeId>> tablesSurviveWithout;
 
     private final Map<NodeId, SortedMap<String, byte[]>> backups = new HashMap<>();
 
-    NodeFaults(SimulatedCluster cluster, TableCheck tables, RandomGenerator random) {
-        this.tables = tables;
+    NodeFaults(SimulatedCluster cluster, Predicate<Collection<NodeId>> tablesSurviveWithout, RandomGenerator random) {
+        this.tablesSurviveWithout = tablesSurviveWithout;
         this.cluster = cluster;
         this.random = random;
         dice = new Dice(random);
@@ -177,7 +178,7 @@ final class NodeFaults {
     private boolean spendDisk(NodeId node) {
         var doubtful = new HashSet<>(flippedDisks);
         doubtful.add(node);
-        if (!Set.of(node).containsAll(harmedDisks) && !tables.survivesWithout(doubtful)) return false;
+        if (!Set.of(node).containsAll(harmedDisks) && !tablesSurviveWithout.test(doubtful)) return false;
         harmedDisks.add(node);
         return true;
     }
