@@ -5,6 +5,7 @@ import dev.braid.gateway.http.Exchange;
 import dev.braid.gateway.http.Refusal;
 import dev.braid.gateway.http.ReplyStream;
 import dev.braid.gateway.http.Request;
+import dev.braid.gateway.live.LargeWindows;
 import dev.braid.gateway.live.Subscription;
 import dev.braid.gateway.live.WindowSubscriber;
 import dev.braid.gateway.live.WindowSubscriptions;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.WeakHashMap;
+import java.util.function.Consumer;
 
 /** Queries' windows as server-sent events. */
 final class EventStreams {
@@ -26,6 +28,7 @@ final class EventStreams {
     private final Backend backend;
     private final Doorkeeper doorkeeper;
     private final WindowSubscriptions subscriptions;
+    private final LargeWindows largeWindows;
     private final Map<ResultFeed, EventEncoder> encoders = new WeakHashMap<>();
     private final Metrics.Counter windowsOnTime;
     private final Metrics.Counter windowsLate;
@@ -35,6 +38,9 @@ final class EventStreams {
         this.doorkeeper = doorkeeper;
         subscriptions = new WindowSubscriptions(backend.loop());
         metrics.gauge("braid_console_streams", "Open subscriptions to queries", subscriptions::size);
+        largeWindows = new LargeWindows(backend.loop(), Runtime.getRuntime().maxMemory() / 16);
+        metrics.gauge(
+                "braid_console_held_bytes", "Large windows that consoles have yet to take", largeWindows::heldBytes);
         String help = "Windows handed to consoles, replays included";
         windowsOnTime = metrics.counter("braid_console_windows_total", help, "late", "false");
         windowsLate = metrics.counter("braid_console_windows_total", help, "late", "true");
@@ -113,7 +119,7 @@ final class EventStreams {
     }
 
     /** One reply, which its subscriptions share. It ends with the last of them. */
-    private final class EventStream implements ReplyStream.Listener {
+    private final class EventStream implements ReplyStream.Listener, LargeWindows.Client {
         private final Doorkeeper.Pass pass;
         private final boolean single;
         private final ReplyStream reply;
@@ -144,6 +150,17 @@ final class EventStreams {
         @Override
         public void closed() {
             open.values().forEach(Subscription::cancel);
+            largeWindows.closed(this);
+        }
+
+        @Override
+        public int unsentBytes() {
+            return reply.unsentBytes();
+        }
+
+        @Override
+        public void reset() {
+            reply.fail(new Refusal(429, "this node holds too many windows that haven't been read"));
         }
 
         void tellEnds(Map<String, Refusal> causes) {
@@ -166,14 +183,20 @@ final class EventStreams {
             @Override
             public boolean ready() {
                 if (!reply.ready()) return false;
+                largeWindows.release(EventStream.this);
                 if (doorkeeper.stillAdmits(pass)) return true;
                 finish(new Refusal(401, "the token is no longer valid"));
                 return false;
             }
 
             @Override
+            public void read(ResultFeed feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+                largeWindows.read(EventStream.this, feed, from, reply, gone);
+            }
+
+            @Override
             public void window(ResultWindow window, boolean late) {
-                encoder.window(window, late, reply);
+                encoder.window(largeWindows.hold(EventStream.this, feed, window), late, reply);
                 (late ? windowsLate : windowsOnTime).add(1);
             }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,24 @@ class EventStreamTest {
             assertThat(wire.event("end")).contains("no query named other");
             assertThat(wire.event("end")).contains("\"query\":\"slow\"", "\"oldest_window\":" + first);
         }
+    }
+
+    @Test
+    void stalledConsolesShareOneCopyOfALargeWindow() throws Exception {
+        String rows = "[\"" + "x".repeat(2_000_000) + "\"]";
+        node.addWindows(3, rows);
+        var stalled = new ArrayList<Wire>();
+        for (int i = 0; i < 20; i++) {
+            stalled.add(node.connect().request("GET", WINDOWS + "?from=" + (first + 5), READ, ""));
+            stalled.getLast().replyHead();
+        }
+        assertThat(node.member.windowsRead).isOne();
+        assertThat(node.metric("braid_console_held_bytes")).isEqualTo(rows.length());
+        for (int i = 0; i < 3; i++)
+            assertThat(stalled.getLast().event("window")).endsWith(rows + "}");
+        for (Wire wire : stalled.subList(0, 19)) wire.close();
+        TestNode.await("all the room free", () -> node.metric("braid_console_held_bytes") == 0);
+        stalled.getLast().close();
     }
 
     @Test

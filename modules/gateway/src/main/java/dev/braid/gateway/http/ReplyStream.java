@@ -51,6 +51,10 @@ public final class ReplyStream {
         return !closed && !ending && unsentBytes < SLICE_BYTES && channel.isWritable();
     }
 
+    public int unsentBytes() {
+        return unsentBytes;
+    }
+
     /** The bytes must not change afterwards. They leave at the next {@link #flush()}. */
     public void write(byte[] bytes) {
         if (closed || bytes.length == 0) return;

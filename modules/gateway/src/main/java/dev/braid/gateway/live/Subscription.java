@@ -100,7 +100,7 @@ public final class Subscription {
     private boolean fetch(boolean mayRead) {
         if (mayRead && fetched.isEmpty() && !reading && !cancelled && next < feed.nextWindow()) {
             reading = true;
-            feed.read(next, this::onRead, () -> end("window " + next + " is no longer kept"));
+            subscriber.read(feed, next, this::onRead, () -> end("window " + next + " is no longer kept"));
         }
         return !fetched.isEmpty();
     }

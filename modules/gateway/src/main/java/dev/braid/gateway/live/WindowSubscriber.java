@@ -1,12 +1,19 @@
 package dev.braid.gateway.live;
 
+import dev.braid.results.ResultFeed;
 import dev.braid.results.ResultWindow;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The far end of a {@link Subscription}. Events may be held back until {@link #flush()}. */
 public interface WindowSubscriber {
     /** Whether it can take an event now. Once it can again, it calls {@link Subscription#resume()}. */
     boolean ready();
+
+    /** A subscriber that is short of memory may put a read off. */
+    default void read(ResultFeed feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+        feed.read(from, reply, gone);
+    }
 
     void window(ResultWindow window, boolean late);
 

@@ -1,0 +1,189 @@
+package dev.braid.gateway.live;
+
+import dev.braid.platform.Loop;
+import dev.braid.results.ResultFeed;
+import dev.braid.results.ResultWindow;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
+
+/**
+ * Bounds the memory of large windows that clients have yet to take. Clients share one copy of each. While the room is
+ * full, reads of such history wait, and clients that take nothing are reset.
+ */
+public final class LargeWindows {
+    /** Smaller ones are bounded by the number of connections. */
+    private static final int LARGE_BYTES = 16 << 10;
+
+    /** What a read may bring. One that takes long is waiting for another node, and reserves nothing any more. */
+    private static final int READ_BYTES = 4 << 20;
+
+    private static final long READ_NANOS = 1_000_000_000;
+    private static final long PATIENCE_NANOS = 3_000_000_000L;
+
+    /** A connection, which sends one large window at a time. */
+    public interface Client {
+        int unsentBytes();
+
+        void reset();
+    }
+
+    private record Key(ResultFeed feed, long window) {}
+
+    private record Read(Client client, Key key, Consumer<List<ResultWindow>> reply, Runnable gone) {}
+
+    private record SharedRead(long sinceNanos, List<Read> reads) {}
+
+    private static final class Copy {
+        final ResultWindow window;
+
+        /** How much each had left when it was last looked at. */
+        final Map<Client, Integer> clients = new LinkedHashMap<>();
+
+        Copy(ResultWindow window) {
+            this.window = window;
+        }
+    }
+
+    private final Loop loop;
+    private final long limitBytes;
+    private final Set<ResultFeed> largeFeeds = Collections.newSetFromMap(new WeakHashMap<>());
+    private final SequencedMap<Key, Copy> copies = new LinkedHashMap<>();
+    private final Map<Client, Key> held = new HashMap<>();
+    private final Map<Key, SharedRead> reading = new HashMap<>();
+    private final List<Read> waiting = new ArrayList<>();
+    private long heldBytes;
+    private boolean watching;
+
+    public LargeWindows(Loop loop, long limitBytes) {
+        this.loop = loop;
+        this.limitBytes = limitBytes;
+    }
+
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    /** As {@link ResultFeed#read}. */
+    public void read(Client client, ResultFeed feed, long from, Consumer<List<ResultWindow>> reply, Runnable gone) {
+        var read = new Read(client, new Key(feed, from), reply, gone);
+        if (!largeFeeds.contains(feed)) {
+            feed.read(from, reply, gone);
+        } else if (from >= feed.nextWindow() - 1 || isAtHand(read.key()) || (waiting.isEmpty() && hasRoom())) {
+            start(read);
+        } else {
+            waiting.add(read);
+            watch();
+        }
+    }
+
+    /** The copy of a window that the client must send. It counts until {@link #release}. */
+    public ResultWindow hold(Client client, ResultFeed feed, ResultWindow window) {
+        if (window.rowsJson().length <= LARGE_BYTES) return window;
+        largeFeeds.add(feed);
+        release(client);
+        var key = new Key(feed, window.window());
+        if (!copies.containsKey(key)) heldBytes += window.rowsJson().length;
+        Copy copy = copies.computeIfAbsent(key, _ -> new Copy(window));
+        copy.clients.put(client, Integer.MAX_VALUE);
+        held.put(client, key);
+        if (heldBytes > 2 * limitBytes) loop.defer(this::resetOldest);
+        watch();
+        return copy.window;
+    }
+
+    public void release(Client client) {
+        Key key = held.remove(client);
+        Copy copy = key == null ? null : copies.get(key);
+        if (copy == null) return;
+        copy.clients.remove(client);
+        if (!copy.clients.isEmpty()) return;
+        copies.remove(key);
+        heldBytes -= copy.window.rowsJson().length;
+        admitSoon();
+    }
+
+    public void closed(Client client) {
+        waiting.removeIf(read -> read.client().equals(client));
+        release(client);
+    }
+
+    private boolean isAtHand(Key key) {
+        return copies.containsKey(key) || reading.containsKey(key);
+    }
+
+    private boolean hasRoom() {
+        long reads = reading.values().stream()
+                .filter(read -> loop.nanos() - read.sinceNanos() < READ_NANOS)
+                .count();
+        return heldBytes + reads * READ_BYTES < limitBytes;
+    }
+
+    private void start(Read read) {
+        Key key = read.key();
+        if (copies.get(key) instanceof Copy copy) {
+            read.reply().accept(List.of(copy.window));
+        } else if (reading.get(key) instanceof SharedRead shared) {
+            shared.reads().add(read);
+        } else {
+            var shared = new SharedRead(loop.nanos(), new ArrayList<>(List.of(read)));
+            reading.put(key, shared);
+            key.feed()
+                    .read(
+                            key.window(),
+                            windows -> finish(key, shared, each -> each.reply().accept(windows)),
+                            () -> finish(key, shared, each -> each.gone().run()));
+        }
+    }
+
+    private void finish(Key key, SharedRead shared, Consumer<Read> answer) {
+        reading.remove(key);
+        shared.reads().forEach(answer);
+        admitSoon();
+    }
+
+    /** One at a time, so that what each has read is counted before the next. */
+    private void admitSoon() {
+        if (waiting.isEmpty()) return;
+        loop.defer(() -> {
+            if (waiting.isEmpty() || !hasRoom()) return;
+            start(waiting.removeFirst());
+            admitSoon();
+        });
+    }
+
+    /** Live windows never wait, so clients that take them at a trickle must give way. */
+    private void resetOldest() {
+        while (heldBytes > 2 * limitBytes && copies.size() > 1)
+            List.copyOf(copies.firstEntry().getValue().clients.keySet()).forEach(this::reset);
+    }
+
+    private void watch() {
+        if (watching) return;
+        watching = true;
+        loop.schedule(PATIENCE_NANOS, () -> {
+            watching = false;
+            var stalled = new ArrayList<Client>();
+            for (Copy copy : copies.values())
+                copy.clients.replaceAll((client, before) -> {
+                    if (client.unsentBytes() == before) stalled.add(client);
+                    return client.unsentBytes();
+                });
+            if (heldBytes >= limitBytes) stalled.forEach(this::reset);
+            admitSoon();
+            if (!copies.isEmpty() || !waiting.isEmpty()) watch();
+        });
+    }
+
+    private void reset(Client client) {
+        closed(client);
+        client.reset();
+    }
+}
