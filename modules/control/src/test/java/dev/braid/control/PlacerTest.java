@@ -200,6 +200,21 @@ class PlacerTest {
     }
 
     @Test
+    void letsGoOfTheLastInputOfASiteThatHasStopped() {
+        rig.ok("PUT", "retention", "{\"retention_s\": 600}");
+        long before = rig.catalog().safeBeforeWindow();
+        rig.run(700);
+        long stop = Windows.of(rig.world.millis());
+        rig.lagWindows = (_, _) -> Windows.of(rig.world.millis() - 300) - stop;
+        rig.run(600);
+        long held = rig.catalog().safeBeforeWindow();
+        assertThat(held).isGreaterThan(before);
+        rig.lagWindows = (_, _) -> Windows.of(rig.world.millis() - 300) - stop - 20;
+        rig.run(320);
+        assertThat(rig.catalog().safeBeforeWindow()).isEqualTo(held + 20);
+    }
+
+    @Test
     void keepsTheSlicesThatAnOperatorAskedForUntilTheOrderIsLifted() {
         assertThat(rig.request("PUT", "slices/anomalies", "{\"stage\": 2, \"slices\": 3}")
                         .json()

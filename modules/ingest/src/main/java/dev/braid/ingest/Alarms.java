@@ -108,7 +108,7 @@ final class Alarms {
                     trio,
                     "At the present rate, the batches of " + trio + " fill the disk in " + roughly(untilFull) + ".",
                     "Nothing yet. Then this node will refuse batches.",
-                    "Free some space, lower retention_size, or shorten the retention. A query that is behind or paused holds its input back.");
+                    "Free some space, shorten the retention, or set a lower retention_size. A query that is behind or paused holds its input back.");
         Duration kept = retention.shortenedTo();
         if (kept != null)
             found.add(
@@ -117,7 +117,7 @@ final class Alarms {
                     "At the present rate, the log of " + trio + " has room for " + roughly(kept)
                             + " of batches, which is less than the retention.",
                     "Older batches go early. They can't be exported or sent again, and no query can start before them.",
-                    "Use a larger disk, raise retention_size, or shorten the retention.");
+                    "Raise retention_size, or shorten the retention.");
     }
 
     private static String roughly(Duration time) {

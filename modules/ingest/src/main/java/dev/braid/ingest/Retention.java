@@ -1,49 +1,55 @@
 package dev.braid.ingest;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.ingest.copy.Admission;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.serve.SealedWindows;
 import dev.braid.ingest.store.Store;
-import dev.braid.platform.Disk;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Drops the oldest windows, by age or to keep the log within its size, but none that a running query still needs. */
+/** Drops the oldest windows, by age or to keep within an operator's size limit, but none that a running query still needs. */
 final class Retention {
-    /** Leaves room for results, checkpoints, and the log's own growth while a query holds it back. */
-    static final double DEFAULT_SHARE_OF_DISK = 0.7;
-
     /** The placer hears what will have to go when the log is this full, so that queries have let go of it in time. */
     private static final double NOTICE_SHARE = 0.85;
 
-    private static final long LONGEST_SEGMENT_WINDOWS = 1800, SEGMENTS_IN_LIMIT = 16;
+    private static final long LONGEST_SEGMENT_WINDOWS = 1800, SEGMENTS_IN_LIMIT = 16, LEAST_DISK_BYTES = 16 << 20;
     private static final long RATE_WINDOWS = 600, LEAST_RATE_WINDOWS = 60;
     private static final long WARNING_WINDOWS = 6 * 3600;
 
+    /** Time for the queries to let go of their input, and for expiry to make room. */
+    private static final long STUCK_SECONDS = 300;
+
     private record Sample(long window, long writtenBytes) {}
 
-    private final Disk disk;
+    private final Admission admission;
     private final Store store;
     private final Ledger ledger;
     private final SealedWindows sealed;
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private long limitBytes = Long.MAX_VALUE;
+    private List<Retention> sharing = List.of();
     private long keepWindows;
+    private long stuckAtWindow;
+    private long stuckSeconds;
     private long fitsFromWindow;
 
     /** Whether windows that should have gone are kept for a query. */
     private boolean isHeldBack;
 
-    Retention(Disk disk, Store store, Ledger ledger, SealedWindows sealed) {
+    Retention(Admission admission, Store store, Ledger ledger, SealedWindows sealed) {
         this.sealed = sealed;
-        this.disk = disk;
+        this.admission = admission;
         this.store = store;
         this.ledger = ledger;
     }
 
-    void limitTo(long bytes) {
+    /** The limit is for all of a node's logs together, this one among them. */
+    void limitTo(long bytes, List<Retention> logs) {
+        sharing = logs;
         limitBytes = bytes;
     }
 
@@ -57,12 +63,22 @@ final class Retention {
         ledger.keepFrom(sealed.neededFrom(Math.min(wanted, needed)));
         isHeldBack = wanted - Math.max(ledger.oldestKept(), ledger.firstWindow()) > LEAST_RATE_WINDOWS;
         store.note(ledger.progress());
-        store.dropBefore(ledger.oldestKept() - Ledger.MARGIN_WINDOWS);
+        ledger.trimMargin(present - keepWindows - Ledger.MARGIN_WINDOWS);
+        store.dropBefore(ledger.storedFrom());
+        boolean overdue = admission.isFull() && ledger.closedBefore() < wanted - Ledger.MARGIN_WINDOWS;
+        stuckSeconds = overdue && stuckAtWindow == ledger.closedBefore() ? stuckSeconds + 1 : 0;
+        stuckAtWindow = ledger.closedBefore();
+        long roomBytes = Math.min(limitBytes, Math.max(LEAST_DISK_BYTES, store.bytes() + store.freeBytes()));
         store.limitSegment(
-                Math.clamp(keepWindows / 8, 30, LONGEST_SEGMENT_WINDOWS), limitBytes / SEGMENTS_IN_LIMIT, present);
+                Math.clamp(keepWindows / 8, 30, LONGEST_SEGMENT_WINDOWS), roomBytes / SEGMENTS_IN_LIMIT, present);
         if (!samples.isEmpty() && present < samples.getLast().window) samples.clear();
         samples.add(new Sample(present, store.log().writtenBytes()));
         while (samples.getFirst().window < present - RATE_WINDOWS) samples.remove();
+    }
+
+    /** Whether the disk stays full though all is past its time, so that only sealing more windows can make room. */
+    boolean isStuck() {
+        return stuckSeconds > STUCK_SECONDS;
     }
 
     /** The log's size will soon leave no room for windows before this one. It is 0 while all fit. */
@@ -75,9 +91,9 @@ final class Retention {
     Duration untilDiskIsFull() {
         long rate = bytesPerWindow();
         if (rate == 0) return null;
-        long free = disk.freeBytes();
+        long free = Math.max(0, admission.spareBytes());
         long steadyBytes = Math.min(limitBytes, rate * (keepWindows + Ledger.MARGIN_WINDOWS));
-        boolean fills = isHeldBack || steadyBytes > store.bytes() + free;
+        boolean fills = isHeldBack || steadyBytes > bytes() + free;
         return fills && free / rate < WARNING_WINDOWS ? Duration.ofSeconds(free / rate) : null;
     }
 
@@ -85,12 +101,20 @@ final class Retention {
     @Nullable
     Duration shortenedTo() {
         long rate = bytesPerWindow();
-        return rate > 0 && limitBytes / rate < keepWindows && (limitBytes - store.bytes()) / rate < WARNING_WINDOWS
+        return rate > 0 && limitBytes / rate < keepWindows && (limitBytes - bytes()) / rate < WARNING_WINDOWS
                 ? Duration.ofSeconds(limitBytes / rate)
                 : null;
     }
 
+    private long bytes() {
+        return sharing.stream().mapToLong(log -> log.store.bytes()).sum();
+    }
+
     private long bytesPerWindow() {
+        return sharing.stream().mapToLong(Retention::ownBytesPerWindow).sum();
+    }
+
+    private long ownBytesPerWindow() {
         long windows = samples.isEmpty() ? 0 : samples.getLast().window - samples.getFirst().window;
         return windows < LEAST_RATE_WINDOWS
                 ? 0
@@ -99,7 +123,7 @@ final class Retention {
 
     /** The shortest retention that can be set is kept whatever its size. */
     private long fitsFrom(long bytes, long present) {
-        long window = store.fitsFrom(bytes);
+        long window = Store.fitsFrom(sharing.stream().map(log -> log.store).toList(), bytes);
         return window == 0 ? 0 : Math.min(window + Ledger.MARGIN_WINDOWS, present - LEAST_RATE_WINDOWS);
     }
 }

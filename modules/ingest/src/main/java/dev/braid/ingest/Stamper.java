@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * Such a request has two ids, one for its rows as they were sent and one for any order, and either may be in a seal.
  */
 final class Stamper {
-    /** How long a key is remembered. The seals of so many windows are always kept. */
+    /** How long a key is remembered. A seal is kept for at least so long after its window. */
     private static final long KEY_WINDOWS = Ledger.MARGIN_WINDOWS - 1;
 
     private static final long POLL_NANOS = 10_000_000;
@@ -84,7 +84,7 @@ final class Stamper {
 
     /** Reads a page's worth of the seals that it hasn't yet, and says whether those were all. */
     private boolean indexSeals() {
-        long oldest = Math.max(ledger.firstWindow(), ledger.sealedBefore() - KEY_WINDOWS);
+        long oldest = Math.max(Math.max(ledger.firstWindow(), ledger.storedFrom()), ledger.sealedBefore() - KEY_WINDOWS);
         indexedBefore = Math.max(indexedBefore, oldest);
         while (!countedIn.isEmpty() && countedIn.firstEntry().getValue() < oldest) countedIn.pollFirstEntry();
         for (int read = 0; read < Page.WINDOWS && indexedBefore < ledger.sealedBefore(); read++, indexedBefore++) {

@@ -41,7 +41,7 @@ public final class TrioIngest implements Ingest {
     private final OptionalLong retentionBytes;
     private @Nullable Catalog catalog;
 
-    /** @param retentionBytes the most that this node's logs may take together, or else a share of the disk */
+    /** @param retentionBytes the most that this node's logs may take together, if batches may go early for that */
     public TrioIngest(Platform platform, NodeId self, Messenger messenger, OptionalLong retentionBytes) {
         this.retentionBytes = retentionBytes;
         this.platform = platform;
@@ -88,9 +88,8 @@ public final class TrioIngest implements Ingest {
         for (String name : List.copyOf(members.keySet()))
             if (!current.contains(name))
                 Objects.requireNonNull(members.remove(name)).retire();
-        long limitBytes = retentionBytes.orElse(
-                (long) (Retention.DEFAULT_SHARE_OF_DISK * platform.disk().capacityBytes()));
-        for (TrioMember member : members.values()) member.retention.limitTo(limitBytes / members.size());
+        List<Retention> logs = members.values().stream().map(member -> member.retention).toList();
+        for (Retention log : logs) log.limitTo(retentionBytes.orElse(Long.MAX_VALUE), logs);
     }
 
     @Override

@@ -163,7 +163,7 @@ final class TrioMember implements Peer.Handler {
         stamper = new Stamper(loop, peers, ledger, fetcher);
         sealed = new SealedWindows(platform.loop(), store, ledger, fetcher);
         pages = new PageServer(store);
-        retention = new Retention(platform.disk(), store, ledger, sealed);
+        retention = new Retention(admission, store, ledger, sealed);
         scrubber = new Scrubber(loop, store);
         Metrics metrics = platform.metrics();
         sealDelay =
@@ -416,9 +416,11 @@ final class TrioMember implements Peer.Handler {
 
     private void upkeep() {
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
+        admission.measureRoom();
+        if (retention.isStuck() && isHaltedByFullDisks()) release();
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();
-        disputes.tidy(ledger.sealedBefore(), ledger.oldestKept() - Ledger.MARGIN_WINDOWS);
+        disputes.tidy(ledger.sealedBefore(), ledger.storedFrom());
         scrubber.step(ledger.sealedBefore() - sealed.oldestKept());
         for (Label damaged : store.damaged()) fetcher.want(damaged.firstWindow(), List.of(damaged.key()));
         if (store.takeLostEntries()) for (Peer peer : peers) history.due(peer);
@@ -436,6 +438,11 @@ final class TrioMember implements Peer.Handler {
 
     private boolean isIndexNearlyFull() {
         return intake.isIndexNearlyFull();
+    }
+
+    /** Whether this full member could seal windows with a peer, though no two can take a batch. */
+    private boolean isHaltedByFullDisks() {
+        return recovery.isReady() && (peers.get(0).isCaughtUp() || peers.get(1).isCaughtUp()) && !peers.bothStoring();
     }
 
     private boolean isStoring() {

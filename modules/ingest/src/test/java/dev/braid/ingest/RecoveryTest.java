@@ -136,11 +136,11 @@ class RecoveryTest {
     }
 
     @Test
-    void aLogKeepsWithinItsShareOfTheDiskAndWarnsAhead() {
-        for (Machine machine : site.world.machines())
-            machine.disk().capacityBytes = machine.disk().volumeBytes = 20_000_000;
-        site.publish();
-        site.addProbes(6, false).forEach(probe -> probe.rows = 500);
+    void aLogKeepsWithinItsSizeLimitAndWarnsAhead() {
+        for (Machine machine : site.world.machines()) machine.disk().capacityBytes = 20_000_000;
+        site.retentionBytes = OptionalLong.of(14_000_000);
+        site.world.machines().forEach(Machine::kill);
+        site.start().addProbes(6, false).forEach(probe -> probe.rows = 500);
         assertThat(site.run(100_000).warnings(0)).containsExactly("ingest-retention-short");
         assertThat(site.run(1_500_000).warnings(0)).containsExactly("ingest-retention-short");
         assertThat(site.machine(0).disk().usedBytes()).isBetween(11_000_000L, 15_000_000L);

@@ -22,6 +22,6 @@ public interface Disk {
 
     long freeBytes();
 
-    /** The size of the whole volume. */
-    long capacityBytes();
+    /** The same for a directory that holds a file. It may be a link to another volume. */
+    long freeBytes(String directory);
 }

@@ -24,10 +24,8 @@ public final class VirtualDisk {
     private final Deque<NameChange> unsyncedNames = new ArrayDeque<>();
     private long nameChanges;
 
-    /** The room that the program has. It is less than the volume if something else fills that. */
+    /** The room that the program has. */
     public long capacityBytes = 1L << 40;
-
-    public long volumeBytes = 1L << 40;
 
     /** The longest that a sync takes. Each takes at least half of it. */
     public long syncNanos = 1_000_000;
@@ -149,8 +147,8 @@ public final class VirtualDisk {
         }
 
         @Override
-        public long capacityBytes() {
-            return volumeBytes;
+        public long freeBytes(String directory) {
+            return freeBytes();
         }
 
         @Override

@@ -27,6 +27,7 @@ final class Maintenance {
     private final ClusterView view;
     private final NodeFitness fitness;
     private final Retirement retirement;
+    private long movedInWindow;
 
     Maintenance(Loop loop, ClusterView view, NodeFitness fitness) {
         retirement = new Retirement(loop, view);
@@ -54,9 +55,12 @@ final class Maintenance {
         // A log that is nearly at its size limit keeps less than the retention time, and no new query may count on
         // more.
         if (fitsFrom > draft.expiredBeforeWindow) draft.expiredBeforeWindow = fitsFrom + keepWindows / 8;
-        long due = draft.safeBeforeWindow + Math.min(LONGEST_STEP_WINDOWS, keepWindows / 4);
+        long step = Math.min(LONGEST_STEP_WINDOWS, keepWindows / 4);
+        long due = draft.safeBeforeWindow + step;
         if (fitsFrom > draft.safeBeforeWindow) due = Math.min(due, fitsFrom);
         if (state.oldestInput(now) < due) return;
+        // A site whose disks are full may need the last part of a step to go before it can seal the rest.
+        if (now - movedInWindow > 2 * step) due = draft.safeBeforeWindow + 1;
         // What follows counts on the checkpoints of the replicas that there were.
         if (!draft.replicas.equals(state.catalog().replicas())
                 || !draft.queries.equals(state.catalog().queries())) return;
@@ -90,7 +94,9 @@ final class Maintenance {
             }
         // A site that is cut off goes by the last version that it heard of, so that must keep whatever a later one may
         // start from.
-        if (safe >= due) draft.safeBeforeWindow = Math.min(safe, state.oldestInput(now));
+        if (safe < due) return;
+        draft.safeBeforeWindow = Math.min(safe, state.oldestInput(now));
+        movedInWindow = now;
     }
 
     /** It takes batches for as long as two members have room. */

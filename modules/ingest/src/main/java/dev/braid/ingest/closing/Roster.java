@@ -29,8 +29,6 @@ public final class Roster {
     /** Who took a batch from its source, besides the peers in slots 0 and 1. */
     public static final int SELF = 2, UNKNOWN = 3;
 
-    /** How many sealed windows back a batch may lie that a source is still awaited for. */
-    private static final int LOOKBACK_WINDOWS = 16;
 
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     private static final int EVERY_MEMBER = 7;
@@ -130,7 +128,7 @@ public final class Roster {
         boolean announces = source.mayBeAnnounced()
                 && (taker == SELF
                         ? mayAnnounce(source, held)
-                        : sent.marks().awaitedFrom() >= ledger.sealedBefore() - LOOKBACK_WINDOWS);
+                        : sent.marks().awaitedFrom() >= ledger.sealedBefore() - Ledger.LOOKBACK_WINDOWS);
         if (announces) await(source, held, nowMillis);
         Marks marks = held.marks();
         if (!source.awaited || marks.awaitedFrom() >= source.awaitedFromWindow) return held;
@@ -157,7 +155,7 @@ public final class Roster {
                 if (entry.label().kind() == Label.Kind.BATCH && entry.label().lastWindow() >= first)
                     labels.add(entry.label());
         // A source may have been awaited lately on the strength of an older batch.
-        for (Label label : store.batchesStoredSince(first, ledger.sealedBefore() - LOOKBACK_WINDOWS))
+        for (Label label : store.batchesStoredSince(first, ledger.sealedBefore() - Ledger.LOOKBACK_WINDOWS))
             if (label.lastWindow() < first && label.marks().awaitedFrom() >= first) labels.add(label);
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
@@ -166,7 +164,7 @@ public final class Roster {
         for (Source source : awaited)
             source.awaitedFromWindow = Math.min(source.awaitedFromWindow, source.markedFromWindow);
         // Otherwise a resend of one of a dead source's batches would pass for its announcement.
-        long oldest = Math.max(ledger.firstWindow(), ledger.sealedBefore() - LOOKBACK_WINDOWS);
+        long oldest = Math.max(ledger.firstWindow(), ledger.sealedBefore() - Ledger.LOOKBACK_WINDOWS);
         for (long window = oldest; window < ledger.sealedBefore(); window++)
             if (ledger.seal(window) instanceof Seal seal)
                 for (SourceId id : seal.missing())
@@ -387,7 +385,7 @@ public final class Roster {
         if (batch.until() < openMillis() - allowedMillis) return false;
         // A restart may have made this member forget a source that was given up on, and is now sending its backlog.
         long window = Windows.of(batch.until());
-        long first = source.stopsUntil == Source.UNENDING ? window - LOOKBACK_WINDOWS : window;
+        long first = source.stopsUntil == Source.UNENDING ? window - Ledger.LOOKBACK_WINDOWS : window;
         for (; window >= first; window--)
             if (sealedWithout.names(window, source.id)) {
                 source.wasGivenUpOn = true;

@@ -1,6 +1,7 @@
 package dev.braid.ingest.copy;
 
 import dev.braid.ingest.closing.Roster;
+import dev.braid.ingest.copy.CopyReconciler.Purpose;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
@@ -25,12 +26,18 @@ public final class Admission {
     /** Allows for the label, in the record and in the index of every page. */
     private static final int OVERHEAD_BYTES = 16 << 10;
 
+    /** A log leaves this part of its size free. Results and checkpoints need room before any input can expire. */
+    private static final int HEADROOM_DIVISOR = 16;
+
     private final Store store;
     private final Ledger ledger;
     private final Roster roster;
     private final Peers peers;
     private final Disputes disputes;
     private boolean full;
+
+    /** How much the log will have written when it reaches its headroom. */
+    private long writableBytes = Long.MAX_VALUE;
 
     public Admission(Store store, Ledger ledger, Roster roster, Peers peers, Disputes disputes) {
         this.disputes = disputes;
@@ -44,11 +51,36 @@ public final class Admission {
         return full;
     }
 
+    /** How much more the log may take before it refuses batches. */
+    public long spareBytes() {
+        return store.freeBytes() - store.bytes() / HEADROOM_DIVISOR;
+    }
+
+    /** Call it once a second, since others use the disk too. */
+    public void measureRoom() {
+        writableBytes = store.log().writtenBytes() + spareBytes();
+        full |= !leavesHeadroom(0);
+    }
+
     /** Whether a full disk has just been found to have room again. */
     public boolean regainedRoom() {
-        if (!full || !store.log().hasRoomForBatch(LEAST_ROOM_BYTES)) return false;
+        if (!full || !leavesHeadroom(LEAST_ROOM_BYTES) || !store.log().hasRoomForBatch(LEAST_ROOM_BYTES)) return false;
         full = false;
         return true;
+    }
+
+    /** Whether it is worth fetching records for this purpose. */
+    boolean takes(Purpose purpose) {
+        return !full || mayUseHeadroom(purpose);
+    }
+
+    private boolean leavesHeadroom(int moreBytes) {
+        return store.log().writtenBytes() + moreBytes <= writableBytes;
+    }
+
+    /** A start must end, and so must a seal that the peers can't make without this member. */
+    private boolean mayUseHeadroom(@Nullable Purpose fetchedFor) {
+        return fetchedFor == Purpose.MERGE || (fetchedFor == Purpose.LIVE && !peers.bothStoring());
     }
 
     /**
@@ -58,7 +90,7 @@ public final class Admission {
      * @return its label here, or null if there is no room
      */
     public @Nullable Label keep(Label batch, byte[] bytes, int taker) {
-        return keep(batch, bytes, taker, false);
+        return keep(batch, bytes, taker, null);
     }
 
     /** A batch's content, or null if it isn't here. */
@@ -83,13 +115,13 @@ public final class Admission {
     public void receiveSpare(WireReader in, boolean mayStore) {
         Label label = Label.read(in);
         byte[] bytes = in.bytes();
-        if (mayStore) adopt(label, bytes, false);
+        if (mayStore) adopt(label, bytes, Purpose.LIVE);
     }
 
     /** Stores a record fetched from a peer, perhaps with the peer's on-time mark. False if there is no room. */
-    boolean adopt(Label label, byte[] bytes, boolean inherit) {
+    boolean adopt(Label label, byte[] bytes, Purpose purpose) {
         if (label.lastWindow() < ledger.oldestKept() - Ledger.MARGIN_WINDOWS) return true;
-        if (label.kind() == Label.Kind.BATCH) return keep(label, bytes, Roster.UNKNOWN, inherit) != null;
+        if (label.kind() == Label.Kind.BATCH) return keep(label, bytes, Roster.UNKNOWN, purpose) != null;
         if (label.kind() == Label.Kind.DISPUTE) return disputes.adopt(label, bytes);
         if (label.kind() == Label.Kind.VOTE) throw new MalformedException("a peer sent its own vote");
         if (label.kind() == Label.Kind.SEAL) Seal.read(new WireReader(bytes));
@@ -105,7 +137,8 @@ public final class Admission {
         return label.lastWindow() >= firstUnsealed && label.marks().countsFrom() > firstUnsealed;
     }
 
-    private @Nullable Label keep(Label batch, byte[] bytes, int taker, boolean inherit) {
+    private @Nullable Label keep(Label batch, byte[] bytes, int taker, @Nullable Purpose fetchedFor) {
+        boolean inherit = fetchedFor == Purpose.MERGE;
         Entry held = store.find(batch.firstWindow(), batch.key());
         Label own = held == null ? null : held.label();
         boolean inherits = inherit
@@ -115,7 +148,7 @@ public final class Admission {
         if (own != null && taker != Roster.UNKNOWN) own = roster.repeat(own, batch, taker, peers.siteMillis());
         if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return own;
         int needed = bytes.length + OVERHEAD_BYTES;
-        if (!store.log().hasRoomForBatch(needed)) {
+        if ((!leavesHeadroom(0) && !mayUseHeadroom(fetchedFor)) || !store.log().hasRoomForBatch(needed)) {
             full = true;
             return null;
         }

@@ -160,7 +160,7 @@ public final class CopyReconciler {
                 then.run();
                 return;
             }
-            if (admission.isFull() && purpose != Purpose.MERGE) {
+            if (!admission.takes(purpose)) {
                 loop.schedule(TIMEOUT_NANOS / 4, () -> end(Result.FAILED));
                 return;
             }
@@ -169,7 +169,7 @@ public final class CopyReconciler {
             call(Calls.Request.PULL, request, in -> {
                 boolean room = true;
                 while (room && in.bool()) {
-                    room = admission.adopt(Label.read(in), in.bytes(), purpose == Purpose.MERGE);
+                    room = admission.adopt(Label.read(in), in.bytes(), purpose);
                     fetched.add(1);
                 }
                 store.log().barrier();

@@ -59,6 +59,10 @@ public final class Peers implements Iterable<Peer> {
         return get(0).isStoring() || get(1).isStoring();
     }
 
+    public boolean bothStoring() {
+        return get(0).isStoring() && get(1).isStoring();
+    }
+
     /**
      * The site's clock: the middle one of the three, so that one wrong clock changes nothing. It stands still rather
      * than run backwards.

@@ -163,7 +163,7 @@ public final class Agreement {
 
     /** What the seals, and this member's votes on them, say of a batch. Null while a seal has to be fetched. */
     public @Nullable Claim claimOn(Label batch) {
-        long oldest = Math.max(ledger.firstWindow(), ledger.oldestKept() - Ledger.MARGIN_WINDOWS);
+        long oldest = Math.max(ledger.firstWindow(), ledger.storedFrom());
         boolean known = true;
         for (long window = Math.max(batch.firstWindow(), oldest); window <= batch.lastWindow(); window++) {
             Seal seal = sealOrVote(window);

@@ -20,6 +20,9 @@ public final class Ledger {
     /** The newest sealed windows show who is awaited, so a member fetches them at once. Earlier ones are history. */
     public static final int LIVE_SEALED_WINDOWS = 3;
 
+    /** How many sealed windows back a batch may lie that a source is still awaited for. */
+    public static final int LOOKBACK_WINDOWS = 16;
+
     private static final int CACHED_SEALS = 8;
 
     private final Store store;
@@ -31,6 +34,7 @@ public final class Ledger {
     private long sealedBefore;
     private long settledBefore;
     private long oldestKept;
+    private long marginFrom;
     private long syncedSealsBefore;
     private long syncingSealsBefore;
     private long syncingTicket;
@@ -95,6 +99,22 @@ public final class Ledger {
 
     public long oldestKept() {
         return oldestKept;
+    }
+
+    /** Earlier records may be deleted, here and at the peers, so nothing may wait for an earlier seal. */
+    public long storedFrom() {
+        return Math.max(oldestKept - MARGIN_WINDOWS, marginFrom);
+    }
+
+    /**
+     * Cuts the margin down to what the kept windows need, as far as it lies before {@code expiredBefore}. Otherwise a log
+     * whose newest minutes fill its disk could free nothing without new seals, and seal nothing without room.
+     */
+    public void trimMargin(long expiredBefore) {
+        marginFrom = Math.min(expiredBefore, oldestKept - LOOKBACK_WINDOWS);
+        if (marginFrom <= oldestKept - MARGIN_WINDOWS) return;
+        for (Entry entry : store.batchesIn(oldestKept))
+            marginFrom = Math.min(marginFrom, entry.label().firstWindow());
     }
 
     public Frontiers progress() {

@@ -244,7 +244,7 @@ public final class Log {
         return position;
     }
 
-    private int room() {
+    int room() {
         return allocated - active.end - active.indexBytes;
     }
 

@@ -17,12 +17,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A member's batches, seals and votes, found by window. A later record with the same key replaces an earlier one. */
 public final class Store {
     private final Loop loop;
     private final Disk disk;
+    private final String directory;
     private final Log log;
     private final List<Segment> segments = new ArrayList<>();
     private final OpenSegments openSegments = new OpenSegments();
@@ -43,7 +45,7 @@ public final class Store {
         disk = platform.disk();
         damage = platform.metrics()
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
-        String directory = "ingest/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
+        directory = "ingest/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
         for (String name : disk.list(directory)) segments.add(Segment.load(disk, name, nextNumber()));
         if (segments.isEmpty() || segments.getLast().finished)
             segments.add(Segment.create(
@@ -329,14 +331,26 @@ public final class Store {
         return bytes;
     }
 
-    /** The window to {@link #dropBefore} for the log to fit into so many bytes, or 0 if it does. */
-    public long fitsFrom(long limitBytes) {
-        long excess = bytes() - limitBytes;
+    /** How much more the log could take, if it left nothing for others. */
+    public long freeBytes() {
+        return disk.freeBytes(directory) + log.room();
+    }
+
+    /** The window to {@link #dropBefore} for some logs to fit into so many bytes together, or 0 if they do. */
+    public static long fitsFrom(List<Store> stores, long limitBytes) {
+        long excess = -limitBytes;
+        var freedBefore = new TreeMap<Long, Long>();
+        for (Store store : stores)
+            for (Segment segment : store.segments) {
+                excess += segment.bytes();
+                long window = segment.parts.isEmpty() ? 0 : (segment.parts.lastKey() + 1) * Page.WINDOWS;
+                freedBefore.merge(window, segment.bytes(), Long::sum);
+            }
         long window = 0;
-        for (Iterator<Segment> oldest = segments.iterator(); excess > 0 && oldest.hasNext(); ) {
-            Segment segment = oldest.next();
-            excess -= segment.bytes();
-            if (!segment.parts.isEmpty()) window = Math.max(window, (segment.parts.lastKey() + 1) * Page.WINDOWS);
+        for (var oldest = freedBefore.entrySet().iterator(); excess > 0 && oldest.hasNext(); ) {
+            Map.Entry<Long, Long> freed = oldest.next();
+            excess -= freed.getValue();
+            window = freed.getKey();
         }
         return window;
     }

@@ -120,8 +120,8 @@ public final class DataDirectory implements Disk, AutoCloseable {
     }
 
     @Override
-    public long capacityBytes() {
-        return root.toFile().getTotalSpace();
+    public long freeBytes(String directory) {
+        return root.resolve(directory).toFile().getUsableSpace();
     }
 
     /** Call once the loop has stopped. */

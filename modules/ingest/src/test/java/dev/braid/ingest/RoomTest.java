@@ -1,0 +1,100 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.frame.Batch;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+/** What a trio deletes, and what it refuses, when its logs outgrow their disks. */
+class RoomTest {
+    private static final long FIRST = TestSite.FIRST_WINDOW;
+
+    private final TestSite site = new TestSite(1);
+
+    @Test
+    void aSmallDiskRefusesBatchesAndDeletesNone() {
+        site.machine(0).disk().capacityBytes = 16_000_000;
+        site.start().addProbes(3, false).forEach(probe -> probe.rows = 2000);
+        assertThat(site.run(100_000).warnings(0)).containsExactly("ingest-disk-filling");
+        site.world.runUntil(() -> site.warnings(0).contains("ingest-disk-full"), Duration.ofSeconds(700));
+        assertThat(site.run(5000).machine(0).disk().usedBytes()).isBetween(14_000_000L, 15_600_000L);
+        site.run(400_000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.ingest(node).sealedLog(TestSite.SITE).oldestKept()).isEqualTo(FIRST);
+            assertThat(site.ingest(node).trios().getFirst().fitsFromWindow()).isZero();
+        }
+        assertThat(site.warnings(0)).contains("ingest-disk-full");
+        assertThat(site.worstDelayMillis(FIRST)).isLessThan(200);
+        site.machine(0).disk().capacityBytes = 1L << 40;
+        Promises.check(site.run(20_000));
+    }
+
+    @Test
+    void disksThatABurstHasFilledTakeBatchesAgainWithNoneLate() {
+        site.keepWindows = 60;
+        for (Machine machine : site.world.machines()) machine.disk().capacityBytes = 6_000_000;
+        site.start().addProbes(3, false).forEach(probe -> probe.rows = 4000);
+        site.run(5000).world.runUntil(() -> site.windows().lastKey() < site.window() - 10, Duration.ofSeconds(200));
+        assertThat(site.warnings(0)).contains("ingest-disk-full");
+        site.probes.forEach(probe -> probe.rows = 3);
+        long held = site.windows().lastKey();
+        assertThat(held).isLessThan(FIRST + 200);
+        assertThat(site.world.runUntil(() -> site.windows().lastKey() > site.window() - 3, Duration.ofSeconds(400)))
+                .as("the site is on time again")
+                .isTrue();
+        Promises.check(site.run(60_000));
+    }
+
+    @Test
+    void aBurstTooShortToExpireEndsWithItsWindowsGivenUp() {
+        site.keepWindows = 60;
+        for (Machine machine : site.world.machines()) machine.disk().capacityBytes = 6_000_000;
+        long from = site.start().run(2000).world.millis();
+        while (site.save(0, TestSite.batch("burst", from, from + 50, false, 30_000)) instanceof SaveOutcome.Saved) {
+            from += 50;
+            site.run(45);
+        }
+        site.run(10_000);
+        long held = site.windows().lastKey();
+        assertThat(held).isLessThan(FIRST + 16);
+        assertThat(site.run(600_000).windows().lastKey()).isEqualTo(held);
+        long now = site.run(120_000).world.millis();
+        assertThat(site.save(0, TestSite.batch("new", now, now + 1, true, 1))).isInstanceOf(SaveOutcome.Saved.class);
+    }
+
+    @Test
+    void aLongBatchKeepsItsSealsWhileAQueryHoldsItsLastWindow() {
+        site.keepWindows = 60;
+        site.safeBeforeWindow = FIRST + 200;
+        long now = site.start().run(210_000).world.millis();
+        var receipt = (SaveOutcome.Saved) site.save(0, TestSite.batch("long", now - 9000, now, true, 1));
+        var longer = (SaveOutcome.Saved) site.save(0, TestSite.batch("longer", now - 55_000, now, true, 1));
+        assertThat(site.run(500_000).export(1, FIRST + 200, FIRST + 220))
+                .extracting(ExportOutcome.SavedBatch::lateWindows)
+                .containsExactlyInAnyOrder(receipt.lateWindows(), longer.lateWindows());
+    }
+
+    @Test
+    void aNodesLogsShareItsSizeLimitByWhatTheyUse() {
+        var two = new TestSite(1, 4);
+        two.trios.add(two.trio("idle", 0, 1, 3));
+        two.retentionBytes = OptionalLong.of(4_000_000);
+        two.start();
+        String source = "a";
+        while (!Ingest.trioOf(two.trios, source).name().equals(TestSite.SITE)) source += "a";
+        for (long bytes = 0; bytes < 3_000_000; ) bytes += save(two, source);
+        assertThat(two.run(100_000).open(0, FIRST, FIRST)).isInstanceOf(ExportOutcome.Pages.class);
+        for (long bytes = 0; bytes < 2_000_000; ) bytes += save(two, source);
+        assertThat(two.run(400_000).open(0, FIRST, FIRST)).isInstanceOf(ExportOutcome.Gone.class);
+    }
+
+    private static int save(TestSite site, String source) {
+        long now = site.run(1000).world.millis();
+        Batch batch = TestSite.batch(source, now - 1000, now, true, 40_000);
+        assertThat(site.save(0, batch)).isInstanceOf(SaveOutcome.Saved.class);
+        return batch.bytes().length;
+    }
+}
