@@ -171,7 +171,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                         trio.name(),
                         true,
                         true,
-                        List.of(),
+                        trio.members().stream().filter(rig.notStoring::contains).toList(),
                         trio.members().stream().filter(rig.fenced::contains).toList(),
                         present() - rig.sealLagWindows.applyAsLong(trio.name()),
                         rig.logsFitFromWindow))

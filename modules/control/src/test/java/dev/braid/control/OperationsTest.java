@@ -354,6 +354,17 @@ class OperationsTest {
                 .contains("asia1-2 does not answer");
     }
 
+    @Test
+    void aMemberThatCannotStoreIsNoSpare() {
+        rig.notStoring.add(new NodeId("asia1-3"));
+        assertThat(rig.get("ok-to-stop?nodes=asia1-1").path("reasons").toString())
+                .contains("asia1-3 can't store batches");
+        assertThat(rig.get("ok-to-stop?nodes=asia1-3").path("ok").asBoolean()).isTrue();
+        var reply = rig.request("POST", "nodes/asia1-1/replace", "{\"with\": \"europe1-1\"}");
+        assertThat(reply.status()).isEqualTo(409);
+        assertThat(reply.json().toString()).contains("asia1-3 can't store batches");
+    }
+
     /** Live twins are not enough, since a final replica may not read the one at its own site. */
     @Test
     void okToStopRefusesExactlyWhenNoFinalReplicaWouldKeepAllItsInput() {

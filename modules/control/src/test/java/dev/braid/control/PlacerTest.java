@@ -7,6 +7,8 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.util.List;
@@ -197,6 +199,25 @@ class PlacerTest {
         rig.isolate("oceania3");
         rig.run(300);
         assertThat(rig.catalog().safeBeforeWindow()).isLessThanOrEqualTo(cut - 30);
+    }
+
+    @Test
+    void aDeadConsoleNodeHoldsNoInputPastTheRetentionTime() {
+        Topology three = Maps.topology(3, 3, 1);
+        Site consoles = three.sites().stream().filter(Site::consoles).findFirst().orElseThrow();
+        List<Node> pair = consoles.nodes().subList(0, 2);
+        var small = Rig.formed(1, three.with(new Site(consoles.name(), consoles.region(), consoles.location(), List.of(), true, pair, List.of())));
+        small.ok("PUT", "retention", "{\"retention_s\": 120}");
+        small.machine(pair.getLast().id()).kill();
+        small.run(30);
+        long ended = small.query("anomalies").id();
+        small.ok("DELETE", "queries/anomalies", "");
+        long dropped = Windows.of(small.world.millis());
+        small.run(60);
+        assertThat(small.catalog().safeBeforeWindow()).isLessThan(dropped - 30);
+        small.run(300);
+        assertThat(small.catalog().safeBeforeWindow()).isGreaterThan(dropped + 30);
+        assertThat(small.catalog().replicas()).noneMatch(replica -> replica.partition().query() == ended);
     }
 
     @Test

@@ -75,6 +75,9 @@ final class Rig {
     /** Nodes that hear everything but new versions. */
     final Set<NodeId> deafToCatalogs = new HashSet<>();
 
+    /** Nodes whose disks are full or hang. */
+    final Set<NodeId> notStoring = new HashSet<>();
+
     /** Nodes that their trios have fenced off. */
     final Set<NodeId> fenced = new HashSet<>();
 

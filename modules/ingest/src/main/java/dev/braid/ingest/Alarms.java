@@ -33,7 +33,14 @@ final class Alarms {
 
     private static void inspect(TrioMember member, Findings found) {
         String trio = "trio " + member.trio().name();
-        if (member.admission.isFull())
+        if (member.admission.isStuck())
+            found.add(
+                    "ingest-disk-stuck",
+                    trio,
+                    "A write to the log of " + trio + " has not ended for over 5 s.",
+                    "This node refuses batches, and holds no second copies.",
+                    "Check this node's disk. The node recovers by itself once the disk answers.");
+        else if (member.admission.isFull())
             found.add(
                     "ingest-disk-full",
                     trio,
@@ -74,7 +81,7 @@ final class Alarms {
                 found.add(
                         "ingest-member-down",
                         trio + peer.id(),
-                        peer.id() + " of " + trio + " is silent, restarting or out of disk.",
+                        peer.id() + " of " + trio + " is silent or restarting, or its disk is full or stuck.",
                         member.peers.anyStoring()
                                 ? "The trio can't survive another failure. "
                                         + (member.fencing.excuses(peer)

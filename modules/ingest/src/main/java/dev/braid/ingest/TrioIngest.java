@@ -208,15 +208,16 @@ public final class TrioIngest implements Ingest {
     public List<TrioState> trios() {
         var states = new ArrayList<TrioState>();
         for (TrioMember member : members.values()) {
-            var inTouch = new ArrayList<NodeId>();
-            for (Peer peer : member.peers) if (peer.isStoring()) inTouch.add(peer.id());
+            var notStoring = new ArrayList<NodeId>();
+            if (!member.isStoring()) notStoring.add(self);
+            for (Peer peer : member.peers) if (!peer.isStoring()) notStoring.add(peer.id());
             var fenced = new ArrayList<NodeId>();
             for (Peer peer : member.peers) if (member.fencing.excuses(peer)) fenced.add(peer.id());
             states.add(new TrioState(
                     member.trio().name(),
                     member.recovery.isReady(),
-                    member.history.isWhole(),
-                    inTouch,
+                    member.hasMissedNothing(),
+                    notStoring,
                     fenced,
                     member.ledger.sealedBefore(),
                     member.retention.fitsFromWindow()));

@@ -408,7 +408,7 @@ final class TrioMember implements Peer.Handler {
         recovery.tick();
         if (recovery.isReady()) history.tick();
         grace.tick();
-        if (admission.regainedRoom()) for (Peer peer : peers) peer.reset();
+        if (admission.tick()) for (Peer peer : peers) peer.reset();
 
         if (ticks++ % TICKS_PER_UPKEEP == 0) upkeep();
         pass();
@@ -442,11 +442,20 @@ final class TrioMember implements Peer.Handler {
 
     /** Whether this full member could seal windows with a peer, though no two can take a batch. */
     private boolean isHaltedByFullDisks() {
-        return recovery.isReady() && (peers.get(0).isCaughtUp() || peers.get(1).isCaughtUp()) && !peers.bothStoring();
+        return recovery.isReady() && isCaughtUp() && !peers.bothStoring();
     }
 
-    private boolean isStoring() {
-        return recovery.isReady() && !admission.isFull();
+    /** Whether it has copied the kept windows since it was last away or refusing. */
+    boolean hasMissedNothing() {
+        return history.isWhole() && isCaughtUp() && !history.isInDoubt(ledger.oldestKept());
+    }
+
+    private boolean isCaughtUp() {
+        return peers.get(0).isCaughtUp() || peers.get(1).isCaughtUp();
+    }
+
+    boolean isStoring() {
+        return recovery.isReady() && !admission.isRefusing();
     }
 
     private String merging() {

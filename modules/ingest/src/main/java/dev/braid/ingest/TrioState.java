@@ -4,11 +4,11 @@ import dev.braid.cluster.NodeId;
 import java.util.List;
 
 /**
- * How one member of a trio stands. It is safe to stop a member when the other two are whole and in touch.
+ * How one member of a trio stands. It is safe to stop a member when the other two are whole and storing.
  *
  * @param ready it has merged the live windows since it started
- * @param whole it has merged all the kept windows too
- * @param peersInTouch the peers that can hold its second copies
+ * @param whole it has merged all the kept windows too, and any that it has missed since
+ * @param notStoring the members that can't take a copy as far as it knows, itself included
  * @param fenced the peer that a standing fence shuts out, if any
  * @param fitsFromWindow the log is about to outgrow its size unless earlier windows go, or 0
  */
@@ -16,7 +16,7 @@ public record TrioState(
         String trio,
         boolean ready,
         boolean whole,
-        List<NodeId> peersInTouch,
+        List<NodeId> notStoring,
         List<NodeId> fenced,
         long sealedBefore,
         long fitsFromWindow) {}

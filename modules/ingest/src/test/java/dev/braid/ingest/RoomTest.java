@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
-/** What a trio deletes, and what it refuses, when its logs outgrow their disks. */
+/** What a trio deletes, and what it refuses, when its disks fill or hang. */
 class RoomTest {
     private static final long FIRST = TestSite.FIRST_WINDOW;
 
@@ -89,6 +89,38 @@ class RoomTest {
         assertThat(two.run(100_000).open(0, FIRST, FIRST)).isInstanceOf(ExportOutcome.Pages.class);
         for (long bytes = 0; bytes < 2_000_000; ) bytes += save(two, source);
         assertThat(two.run(400_000).open(0, FIRST, FIRST)).isInstanceOf(ExportOutcome.Gone.class);
+    }
+
+    @Test
+    void aMemberWhoseDiskHangsStoresNothingAndSaysSo() {
+        site.start().addProbes(6, false);
+        site.run(3000).machine(0).disk().syncNanos = 60_000_000_000L;
+        site.run(8000).machine(0).disk().syncNanos = 1_000_000;
+        assertThat(site.warnings(0)).containsExactly("ingest-disk-stuck");
+        assertThat(site.warnings(1)).containsExactly("ingest-member-down");
+        long now = site.world.millis();
+        assertThat(site.save(0, TestSite.batch("new", now, now + 1, true, 1)))
+                .isEqualTo(new SaveOutcome.Unavailable("this node's disk does not answer"));
+        assertThat(site.run(70_000).warnings(0)).isEmpty();
+        assertThat(site.worstDelayMillis(FIRST)).isLessThan(1000);
+        Promises.check(site);
+    }
+
+    @Test
+    void allMembersNameAFullOneUntilItHasCopiedWhatItMissed() {
+        site.start().addProbes(6, false).forEach(probe -> probe.rows = 500);
+        site.run(3000).machine(0).disk().capacityBytes = site.machine(0).disk().usedBytes();
+        site.run(100_000);
+        for (int node = 0; node < 3; node++) assertThat(state(node).notStoring()).containsExactly(site.ids.getFirst());
+        site.machine(0).disk().capacityBytes = 1L << 40;
+        site.world.runUntil(() -> state(0).notStoring().isEmpty(), Duration.ofSeconds(10));
+        assertThat(state(0).whole()).isFalse();
+        assertThat(site.world.runUntil(() -> state(0).whole(), Duration.ofSeconds(10))).isTrue();
+        assertThat(site.machine(0).disk().usedBytes()).isGreaterThan(site.machine(1).disk().usedBytes() * 8 / 10);
+    }
+
+    private TrioState state(int node) {
+        return site.ingest(node).trios().getFirst();
     }
 
     private static int save(TestSite site, String source) {

@@ -4,7 +4,7 @@ package dev.braid.platform;
 public interface DiskFile {
     long size();
 
-    /** Reads up to the file's end, and returns how many bytes that gave. */
+    /** Reads up to the file's end, and returns how many bytes that gave. A sector that can't be read gives zeros. */
     int read(long position, byte[] buffer, int offset, int length);
 
     /** Writes to the page cache, or throws {@link DiskFullException} having perhaps written a part. */

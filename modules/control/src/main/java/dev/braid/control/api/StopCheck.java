@@ -105,6 +105,10 @@ final class StopCheck {
                             + (stopping.contains(member) ? " would stop too" : " does not answer"));
                 else if (!report.settled())
                     objections.add(member + " is still merging or copying the batches of " + trio.name());
+                else
+                    for (NodeId unsound : report.notStoring())
+                        if (trio.members().contains(unsound) && remaining(unsound) != null)
+                            objections.add(unsound + " can't store batches of " + trio.name() + ", since its disk is full or stuck, or it is out of touch");
             }
         }
 

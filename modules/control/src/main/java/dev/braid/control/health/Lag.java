@@ -95,8 +95,11 @@ public final class Lag {
                 .toList();
     }
 
-    /** Two console nodes have had a version's results before this window on disk. Without consoles, it is the present. */
-    public static long resultsSafeBefore(ClusterView view, Topology topology, Query version) {
+    /**
+     * A version's results before this window have been on the disks of two console nodes, or on one for {@code keepWindows}, after
+     * which a second copy is of no use. Without consoles, it is the present.
+     */
+    public static long resultsSafeBefore(ClusterView view, Topology topology, Query version, long keepWindows) {
         long[] safe = topology.sites().stream()
                 .filter(Site::consoles)
                 .flatMap(site -> site.nodes().stream())
@@ -106,6 +109,8 @@ public final class Lag {
                         : 0)
                 .sorted()
                 .toArray();
-        return safe.length == 0 ? Windows.of(view.millis()) : safe[Math.max(0, safe.length - 2)];
+        long present = Windows.of(view.millis());
+        if (safe.length == 0) return present;
+        return Math.max(safe[Math.max(0, safe.length - 2)], Math.min(safe[safe.length - 1], present) - keepWindows);
     }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param upMillis how long its process has run, which is as far back as it remembers for certain
  * @param roomForSiteStages see {@link Replicas#roomForSiteStages}
  * @param level the newest {@link dev.braid.catalog.Level} that its release knows
+ * @param notStoring the members of its trios that can't take a copy as far as it knows, itself included
  */
 public record NodeReport(
         long version,
@@ -46,7 +47,8 @@ public record NodeReport(
         long upMillis,
         List<Testimony> testimonies,
         int roomForSiteStages,
-        int level) {
+        int level,
+        List<NodeId> notStoring) {
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}

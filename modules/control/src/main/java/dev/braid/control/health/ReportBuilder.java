@@ -94,12 +94,14 @@ public final class ReportBuilder {
         var sealedBefore = new TreeMap<String, Long>();
         boolean settled = true;
         var fenced = new ArrayList<NodeId>();
+        var notStoring = new ArrayList<NodeId>();
         long logFitsFrom = 0;
         for (TrioState trio : ingest.trios()) {
             // A member that is still merging knows less than its trio has sealed.
             sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
             settled &= trio.ready() && trio.whole();
             fenced.addAll(trio.fenced());
+            notStoring.addAll(trio.notStoring());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
         }
         var reports = new ArrayList<Replicas.Report>();
@@ -128,7 +130,8 @@ public final class ReportBuilder {
                 Seconds.toMillis(platform.loop().nanos() - startNanos),
                 witness.testimonies(),
                 replicas.roomForSiteStages(),
-                Level.NEWEST);
+                Level.NEWEST,
+                notStoring);
     }
 
     private NodeReport.Details details() {

@@ -52,6 +52,7 @@ final class ReportCodec {
                 .varint(report.level());
         for (Results.Standing standing : report.standings()) out.varint(standing.safeBeforeWindow());
         for (Replicas.Kept kept : report.keptCheckpoints()) out.varint(kept.window());
+        out.list(report.notStoring(), Fields::writeNode);
         return out.toBytes();
     }
 
@@ -87,6 +88,7 @@ final class ReportCodec {
         List<Replicas.Kept> keptCheckpoints = keptPartitions.stream()
                 .map(partition -> new Replicas.Kept(partition, in.remaining() > 0 ? in.varint() : Replicas.Kept.UNTOLD))
                 .toList();
+        List<NodeId> notStoring = in.remaining() > 0 ? in.list(Fields::readNode) : List.of();
         return new NodeReport(
                 version,
                 wallMillis,
@@ -107,7 +109,8 @@ final class ReportCodec {
                 upMillis,
                 testimonies,
                 room,
-                level);
+                level,
+                notStoring);
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

@@ -133,7 +133,10 @@ final class Retirement {
             if (standing == null || standing.nextWindow() < query.endWindow()) return false;
             if (standing.safeBeforeWindow() >= query.endWindow() || query.endWindow() == query.firstWindow()) safe++;
         }
-        return gateways == 0 ? Windows.of(view.millis()) > query.endWindow() : safe >= Math.min(2, gateways);
+        long sinceEnd = Windows.of(view.millis()) - query.endWindow();
+        if (gateways == 0) return sinceEnd > 0;
+        // Its replicas hold back every log, so they don't wait for a second copy of results that are past their time.
+        return safe >= (sinceEnd > state.catalog().keepWindows() ? 1 : Math.min(2, gateways));
     }
 
     private static List<Node> gateways(ClusterState state) {

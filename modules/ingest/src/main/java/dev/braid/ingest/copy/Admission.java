@@ -10,6 +10,7 @@ import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
 import dev.braid.ingest.store.Entry;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.Log;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.ingest.store.Store;
@@ -29,12 +30,18 @@ public final class Admission {
     /** A log leaves this part of its size free. Results and checkpoints need room before any input can expire. */
     private static final int HEADROOM_DIVISOR = 16;
 
+    /** Five seconds. Ticks don't count a pause of the process against its disk. */
+    private static final int STUCK_TICKS = 50;
+
     private final Store store;
     private final Ledger ledger;
     private final Roster roster;
     private final Peers peers;
     private final Disputes disputes;
     private boolean full;
+    private boolean wasRefusing;
+    private long syncsSeen;
+    private int ticksInSync;
 
     /** How much the log will have written when it reaches its headroom. */
     private long writableBytes = Long.MAX_VALUE;
@@ -51,6 +58,15 @@ public final class Admission {
         return full;
     }
 
+    /** Whether a sync has run for so long that the disk can't be counted on. */
+    public boolean isStuck() {
+        return ticksInSync >= STUCK_TICKS;
+    }
+
+    public boolean isRefusing() {
+        return full || isStuck();
+    }
+
     /** How much more the log may take before it refuses batches. */
     public long spareBytes() {
         return store.freeBytes() - store.bytes() / HEADROOM_DIVISOR;
@@ -59,19 +75,23 @@ public final class Admission {
     /** Call it once a second, since others use the disk too. */
     public void measureRoom() {
         writableBytes = store.log().writtenBytes() + spareBytes();
-        full |= !leavesHeadroom(0);
+        if (!leavesHeadroom(0)) full = wasRefusing = true;
     }
 
-    /** Whether a full disk has just been found to have room again. */
-    public boolean regainedRoom() {
-        if (!full || !leavesHeadroom(LEAST_ROOM_BYTES) || !store.log().hasRoomForBatch(LEAST_ROOM_BYTES)) return false;
-        full = false;
-        return true;
+    /** Looks at the disk, and says whether it has just become able to take batches again. */
+    public boolean tick() {
+        Log log = store.log();
+        ticksInSync = log.isSyncing() && log.syncs() == syncsSeen ? ticksInSync + 1 : 0;
+        syncsSeen = log.syncs();
+        if (full && leavesHeadroom(LEAST_ROOM_BYTES) && log.hasRoomForBatch(LEAST_ROOM_BYTES)) full = false;
+        boolean recovered = wasRefusing && !isRefusing();
+        wasRefusing = isRefusing();
+        return recovered;
     }
 
     /** Whether it is worth fetching records for this purpose. */
     boolean takes(Purpose purpose) {
-        return !full || mayUseHeadroom(purpose);
+        return !isStuck() && (!full || mayUseHeadroom(purpose));
     }
 
     private boolean leavesHeadroom(int moreBytes) {
@@ -87,7 +107,7 @@ public final class Admission {
      * Stores a batch unless it is here already.
      *
      * @param taker who took it from its source, as the {@link Roster} numbers members
-     * @return its label here, or null if there is no room
+     * @return its label here, or null if there is no room or the disk is stuck
      */
     public @Nullable Label keep(Label batch, byte[] bytes, int taker) {
         return keep(batch, bytes, taker, null);
@@ -147,9 +167,10 @@ public final class Admission {
                                 && batch.marks().countsFrom() < own.marks().countsFrom()));
         if (own != null && taker != Roster.UNKNOWN) own = roster.repeat(own, batch, taker, peers.siteMillis());
         if (held != null && held.label().equals(own) && !inherits && !store.isDamaged(batch.key())) return own;
+        if (isStuck()) return null;
         int needed = bytes.length + OVERHEAD_BYTES;
         if ((!leavesHeadroom(0) && !mayUseHeadroom(fetchedFor)) || !store.log().hasRoomForBatch(needed)) {
-            full = true;
+            full = wasRefusing = true;
             return null;
         }
         if (own == null)

@@ -108,6 +108,10 @@ public final class Intake {
     }
 
     private void save(Label batch, byte[] bytes, boolean vouched, Consumer<SaveOutcome> reply) {
+        if (admission.isStuck()) {
+            reply.accept(new SaveOutcome.Unavailable("this node's disk does not answer"));
+            return;
+        }
         if (!peers.anyStoring()) {
             reply.accept(new SaveOutcome.Unavailable("no other member of the trio can take a second copy"));
             return;

@@ -51,6 +51,7 @@ public final class Log {
     private long appended = 1;
     private long wanted = 1;
     private long synced;
+    private long syncs;
     private long writtenBytes;
     private boolean syncing;
     private boolean urgent;
@@ -117,6 +118,11 @@ public final class Log {
         return syncing;
     }
 
+    /** How many syncs have ended since the start. */
+    public long syncs() {
+        return syncs;
+    }
+
     /** Whether a sync is wanted, and none is running. */
     public boolean wantsCommit() {
         return !syncing && synced < wanted;
@@ -167,6 +173,7 @@ public final class Log {
             lastSyncNanos = tookNanos;
             syncing = false;
             synced = ticket;
+            syncs++;
             written.syncedEnd = end;
             if (rolled) written.finish();
             onSynced.run();
