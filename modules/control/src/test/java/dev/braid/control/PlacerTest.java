@@ -204,9 +204,13 @@ class PlacerTest {
     @Test
     void aDeadConsoleNodeHoldsNoInputPastTheRetentionTime() {
         Topology three = Maps.topology(3, 3, 1);
-        Site consoles = three.sites().stream().filter(Site::consoles).findFirst().orElseThrow();
+        Site consoles =
+                three.sites().stream().filter(Site::consoles).findFirst().orElseThrow();
         List<Node> pair = consoles.nodes().subList(0, 2);
-        var small = Rig.formed(1, three.with(new Site(consoles.name(), consoles.region(), consoles.location(), List.of(), true, pair, List.of())));
+        var small = Rig.formed(
+                1,
+                three.with(new Site(
+                        consoles.name(), consoles.region(), consoles.location(), List.of(), true, pair, List.of())));
         small.ok("PUT", "retention", "{\"retention_s\": 120}");
         small.machine(pair.getLast().id()).kill();
         small.run(30);
@@ -217,7 +221,8 @@ class PlacerTest {
         assertThat(small.catalog().safeBeforeWindow()).isLessThan(dropped - 30);
         small.run(300);
         assertThat(small.catalog().safeBeforeWindow()).isGreaterThan(dropped + 30);
-        assertThat(small.catalog().replicas()).noneMatch(replica -> replica.partition().query() == ended);
+        assertThat(small.catalog().replicas())
+                .noneMatch(replica -> replica.partition().query() == ended);
     }
 
     @Test

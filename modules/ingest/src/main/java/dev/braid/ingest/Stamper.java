@@ -84,7 +84,8 @@ final class Stamper {
 
     /** Reads a page's worth of the seals that it hasn't yet, and says whether those were all. */
     private boolean indexSeals() {
-        long oldest = Math.max(Math.max(ledger.firstWindow(), ledger.storedFrom()), ledger.sealedBefore() - KEY_WINDOWS);
+        long oldest =
+                Math.max(Math.max(ledger.firstWindow(), ledger.storedFrom()), ledger.sealedBefore() - KEY_WINDOWS);
         indexedBefore = Math.max(indexedBefore, oldest);
         while (!countedIn.isEmpty() && countedIn.firstEntry().getValue() < oldest) countedIn.pollFirstEntry();
         for (int read = 0; read < Page.WINDOWS && indexedBefore < ledger.sealedBefore(); read++, indexedBefore++) {

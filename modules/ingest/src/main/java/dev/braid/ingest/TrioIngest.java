@@ -88,7 +88,8 @@ public final class TrioIngest implements Ingest {
         for (String name : List.copyOf(members.keySet()))
             if (!current.contains(name))
                 Objects.requireNonNull(members.remove(name)).retire();
-        List<Retention> logs = members.values().stream().map(member -> member.retention).toList();
+        List<Retention> logs =
+                members.values().stream().map(member -> member.retention).toList();
         for (Retention log : logs) log.limitTo(retentionBytes.orElse(Long.MAX_VALUE), logs);
     }
 

@@ -111,12 +111,15 @@ class RoomTest {
         site.start().addProbes(6, false).forEach(probe -> probe.rows = 500);
         site.run(3000).machine(0).disk().capacityBytes = site.machine(0).disk().usedBytes();
         site.run(100_000);
-        for (int node = 0; node < 3; node++) assertThat(state(node).notStoring()).containsExactly(site.ids.getFirst());
+        for (int node = 0; node < 3; node++)
+            assertThat(state(node).notStoring()).containsExactly(site.ids.getFirst());
         site.machine(0).disk().capacityBytes = 1L << 40;
         site.world.runUntil(() -> state(0).notStoring().isEmpty(), Duration.ofSeconds(10));
         assertThat(state(0).whole()).isFalse();
-        assertThat(site.world.runUntil(() -> state(0).whole(), Duration.ofSeconds(10))).isTrue();
-        assertThat(site.machine(0).disk().usedBytes()).isGreaterThan(site.machine(1).disk().usedBytes() * 8 / 10);
+        assertThat(site.world.runUntil(() -> state(0).whole(), Duration.ofSeconds(10)))
+                .isTrue();
+        assertThat(site.machine(0).disk().usedBytes())
+                .isGreaterThan(site.machine(1).disk().usedBytes() * 8 / 10);
     }
 
     private TrioState state(int node) {

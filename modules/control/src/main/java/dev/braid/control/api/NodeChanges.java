@@ -76,11 +76,15 @@ final class NodeChanges {
                 NodeReport report = context.view().report(node);
                 if (!answered.test(node) || report == null)
                     throw new Refusal(409, node + " must be running, and does not answer");
-                if (!node.equals(heir) && !call.isForced() && report.notStoring().contains(node) && report.ready())
+                if (!node.equals(heir)
+                        && !call.isForced()
+                        && report.notStoring().contains(node)
+                        && report.ready())
                     throw new Refusal(
                             409,
-                            node + " can't store batches, so " + old + " may hold their only other copy; mend its disk, or force it if "
-                                    + old + " is gone for good");
+                            node + " can't store batches, so " + old
+                                    + " may hold their only other copy; mend its disk, or force it if " + old
+                                    + " is gone for good");
                 if (!node.equals(heir)
                         && !call.isForced()
                         && (!report.settled()

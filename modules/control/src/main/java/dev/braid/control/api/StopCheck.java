@@ -108,7 +108,8 @@ final class StopCheck {
                 else
                     for (NodeId unsound : report.notStoring())
                         if (trio.members().contains(unsound) && remaining(unsound) != null)
-                            objections.add(unsound + " can't store batches of " + trio.name() + ", since its disk is full or stuck, or it is out of touch");
+                            objections.add(unsound + " can't store batches of " + trio.name()
+                                    + ", since its disk is full or stuck, or it is out of touch");
             }
         }
 

@@ -68,7 +68,8 @@ final class Maintenance {
                 .filter(query -> !Retirement.isBrokenOff(state, query))
                 .toList();
         long safe = now;
-        for (Query query : running) safe = Math.min(safe, Lag.resultsSafeBefore(view, state.topology(), query, keepWindows));
+        for (Query query : running)
+            safe = Math.min(safe, Lag.resultsSafeBefore(view, state.topology(), query, keepWindows));
         long resultsSafe = safe;
         for (Replica replica : state.catalog().replicas()) {
             if (!(state.findQuery(replica.partition().query()) instanceof Query query)

@@ -49,7 +49,8 @@ final class TableCustody {
                 .filter(copy -> !leavers.contains(copy) && !fitness.isLost(copy.node()))
                 .map(copy -> copy.serving(true))
                 .toList();
-        long safe = Math.min(version.endWindow(), Lag.resultsSafeBefore(view, state.topology(), version, draft.keepWindows));
+        long safe = Math.min(
+                version.endWindow(), Lag.resultsSafeBefore(view, state.topology(), version, draft.keepWindows));
         Predicate<Replica> suffices = replica -> succession.couldGoOnWith(replica, safe);
         if (staying.isEmpty()) return false;
         return leavers.stream().allMatch(leaver -> fitness.isLost(leaver.node()))

@@ -29,7 +29,6 @@ public final class Roster {
     /** Who took a batch from its source, besides the peers in slots 0 and 1. */
     public static final int SELF = 2, UNKNOWN = 3;
 
-
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     private static final int EVERY_MEMBER = 7;
     private static final int MAX_SOURCES = 100_000;

@@ -44,7 +44,8 @@ final class SyncedFile implements DiskFile {
         int done = 0;
         try {
             while (done < length) {
-                int count = Sectors.read(channel::read, size(), piece(buffer, offset + done, length - done), position + done);
+                int count = Sectors.read(
+                        channel::read, size(), piece(buffer, offset + done, length - done), position + done);
                 if (count < 0) break;
                 done += count;
             }

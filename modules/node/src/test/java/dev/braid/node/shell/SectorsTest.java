@@ -37,7 +37,8 @@ class SectorsTest {
         var read = new byte[content.length];
         Arrays.fill(read, (byte) 1);
         for (int done = 0; done < read.length; )
-            done += Sectors.read(file, content.length, ByteBuffer.wrap(read, done, Math.min(10_000, read.length - done)), done);
+            done += Sectors.read(
+                    file, content.length, ByteBuffer.wrap(read, done, Math.min(10_000, read.length - done)), done);
         return read;
     }
 }
