@@ -12,3 +12,5 @@ would cut off all that it took for damaged.
 **Test.** `SectorsTest`. It came with the class, so it was never run against the old code, which threw at the first failed read. `RecoveryTest.damageIsFoundAndRepairedBeforeAnyoneAsks` covers the repair.
 
 **Cost.** None.
+
+**The script** passes now: the node runs, and exports all 100 batches.

@@ -10,3 +10,5 @@ those nodes answered 410 for batches that were 69 s old.
 **Test.** `RoomTest.aNodesLogsShareItsSizeLimitByWhatTheyUse`, which failed before the fix.
 
 **Cost.** None.
+
+**The script** passes now: the batches were kept.

@@ -22,3 +22,6 @@ and seal nothing without room.
 three probes, later changed to one source). `aLongBatchKeepsItsSealsWhileAQueryHoldsItsLastWindow` guards the floor. `PlacerTest.letsGoOfTheLastInputOfASiteThatHasStopped` covers the placer.
 
 **Cost.** None in a site with room.
+
+**The script** had to be changed, since a log now leaves some room and it waited for none. The copy ends its burst once two members report full disks, and demands more room afterwards.
+It passes: room was back after 348 s, and a batch got 200.

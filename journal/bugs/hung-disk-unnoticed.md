@@ -11,3 +11,5 @@ It warns with `ingest-disk-stuck`. The time is counted in ticks, so a paused pro
 **Test.** `RoomTest.aMemberWhoseDiskHangsStoresNothingAndSaysSo`, which failed before the fix.
 
 **Cost.** A member whose syncs take over 5 s refuses batches for the rest of each.
+
+**The script** passes now: `ok-to-stop` says no.

@@ -4,3 +4,5 @@
 both running members answered 503 to every batch.
 
 It is the bug of [ok-to-stop-full-disk](ok-to-stop-full-disk.md), found separately. That file has the cause, the fix and the tests.
+
+**The script** passes now: `ok-to-stop` says no.

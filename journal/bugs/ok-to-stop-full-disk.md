@@ -14,3 +14,5 @@ merged only once it has copied what it missed.
 **Tests.** `OperationsTest.aMemberThatCannotStoreIsNoSpare` in `control`, and `RoomTest.allMembersNameAFullOneUntilItHasCopiedWhatItMissed`. Both failed before the fix.
 
 **Cost.** A byte in each report.
+
+**The script** passes now: `ok-to-stop` says no.

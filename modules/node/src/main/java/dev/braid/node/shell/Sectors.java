@@ -3,7 +3,6 @@ package dev.braid.node.shell;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.util.Arrays;
 
 /** Reads a file with zeros in place of its unreadable sectors. Every store has checksums, and so takes those for damage. */
 final class Sectors {
@@ -37,7 +36,7 @@ final class Sectors {
         } catch (IOException cause) {
             if (cause instanceof ClosedChannelException) throw cause;
             if (size > LARGEST_RECORD_BYTES && !isReadable(file, 0) && !isReadable(file, size - 1)) throw cause;
-            Arrays.fill(into.array(), from, from + length, (byte) 0);
+            into.put(from, new byte[length]);
             return length;
         }
     }
