@@ -61,6 +61,7 @@ class Node:
             self.idle.put(connection)
         except (OSError, ValueError, TypeError, http.client.HTTPException) as error:
             connection.close()
+            self.idle = queue.SimpleQueue()  # the others may be dead too, and each would cost a timeout
             status, reply = 408 if connected and isinstance(error, socket.timeout) else 0, {"error": str(error)}
         if status != 200:
             self.not_before = time.monotonic() + pause + random.uniform(0, 0.1)

@@ -80,6 +80,9 @@ final class IngestEndpoint {
             }
         } catch (IOException failure) {
             return new Outcome.Failed(failure, false, 0);
+        } catch (RuntimeException failure) {
+            // As for a port out of range. The batch would otherwise wait for this request for ever.
+            return new Outcome.Failed(new IOException(offer.node() + ": " + failure, failure), false, 0);
         }
     }
 

@@ -173,8 +173,10 @@ final class SourceQueue {
         List<RefusedException> blaming = refusals.values().stream()
                 .filter(RefusedException::blamesContent)
                 .toList();
+        // A node that takes none of the site's batches has no say.
+        long outsiders = refusals.values().stream().filter(each -> each.status() == 421).count();
         // A stream only gains columns, so the node that knows of the most has the newest catalog.
-        if (2 * blaming.size() > schedule.nodes().size())
+        if (!blaming.isEmpty() && 2L * blaming.size() > schedule.nodes().size() - outsiders)
             return Collections.max(
                     blaming, Comparator.comparingInt(each -> each.knownColumns().length()));
         if (!refusals.keySet().containsAll(given)) return null;

@@ -1,5 +1,6 @@
 package dev.braid.client;
 
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -425,6 +426,23 @@ class ClientTest {
         HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
         var sender = new BatchSender(Nodes.of("t", node(overlap), node(_ -> {}), node(overlap)), null, "m", SCHEMA);
         assertThatThrownBy(() -> sender.send(empty(0), _ -> {})).hasMessageContaining("409");
+    }
+
+    @Test
+    void nodesOutsideTheTrioHaveNoSayOnABatch() throws Exception {
+        HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
+        HttpHandler outsider = exchange -> reply(exchange, 421, "{}");
+        var nodes = Nodes.of("t", node(overlap), node(overlap), node(outsider), node(outsider));
+        assertThatThrownBy(() -> new BatchSender(nodes, null, "m", SCHEMA).send(empty(0), _ -> {})).hasMessageContaining("409");
+    }
+
+    @Test
+    void anAttemptThatThrowsIsReported() {
+        var sender = new BatchSender(Nodes.of("t", "http://127.0.0.1:99999"), null, "m", SCHEMA);
+        assertThatThrownBy(() -> sender.send(empty(0), cause -> {
+                    throw new UncheckedIOException(cause);
+                }))
+                .hasMessageContaining("99999");
     }
 
     @Test
