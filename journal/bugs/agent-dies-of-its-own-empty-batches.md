@@ -9,3 +9,5 @@
 **Test.** `ClientTest.emptyBatchesThatHaveExpiredAreDroppedButAClockThatIsAheadStopsTheWriter`.
 
 **Cost.** The client tells the two 422s apart by their wording.
+
+**Rerun.** In the tester's script the agent exited 0.

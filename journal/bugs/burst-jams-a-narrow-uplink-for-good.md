@@ -14,3 +14,7 @@ The test's first bound left out what the first eight requests still send after t
 **Test.** `UploadTest.aLargeBatchThatNeedsLongerThanTheUsualTimeGetsIt` timed out before the fix. `SendScheduleTest` sends backlogs over modelled links from 64 kbit/s to 20 Mbit/s. `PythonProbeTest` covers the probe.
 
 **Cost.** After a timeout, and until the source has caught up, a batch that doesn't fit the window has no hedge.
+
+**Left.** A node answers 408 to a body that comes at under 32 KiB a second for long, so by its code a batch of several hundred kilobytes still needs about 256 kbit/s.
+
+**Rerun.** In the tester's script the agent caught up, and the whole run took 59 s.

@@ -9,3 +9,5 @@
 **Test.** `BatchesTest.declaredColumnsAreReadAsUtf8AndAMismatchNamesTheRightOnes`.
 
 **Cost.** None. It relies on Java's default encoding being UTF-8, as it is unless `file.encoding` is set.
+
+**Rerun.** An agent sent a row to three real nodes whose stream had the columns `задержка` and `größe`, and it was saved.

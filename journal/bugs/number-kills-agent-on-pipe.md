@@ -9,3 +9,5 @@
 **Test.** A case in `FeedsTest.aGarbledLineCostsOnlyItself` and two in `AgentTest` failed before the fix.
 
 **Cost.** None.
+
+**Rerun.** The tester's script had all 11 good rows saved.

@@ -14,3 +14,5 @@ the others are tried, and if all are behind, the batches wait for the next run.
 **Cost.** A bad batch is uploaded twice, and is tried again for as long as only one node of three answers.
 
 **Left.** A JSON sender declares no columns, so a node that hasn't heard of a column still drops its values.
+
+**Rerun.** In the tester's script none of 12 agents stopped. Reading the fix afterwards showed that 421s from nodes outside the trio could outvote it, so those have no say.

@@ -10,3 +10,5 @@ which nodes of release 0.3 word in the same way. Two nodes are asked, and the lo
 **Test.** `FeedsTest.aPeerColumnIsFoundAfterOtherAddedColumns`. `BatchesTest` holds the node to that wording.
 
 **Cost.** `BatchSender.columnsMatch`, which the manual never named, is gone.
+
+**Rerun.** The tester's script got the announcement and the withdrawal, each with its peer.

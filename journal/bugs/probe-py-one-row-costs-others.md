@@ -9,3 +9,5 @@
 **Test.** `PythonProbeTest.aLineThatJsonCannotCarryCostsOnlyItself`.
 
 **Cost.** Each row is serialised twice.
+
+**Rerun.** The tester's script had all 20 good rows saved, from the pipe and from the class.

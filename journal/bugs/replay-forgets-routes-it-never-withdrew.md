@@ -9,3 +9,5 @@
 **Test.** `FeedsTest.aReplayForgetsARouteOnlyOnceItsWithdrawalIsPlayed`.
 
 **Cost.** None.
+
+**Rerun.** The tester's script left no route in the table.

@@ -10,3 +10,5 @@ Refusing every number that fails the pattern would have broken files that have a
 **Test.** Six cases in `AgentTest.valuesWithNoSingleMeaningAreRefused` failed before the fix. Its first version still took `05012027104000` for 2128.
 
 **Cost.** A time after 2286 must be written as a date. With no pattern, 10, 12 or 13 digits that aren't `yyyyMMddHHmm` are still a time since 1970: nothing shows that they aren't.
+
+**Rerun.** The tester's script found no guessed time.

@@ -9,3 +9,5 @@
 **Test.** Two cases in `AgentTest.valuesWithNoSingleMeaningAreRefused` and one in `valuesKeepTheirMeaning` failed before the fix.
 
 **Cost.** None.
+
+**Rerun.** The tester's script found no guessed time.

@@ -9,3 +9,5 @@
 **Test.** `FeedsTest.aSessionsEndInAnUnsortedFileWithdrawsWhatCameBeforeItInTime`.
 
 **Cost.** `--print` holds up to 200,000 changes of a file of routes, and doesn't print those if a later line is bad.
+
+**Rerun.** In the tester's script no route outlived its session.

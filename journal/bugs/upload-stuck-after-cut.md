@@ -14,3 +14,5 @@ Ending a request whenever its node fails the check would starve an upload that f
 **Test.** `UploadTest.anUploadThatIsStuckInItsWriteIsMadeAgain` timed out before the fix. `SendScheduleTest` checks that nothing passes the batch.
 
 **Cost.** An upload that needs over 3 s is cut off and made again with more time, where a blocked write used to go on.
+
+**Rerun.** The tester's script counted all 1,240 rows, once with three nodes and once through nginx.

@@ -174,7 +174,8 @@ final class SourceQueue {
                 .filter(RefusedException::blamesContent)
                 .toList();
         // A node that takes none of the site's batches has no say.
-        long outsiders = refusals.values().stream().filter(each -> each.status() == 421).count();
+        long outsiders =
+                refusals.values().stream().filter(each -> each.status() == 421).count();
         // A stream only gains columns, so the node that knows of the most has the newest catalog.
         if (!blaming.isEmpty() && 2L * blaming.size() > schedule.nodes().size() - outsiders)
             return Collections.max(

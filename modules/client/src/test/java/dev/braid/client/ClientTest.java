@@ -1,6 +1,5 @@
 package dev.braid.client;
 
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.braid.frame.BatchParser;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -433,7 +433,8 @@ class ClientTest {
         HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
         HttpHandler outsider = exchange -> reply(exchange, 421, "{}");
         var nodes = Nodes.of("t", node(overlap), node(overlap), node(outsider), node(outsider));
-        assertThatThrownBy(() -> new BatchSender(nodes, null, "m", SCHEMA).send(empty(0), _ -> {})).hasMessageContaining("409");
+        assertThatThrownBy(() -> new BatchSender(nodes, null, "m", SCHEMA).send(empty(0), _ -> {}))
+                .hasMessageContaining("409");
     }
 
     @Test
