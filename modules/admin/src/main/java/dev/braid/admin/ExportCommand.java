@@ -1,6 +1,8 @@
 package dev.braid.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.frame.Field;
+import dev.braid.frame.Schema;
 import dev.braid.platform.Progress;
 import dev.braid.platform.Tool;
 import dev.braid.wire.MalformedException;
@@ -74,7 +76,8 @@ public final class ExportCommand implements Tool {
             throw new MalformedException("--to must be a window that has ended; the present one is " + now);
         // A site refuses windows that it hasn't sealed, and on an ordinary day it has by then.
         Thread.sleep(Math.max(0, Windows.deadlineMillis(last) - System.currentTimeMillis()));
-        var filter = new ExportFilter(cluster.get("streams/" + Connection.escape(stream)), only);
+        JsonNode definition = cluster.get("streams/" + Connection.escape(stream));
+        var filter = new ExportFilter(definition, only);
         List<SiteExport> sites = sites(filter);
         Path partial = Files.createTempFile(file.toAbsolutePath().getParent(), file.getFileName() + ".", ".partial");
         partial.toFile().deleteOnExit();
@@ -83,7 +86,14 @@ public final class ExportCommand implements Tool {
         try (OutputStream out = Files.newOutputStream(partial)) {
             rows = copy(
                     sites,
-                    new SiteExport.Job(stream, first, last, file.toString().endsWith(".gz"), out, progress));
+                    new SiteExport.Job(
+                            stream,
+                            schemaOf(definition),
+                            first,
+                            last,
+                            file.toString().endsWith(".gz"),
+                            out,
+                            progress));
         }
         Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
         cluster.show(
@@ -95,6 +105,18 @@ public final class ExportCommand implements Tool {
                 _ -> Screen.print("Wrote %d rows of windows %d to %d, from %d sites, to %s."
                         .formatted(rows, first, last, sites.size(), file)));
         return 0;
+    }
+
+    private static Schema schemaOf(JsonNode stream) {
+        return new Schema(stream.path("columns")
+                .valueStream()
+                .map(column -> new Field(
+                        column.path("name").asText(),
+                        Schema.parse("c " + column.path("type").asText())
+                                .field(0)
+                                .type(),
+                        true))
+                .toList());
     }
 
     private static long window(String option, String text, long now) {

@@ -6,6 +6,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.client.ExactJson;
+import dev.braid.frame.BatchParser;
+import dev.braid.frame.RowOrder;
+import dev.braid.frame.Schema;
 import dev.braid.platform.Progress;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
@@ -24,7 +27,14 @@ final class SiteExport {
     private static final ObjectMapper JSON = ExactJson.mapper().build();
 
     /** All sites write to the one output, a whole piece at a time. */
-    record Job(String stream, long first, long last, boolean compressed, OutputStream out, Progress progress) {}
+    record Job(
+            String stream,
+            Schema schema,
+            long first,
+            long last,
+            boolean compressed,
+            OutputStream out,
+            Progress progress) {}
 
     private final String name;
     private final String region;
@@ -62,7 +72,7 @@ final class SiteExport {
                 OutputStream file = Files.newOutputStream(piece);
                 // Compressed pieces, one after the other, are one gzip file.
                 try (var out = new BufferedOutputStream(job.compressed() ? new GZIPOutputStream(file) : file)) {
-                    return write(batches, Windows.startMillis(first), Windows.endMillis(last), out);
+                    return write(job.schema(), batches, Windows.startMillis(first), Windows.endMillis(last), out);
                 }
             });
         } catch (IOException | MalformedException e) {
@@ -73,7 +83,8 @@ final class SiteExport {
         }
     }
 
-    private long write(InputStream batches, long from, long until, OutputStream out) throws IOException {
+    private long write(Schema schema, InputStream batches, long from, long until, OutputStream out) throws IOException {
+        var parser = new BatchParser(schema);
         long rows = 0;
         try (MappingIterator<ObjectNode> lines =
                 JSON.readerFor(ObjectNode.class).readValues(batches)) {
@@ -82,8 +93,14 @@ final class SiteExport {
                 if (batch.has("error"))
                     throw new IOException(batch.path("error").asText());
                 if (!filter.admitsSource(batch.path("source"))) continue;
+                byte[] whole = JSON.writeValueAsBytes(batch);
                 int kept = trim(batch, from, until);
                 if (kept == 0) continue;
+                batch.put(
+                        "part_of",
+                        RowOrder.identity(
+                                        parser.json(whole, 0, whole.length, -1).batch(), schema)
+                                .toString());
                 out.write(JSON.writeValueAsBytes(batch.put("site", name).put("region", region)));
                 out.write('\n');
                 rows += kept;

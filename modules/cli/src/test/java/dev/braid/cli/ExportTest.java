@@ -64,6 +64,32 @@ class ExportTest {
             assertThat(run(site, "v4.jsonl", "--count-late").lines())
                     .hasSize(65)
                     .allMatch(line -> line.endsWith("\"n\":1}]}"));
+
+            // Its pieces are cut elsewhere than those of the others.
+            site.outputOf(
+                    "export", "measurements", "v6.jsonl", "--from=" + (first + 9), to, "--only=target=2001:db8::/32");
+            String overlapping =
+                    Files.readString(directory.resolve("v4.jsonl")) + Files.readString(directory.resolve("v6.jsonl"));
+            site.outputOf("export", "measurements", "some.jsonl", "--from=" + (first + 2), "--to=" + (first + 40));
+            Files.writeString(
+                    directory.resolve("several.jsonl"),
+                    overlapping + Files.readString(directory.resolve("some.jsonl")));
+            assertThat(run(site, "several.jsonl", "--count-late")).isEqualTo(run(site, "all.jsonl.gz", "--count-late"));
+
+            // One-offs that differ only in rows that the export leaves out.
+            for (int other = 1; other <= 3; other++)
+                post(
+                        site,
+                        "{\"source\": \"o\", \"rows\": [{\"ts\": %d000, \"target\": \"192.0.2.7\"}, {\"ts\": %<d000, \"target\": \"::%d\"}]}"
+                                .formatted(first + 80, other));
+            site.outputOf(
+                    "export",
+                    "measurements",
+                    "alike.jsonl",
+                    "--from=" + (first + 80),
+                    "--to=" + (first + 80),
+                    "--only=target=192.0.2.7");
+            assertThat(run(site, "alike.jsonl", "--count-late").strip()).endsWith("\"n\":3}]}");
         }
     }
 

@@ -27,17 +27,28 @@ public final class WindowReader implements AutoCloseable {
     public static final long NEWEST = Long.MIN_VALUE;
 
     private static final int BUFFERED_WINDOWS = 64;
+    /** Of JSON. As a tree it takes several times as much. */
+    private static final int BUFFERED_CHARS = 4 << 20;
+
+    /** Long enough for a node to hear of a new query. */
+    private static final Duration LASTING_REFUSAL = Duration.ofSeconds(10);
+
     private static final Duration RECONNECT_PAUSE = Duration.ofMillis(200);
 
     /** One window. The event is all of its JSON, and the rows are an array of objects. */
     public record Window(long window, boolean late, JsonNode rows, JsonNode event) {}
 
+    private record Arrival(Window window, int chars) {}
+
     private final Nodes nodes;
     private final String path;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    private final Deque<Window> arrived = new ArrayDeque<>();
+    private final Deque<Arrival> arrived = new ArrayDeque<>();
     private final int[] nodeOf = new int[2];
     private final Set<Integer> refusing = new HashSet<>();
+    private final Set<Integer> listening = new HashSet<>();
+    private long refusedSinceNanos;
+    private long bufferedChars;
     private long next;
     private @Nullable IOException failure;
 
@@ -50,12 +61,13 @@ public final class WindowReader implements AutoCloseable {
         IntStream.range(0, Math.min(2, nodes.count())).forEach(connection -> threads.execute(() -> follow(connection)));
     }
 
-    /** Waits for the next window. It throws {@link RefusedException} once every node refuses, as for one no longer kept. */
+    /** Waits for the next window. It throws {@link RefusedException} once the nodes refuse for good, as for one no longer kept. */
     public synchronized Window take() throws IOException, InterruptedException {
         while (arrived.isEmpty() && failure == null) wait();
         if (arrived.isEmpty()) throw Objects.requireNonNull(failure);
         notifyAll();
-        return arrived.remove();
+        bufferedChars -= arrived.element().chars();
+        return arrived.remove().window();
     }
 
     /** Whether the next window is past its deadline by this machine's clock, whatever the reason. */
@@ -77,11 +89,15 @@ public final class WindowReader implements AutoCloseable {
                     listen(node);
                 } catch (IOException e) {
                     failed(node, e);
+                } finally {
+                    left(node);
                 }
                 Thread.sleep(RECONNECT_PAUSE);
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        } catch (RuntimeException | Error e) {
+            died(e);
         }
     }
 
@@ -89,13 +105,14 @@ public final class WindowReader implements AutoCloseable {
         HttpURLConnection connection = nodes.open(nodes.addresses().get(node), pathFromNext());
         try {
             var lines = new BufferedReader(new InputStreamReader(Replies.bodyOf(connection), StandardCharsets.UTF_8));
+            accepted(node);
             String kind = "";
             for (String line = lines.readLine(); line != null; line = lines.readLine())
                 if (line.startsWith("event:"))
                     kind = line.substring("event:".length()).strip();
                 else if (line.startsWith("data:")
                         && kind.equals("window")
-                        && !offer(Replies.JSON.readTree(line.substring("data:".length())))) return;
+                        && !offer(Replies.JSON.readTree(line.substring("data:".length())), line.length())) return;
         } finally {
             connection.disconnect();
         }
@@ -106,12 +123,13 @@ public final class WindowReader implements AutoCloseable {
     }
 
     /** False if this connection started too far on, and must ask again. */
-    private synchronized boolean offer(JsonNode event) throws IOException, InterruptedException {
+    private synchronized boolean offer(JsonNode event, int chars) throws IOException, InterruptedException {
         if (!event.path("window").isIntegralNumber()) throw new IOException("an event was cut short");
-        while (arrived.size() >= BUFFERED_WINDOWS) wait();
+        while (arrived.size() >= BUFFERED_WINDOWS || bufferedChars >= BUFFERED_CHARS) wait();
         long window = event.path("window").asLong();
         if (next != NEWEST && window != next) return window < next;
-        arrived.add(new Window(window, event.path("late").asBoolean(), event.path("rows"), event));
+        arrived.add(new Arrival(new Window(window, event.path("late").asBoolean(), event.path("rows"), event), chars));
+        bufferedChars += chars;
         next = window + 1;
         refusing.clear();
         notifyAll();
@@ -119,8 +137,28 @@ public final class WindowReader implements AutoCloseable {
     }
 
     private synchronized void failed(int node, IOException cause) {
-        if (cause instanceof RefusedException) refusing.add(node);
-        if (refusing.size() == nodes.count() && failure == null) failure = cause;
+        if (!(cause instanceof RefusedException)) return;
+        if (refusing.isEmpty() || !listening.isEmpty()) refusedSinceNanos = System.nanoTime();
+        refusing.add(node);
+        // A node that is down, or was retired long ago, never refuses.
+        boolean lasts = refusing.size() * 2 >= nodes.count()
+                && System.nanoTime() - refusedSinceNanos > LASTING_REFUSAL.toNanos();
+        if ((refusing.size() == nodes.count() || lasts) && failure == null) failure = cause;
+        notifyAll();
+    }
+
+    private synchronized void accepted(int node) {
+        refusing.remove(node);
+        listening.add(node);
+    }
+
+    private synchronized void left(int node) {
+        listening.remove(node);
+    }
+
+    /** Otherwise {@link #take} would wait for ever. */
+    private synchronized void died(Throwable cause) {
+        if (failure == null) failure = new IOException("reading windows failed: " + cause, cause);
         notifyAll();
     }
 

@@ -19,6 +19,9 @@ final class BatchHeader {
     Digest oneOffId;
 
     @Nullable
+    Digest partOf;
+
+    @Nullable
     String region;
 
     long from = ABSENT;

@@ -121,7 +121,7 @@ public final class BatchParser {
         var good = new ArrayList<Batch>();
         for (Batch part : batch.parts()) good.add(goodRowsOf(part, sieve));
         if (!sieve.rejections().isEmpty()) batch = batch.isRelay() ? Batch.relaying(good) : good.getFirst();
-        return new ParsedBatch(batch, null, null, null, sieve.rejections(), List.of());
+        return new ParsedBatch(batch, null, null, null, sieve.rejections(), List.of(), null);
     }
 
     private Batch goodRowsOf(Batch part, RowSieve sieve) {
@@ -152,7 +152,8 @@ public final class BatchParser {
     }
 
     private static ParsedBatch parsed(BatchHeader header, Batch batch, @Nullable Batch untimed, RowSieve sieve) {
-        return new ParsedBatch(batch, untimed, header.site, header.region, sieve.rejections(), header.lateWindows);
+        return new ParsedBatch(
+                batch, untimed, header.site, header.region, sieve.rejections(), header.lateWindows, header.partOf);
     }
 
     private BatchHeader readAnyJson(byte[] body, RowSieve sieve) {
@@ -180,6 +181,12 @@ public final class BatchParser {
                 case "source" -> header.source = JsonValues.text(json, token);
                 case "site" -> header.site = JsonValues.text(json, token);
                 case "one_off" -> header.oneOffId = digest(JsonValues.text(json, token));
+                case "part_of" -> {
+                    // A node has always ignored a field of this name.
+                    if (token == JsonToken.VALUE_STRING && json.getText().matches("[0-9a-f]{32}"))
+                        header.partOf = digest(json.getText());
+                    else json.skipChildren();
+                }
                 case "region" -> header.region = json.skipChildren().getText();
                 case "from" -> header.from = JsonValues.timestamp(json, token);
                 case "until" -> header.until = JsonValues.timestamp(json, token);

@@ -1,5 +1,6 @@
 package dev.braid.frame;
 
+import dev.braid.wire.Digest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param region what a line of {@code braid export} names; a node takes it from the site
  * @param rejected the first {@link #MAX_LISTED_REJECTIONS} bad rows, in order
  * @param lateWindows what a line of an export lists; a request has none
+ * @param partOf the {@link RowOrder#identity} of the batch that a line of {@code braid export} was cut from
  */
 public record ParsedBatch(
         Batch batch,
@@ -17,7 +19,8 @@ public record ParsedBatch(
         @Nullable String site,
         @Nullable String region,
         List<Rejection> rejected,
-        List<Long> lateWindows) {
+        List<Long> lateWindows,
+        @Nullable Digest partOf) {
     public static final int MAX_LISTED_REJECTIONS = 10_000;
 
     /** Whether the batch alone tells all that the request said, and all that its receipt needs. */

@@ -1,6 +1,7 @@
 package dev.braid.frame;
 
 import dev.braid.wire.Digest;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** One order for any rows, so that the same rows have the same bytes. Stored identities rest on it, so it never changes. */
@@ -14,6 +15,17 @@ public final class RowOrder {
         Batch sorted = Batch.of(batch.source(), batch.from(), batch.until(), batch.last(), sorted(rows));
         OneOff mark = batch.oneOff();
         return (mark == null ? sorted : sorted.asOneOff(mark)).digest();
+    }
+
+    /** As {@link #digest}, and also the same whichever empty columns the stream has at its end. */
+    public static Digest identity(Batch batch, Schema schema) {
+        List<Field> fields = schema.fields();
+        return digest(
+                batch,
+                new Schema(IntStream.range(0, fields.size())
+                        .mapToObj(i ->
+                                new Field(fields.get(i).name(), fields.get(i).type(), true, i > 0))
+                        .toList()));
     }
 
     static Rows sorted(Rows rows) {

@@ -168,7 +168,7 @@ final class BatchIntake {
             if (known != null) {
                 repeatedBodies.add(1);
                 body.release();
-                save(new ParsedBatch(known, null, null, null, List.of(), List.of()));
+                save(new ParsedBatch(known, null, null, null, List.of(), List.of(), null));
                 done.run();
                 return;
             }

@@ -109,6 +109,6 @@ final class InputReader {
             ParsedBatch.Rejection first = parsed.rejected().getFirst();
             throw new MalformedException("row " + first.row() + " of the batch: " + first.error());
         }
-        timeline.addOnce(file.feed(parsed.region(), parsed.site()), schema, parsed.batch(), parsed.lateWindows());
+        timeline.addOnce(file.feed(parsed.region(), parsed.site()), schema, parsed);
     }
 }

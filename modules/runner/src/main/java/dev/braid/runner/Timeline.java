@@ -1,7 +1,10 @@
 package dev.braid.runner;
 
 import dev.braid.frame.Batch;
+import dev.braid.frame.JsonRows;
+import dev.braid.frame.ParsedBatch;
 import dev.braid.frame.RowOrder;
+import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
 import dev.braid.sql.ReferenceRun;
 import dev.braid.wire.Digest;
@@ -15,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** All input, as the batches that count in each window. */
 final class Timeline {
@@ -30,7 +35,7 @@ final class Timeline {
     private static final int OVERHEAD_BYTES = 300;
 
     private final NavigableMap<Long, Map<Feed, List<Batch>>> byWindow = new TreeMap<>();
-    private final Set<Seen> seen = new HashSet<>();
+    private final Map<Seen, List<Batch>> parts = new HashMap<>();
     private final Map<String, String> regionBySite = new HashMap<>();
     private final long from;
     private final long to;
@@ -44,9 +49,34 @@ final class Timeline {
         this.to = to;
     }
 
-    /** A batch as a source sent it, which counts once however often it comes, with its rows in any order. */
-    void addOnce(Feed feed, Schema schema, Batch batch, List<Long> lateWindows) {
-        if (overlaps(batch) && seen.add(new Seen(feed, RowOrder.digest(batch, schema)))) add(feed, batch, lateWindows);
+    /**
+     * A batch as a source sent it, or a part that an export cut from one. Its rows count once, however often and in whatever
+     * order and parts they come.
+     */
+    void addOnce(Feed feed, Schema schema, ParsedBatch parsed) {
+        Batch batch = parsed.batch();
+        if (!overlaps(batch)) return;
+        Digest whole = Objects.requireNonNullElseGet(parsed.partOf(), () -> RowOrder.identity(batch, schema));
+        List<Batch> earlier = parts.computeIfAbsent(new Seen(feed, whole), _ -> new ArrayList<>(1));
+        Batch rest = without(batch, earlier, schema);
+        if (rest == null) return;
+        earlier.add(rest);
+        add(feed, rest, parsed.lateWindows());
+    }
+
+    /** Null if nothing is left. Equal rows of one batch are cut or kept together, so a row's values tell whether it has come. */
+    private static @Nullable Batch without(Batch batch, List<Batch> earlier, Schema schema) {
+        var known = new Rows(schema);
+        for (Batch part : earlier) if (part.from() < batch.until() && batch.from() < part.until()) part.appendTo(known);
+        if (known.size() == 0) return batch;
+        var texts = new HashSet<Digest>();
+        for (int row = 0; row < known.size(); row++) texts.add(Digest.of(JsonRows.object(known, row)));
+        var all = new Rows(schema);
+        batch.appendTo(all);
+        var rest = new Rows(schema);
+        for (int row = 0; row < all.size(); row++)
+            if (!texts.contains(Digest.of(JsonRows.object(all, row)))) rest.addFrom(all, row);
+        return rest.size() == 0 ? null : Batch.of(batch.source(), batch.from(), batch.until(), batch.last(), rest);
     }
 
     void add(Feed feed, Batch batch, List<Long> lateWindows) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.client.WindowReader;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -37,6 +39,15 @@ final class KafkaTopic implements Destination {
     private static final Duration READ_TIME = Duration.ofSeconds(60);
     private static final int FIRST_LOOK_BACK = 16;
 
+    private static final String OWNER_HEADER = "braid-sink-started";
+
+    /** What outlasts a sink's connections. */
+    static final class Tenure {
+        private final long startedMillis = System.currentTimeMillis();
+        private boolean begun;
+    }
+
+    private final Tenure tenure;
     private final Properties settings;
     private final TopicPartition partition;
     private final String query;
@@ -44,7 +55,9 @@ final class KafkaTopic implements Destination {
     private final KafkaProducer<String, String> producer;
 
     /** @param mayHaveExpired whether the user has said where to begin if the topic's records have all expired */
-    KafkaTopic(Properties settings, String topic, String query, boolean mayHaveExpired) throws IOException {
+    KafkaTopic(Properties settings, String topic, String query, boolean mayHaveExpired, Tenure tenure)
+            throws IOException {
+        this.tenure = tenure;
         this.settings = settings;
         partition = new TopicPartition(topic, 0);
         this.query = query;
@@ -63,8 +76,10 @@ final class KafkaTopic implements Destination {
     public OptionalLong resume() throws IOException {
         try {
             createTopicIfAbsent();
+            if (tenure.begun) yieldToSuccessor();
             producer.initTransactions();
-            return lastKey().map(this::windowOf).orElse(OptionalLong.empty());
+            tenure.begun = true;
+            return lastWindow();
         } catch (KafkaException | ExecutionException e) {
             throw failure(e);
         } catch (InterruptedException e) {
@@ -79,8 +94,11 @@ final class KafkaTopic implements Destination {
         String value = window.event().<ObjectNode>deepCopy().without("late").toString();
         try {
             producer.beginTransaction();
-            producer.send(new ProducerRecord<>(
-                    partition.topic(), partition.partition(), query + "/" + window.window(), value));
+            var record = new ProducerRecord<>(
+                    partition.topic(), partition.partition(), query + "/" + window.window(), value);
+            record.headers()
+                    .add(OWNER_HEADER, Long.toString(tenure.startedMillis).getBytes(StandardCharsets.US_ASCII));
+            producer.send(record);
             producer.commitTransaction();
         } catch (KafkaException e) {
             throw failure(e);
@@ -101,37 +119,57 @@ final class KafkaTopic implements Destination {
         }
     }
 
+    /** A producer that was fenced gets the same error as one whose transaction timed out, and a new one would fence the successor. */
+    private void yieldToSuccessor() {
+        Header owner = lastRecord("read_uncommitted")
+                .map(found -> found.headers().lastHeader(OWNER_HEADER))
+                .orElse(null);
+        if (owner != null
+                && Long.parseLong(new String(owner.value(), StandardCharsets.US_ASCII)) > tenure.startedMillis)
+            throw takenOver();
+    }
+
+    private static MalformedException takenOver() {
+        return new MalformedException("another sink has taken the topic over");
+    }
+
+    private OptionalLong lastWindow() {
+        Optional<ConsumerRecord<String, String>> last = lastRecord("read_committed");
+        if (last.isPresent()) return windowOf(String.valueOf(last.get().key()));
+        try (var all = consumer("read_uncommitted")) {
+            if (!mayHaveExpired && all.beginningOffsets(List.of(partition)).getOrDefault(partition, 0L) > 0)
+                throw new MalformedException(
+                        "the records of " + partition.topic() + " have expired, so say where to go on with --from");
+        }
+        return OptionalLong.empty();
+    }
+
     /** Aborted records and the transactions' markers take offsets too, so it looks further back until it finds one. */
-    private Optional<String> lastKey() {
-        try (var committed = consumer("read_committed");
+    private Optional<ConsumerRecord<String, String>> lastRecord(String isolation) {
+        try (var reader = consumer(isolation);
                 var all = consumer("read_uncommitted")) {
             List<TopicPartition> only = List.of(partition);
             long start = all.beginningOffsets(only).getOrDefault(partition, 0L);
             // The committed end may still lie before the earlier sink's last transaction, whose marker is on its way.
             long end = all.endOffsets(only).getOrDefault(partition, 0L);
-            committed.assign(only);
+            reader.assign(only);
             for (long back = FIRST_LOOK_BACK; ; back *= 4) {
-                committed.seek(partition, Math.max(start, end - back));
-                Optional<String> key = lastKeyBefore(end, committed);
-                if (key.isPresent()) return key;
-                if (end - back <= start) break;
+                reader.seek(partition, Math.max(start, end - back));
+                Optional<ConsumerRecord<String, String>> last = lastBefore(end, reader);
+                if (last.isPresent() || end - back <= start) return last;
             }
-            if (start > 0 && !mayHaveExpired)
-                throw new MalformedException(
-                        "the records of " + partition.topic() + " have expired, so say where to go on with --from");
-            return Optional.empty();
         }
     }
 
-    private Optional<String> lastKeyBefore(long end, KafkaConsumer<String, String> consumer) {
-        Optional<String> key = Optional.empty();
+    private Optional<ConsumerRecord<String, String>> lastBefore(long end, KafkaConsumer<String, String> consumer) {
+        Optional<ConsumerRecord<String, String>> last = Optional.empty();
         long deadline = System.nanoTime() + READ_TIME.toNanos();
         while (consumer.position(partition) < end) {
             if (System.nanoTime() - deadline > 0) throw new TimeoutException("the topic's end can't be read");
             for (ConsumerRecord<String, String> found : consumer.poll(Duration.ofMillis(200)))
-                key = Optional.of(String.valueOf(found.key()));
+                last = Optional.of(found);
         }
-        return key;
+        return last;
     }
 
     private OptionalLong windowOf(String key) {
@@ -154,12 +192,14 @@ final class KafkaTopic implements Destination {
         return properties;
     }
 
-    private static IOException failure(Exception failure) {
+    private IOException failure(Exception failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause())
             switch (cause) {
-                case ProducerFencedException _ -> throw new MalformedException("another sink has taken the topic over");
+                case ProducerFencedException _ -> throw takenOver();
                 case RecordTooLargeException _ ->
                     throw new MalformedException("a window is too large for the topic; raise its max.message.bytes");
+                // The settings have worked, so it is a broker's name that is gone, as a stopped container's is.
+                case ConfigException _ when tenure.begun -> {}
                 case ConfigException _, AuthenticationException _, AuthorizationException _, InvalidTopicException _ ->
                     throw new MalformedException("Kafka: " + cause.getMessage());
                 default -> {}

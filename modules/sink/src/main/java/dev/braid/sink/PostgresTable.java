@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** A table with a row for each window. Its primary key keeps a window from being written twice. */
 final class PostgresTable implements Destination {
-    /** SQLSTATE classes: connection, read-only standby, conflict, resources, shutdown and I/O. */
-    private static final Set<String> PASSING_TROUBLES = Set.of("08", "25", "40", "53", "57", "58");
+    /** SQLSTATE classes: connection, read-only standby, conflict, resources, locks, shutdown and I/O. */
+    private static final Set<String> PASSING_TROUBLES = Set.of("08", "25", "40", "53", "55", "57", "58");
 
     /** The rows are {@code json}, since {@code jsonb} refuses some text that a row may hold. */
     private static final String COLUMNS = """
@@ -51,16 +51,34 @@ final class PostgresTable implements Destination {
 
     @Override
     public OptionalLong resume() throws IOException {
-        try (Statement create = connection.createStatement();
-                PreparedStatement newest = connection.prepareStatement(
-                        "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1")) {
-            create.execute("CREATE TABLE IF NOT EXISTS " + table + " (" + COLUMNS + ")");
+        try (PreparedStatement newest = connection.prepareStatement(
+                "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1")) {
+            if (!exists()) create();
             newest.setString(1, query);
             try (ResultSet found = newest.executeQuery()) {
                 return found.next() ? OptionalLong.of(found.getLong(1)) : OptionalLong.empty();
             }
         } catch (SQLException e) {
             throw failure(e);
+        }
+    }
+
+    /** Even CREATE TABLE IF NOT EXISTS needs the right to create. */
+    private boolean exists() throws SQLException {
+        try (PreparedStatement find = connection.prepareStatement("SELECT 1 WHERE to_regclass(?) IS NOT NULL")) {
+            find.setString(1, table);
+            try (ResultSet found = find.executeQuery()) {
+                return found.next();
+            }
+        }
+    }
+
+    private void create() throws SQLException {
+        try (Statement create = connection.createStatement()) {
+            create.execute("CREATE TABLE " + table + " (" + COLUMNS + ")");
+        } catch (SQLException e) {
+            // Another sink may have made it meanwhile.
+            if (!exists()) throw e;
         }
     }
 

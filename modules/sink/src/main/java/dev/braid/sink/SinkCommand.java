@@ -101,6 +101,7 @@ public final class SinkCommand implements Tool {
                 settings.load(text);
             }
         settings.setProperty("bootstrap.servers", kafka.brokers);
-        return () -> new KafkaTopic(settings, kafka.topic, query, from != null);
+        var tenure = new KafkaTopic.Tenure();
+        return () -> new KafkaTopic(settings, kafka.topic, query, from != null, tenure);
     }
 }

@@ -8,12 +8,16 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves the windows before {@link #end}, and hangs up after every seven, as a node that restarts would. */
 final class ScriptedNode implements AutoCloseable {
     static final long FIRST = 1000;
 
     volatile long end = FIRST;
+    volatile boolean dropped;
+    volatile String padding = "";
+    final AtomicInteger asked = new AtomicInteger();
 
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
@@ -33,14 +37,23 @@ final class ScriptedNode implements AutoCloseable {
     }
 
     private void serve(HttpExchange exchange) throws IOException {
+        this.asked.incrementAndGet();
+        if (dropped) {
+            byte[] refusal = "{\"error\":\"the query was dropped\"}".getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(410, refusal.length);
+            try (OutputStream out = exchange.getResponseBody()) {
+                out.write(refusal);
+            }
+            return;
+        }
         String asked = exchange.getRequestURI().getQuery();
         long from = asked == null ? end - 1 : Long.parseLong(asked.substring("from=".length()));
         exchange.sendResponseHeaders(200, 0);
         try (OutputStream out = exchange.getResponseBody()) {
             for (long window = from; window < Math.min(end, from + 7); window++)
                 out.write(("event: window\nid: %d\ndata: {\"query\":\"q\",\"window\":%<d,\"late\":true,"
-                                + "\"missing_sources\":0,\"rows\":%s}\n\n")
-                        .formatted(window, rows(window))
+                                + "\"missing_sources\":0,\"rows\":%s}%s\n\n")
+                        .formatted(window, rows(window), padding)
                         .getBytes(StandardCharsets.UTF_8));
         }
     }

@@ -1,9 +1,11 @@
 package dev.braid.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.braid.platform.FreePorts;
+import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -81,6 +85,21 @@ class SinkTest {
         };
         assertThat(deliverThroughCrashes(server, delivered, "--database", url))
                 .isEqualTo(windows().mapToObj(ScriptedNode::rows).toList());
+
+        try (var admin = DriverManager.getConnection(url);
+                var statement = admin.createStatement()) {
+            statement.execute(
+                    "CREATE ROLE writer LOGIN; ALTER ROLE writer SET lock_timeout = 50; REVOKE CREATE ON SCHEMA public FROM PUBLIC;"
+                            + " GRANT SELECT, INSERT ON braid_windows TO writer");
+            try (var table = new PostgresTable(url.replace("=braid", "=writer"), null, "braid_windows", "q")) {
+                assertThat(table.resume())
+                        .as("with no right to make tables")
+                        .hasValue(ScriptedNode.FIRST + WINDOWS - 1);
+                admin.setAutoCommit(false);
+                statement.execute("LOCK braid_windows");
+                assertThatThrownBy(table::resume).as("a reason to wait").isInstanceOf(IOException.class);
+            }
+        }
     }
 
     @Test
@@ -130,12 +149,56 @@ class SinkTest {
                     broker,
                     "--topic",
                     "results");
+            assertANewSinkShutsTheOldOneOut(broker);
+            assertAnAddressThatIsLostLaterIsAReasonToWait(broker);
         }
         assertThat(values)
                 .isEqualTo(windows()
                         .mapToObj(window -> "{\"query\":\"q\",\"window\":%d,\"missing_sources\":0,\"rows\":%s}"
                                 .formatted(window, ScriptedNode.rows(window)))
                         .toList());
+    }
+
+    /** An address with no port fails as a name that doesn't resolve does, and asks no name server. */
+    private static void assertAnAddressThatIsLostLaterIsAReasonToWait(String broker) throws IOException {
+        var tenure = new KafkaTopic.Tenure();
+        var settings = new Properties();
+        settings.setProperty("bootstrap.servers", "no-port");
+        assertThatThrownBy(() -> new KafkaTopic(settings, "third", "q", false, tenure))
+                .isInstanceOf(MalformedException.class);
+        settings.setProperty("bootstrap.servers", broker);
+        try (var topic = new KafkaTopic(settings, "third", "q", false, tenure)) {
+            assertThat(topic.resume()).isEmpty();
+        }
+        settings.setProperty("bootstrap.servers", "no-port");
+        assertThatThrownBy(() -> new KafkaTopic(settings, "third", "q", false, tenure))
+                .isInstanceOf(IOException.class);
+    }
+
+    private void assertANewSinkShutsTheOldOneOut(String broker) throws Exception {
+        try (var node = new ScriptedNode()) {
+            node.end = ScriptedNode.FIRST + 100_000;
+            String[] command = {
+                SinkTest.class.getName(),
+                "q",
+                "--nodes",
+                node.url(),
+                "--token-file",
+                "token",
+                "--from",
+                "" + ScriptedNode.FIRST,
+                "--brokers",
+                broker,
+                "--topic",
+                "shared"
+            };
+            Process old = java(command);
+            while (node.asked.get() < 3) Thread.sleep(10);
+            Process successor = java(command);
+            assertThat(old.waitFor(3, TimeUnit.MINUTES)).isTrue();
+            assertThat(directory.resolve("log")).content().contains("another sink has taken the topic over");
+            assertThat(successor.isAlive()).isTrue();
+        }
     }
 
     private List<String> deliverThroughCrashes(
