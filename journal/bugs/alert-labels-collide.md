@@ -9,3 +9,5 @@
 **Test.** `FiringAlertsTest.eachColumnKeepsALabelOfItsOwn`.
 
 **Cost.** Alerts whose columns collided get new labels, and so notify once more at the upgrade.
+
+**Rerun.** The tester's script got an alert for each city.

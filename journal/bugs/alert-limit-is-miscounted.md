@@ -9,3 +9,5 @@
 **Test.** `FiringAlertsTest`: `theLimitHoldsUntilLeasesEndAndEverySkippedRowIsCounted`, `rowsThatWereCutOffAreCounted` and `anAlertGoesOnThoughItsRowMovesFarDown`.
 
 **Cost.** A node parses up to 10,000 rows of an alerting query's window, where it parsed 1,001.
+
+**Rerun.** In the tester's script 1,000 alerts fired and 5,000 rows were counted.

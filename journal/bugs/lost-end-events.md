@@ -9,3 +9,5 @@
 **Test.** `EventStreamTest.eachQueryGetsItsEndThoughNoneCanBeServed`.
 
 **Cost.** None.
+
+**Rerun.** In the tester's script each query got its `end`.

@@ -9,3 +9,5 @@
 **Test.** `PageEvidenceTest.aRegionIsExactOnlyIfItsWindowLacksNothing`, in Chromium.
 
 **Cost.** None.
+
+**Rerun.** In the tester's script the panel said "Incomplete: europe leaves out fra. Missing: asia."

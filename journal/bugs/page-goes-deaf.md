@@ -9,3 +9,5 @@
 **Test.** `PageEvidenceTest.thePageListensOnAfterAQuickWayFromAnEndedQueryToAnother`, in Chromium.
 
 **Cost.** None.
+
+**Rerun.** In the tester's script the page stayed live through three drops.

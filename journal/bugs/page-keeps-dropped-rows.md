@@ -11,3 +11,5 @@ Windows don't name their version. So if one gateway lags behind the drop, its ol
 **Test.** `PageEvidenceTest`, in Chromium: `aDroppedQuerysRowsGoWhenItsNameIsUsedAgain`, `theyGoEvenIfThePageMissedTheEnd` and `theyGoEvenIfTheNewQueryHasNoNewerWindow`.
 
 **Cost.** Up to 5 minutes of windows are fetched again after a replacement, a suspension, a hidden spell or the loss of both gateways.
+
+**Rerun.** In the tester's script the page showed nothing that the nodes don't serve.

@@ -9,3 +9,5 @@
 **Test.** `PageEvidenceTest`, in Chromium: `aClockThatIsSetBackDoesNotKeepThePageLive`, `aClockThatJumpsAheadIsSetByAnyGateway` and `thePageIsNotLiveWhileEveryGatewaySaysStale`.
 
 **Cost.** A step forward shows Stale until a gateway has told the time.
+
+**Rerun.** In the tester's script the page said Stale.

@@ -11,3 +11,5 @@ By the code, a site that has just been added is in no window's `left_out_sites` 
 **Test.** `PageEvidenceTest.aRegionThatTheRankingLeavesOutGetsNoTick`, in Chromium.
 
 **Cost.** A region with a suspended site shows ? even if its other sites are calm.
+
+**Rerun.** The tester's script found no false tick.

@@ -13,3 +13,5 @@ A node that starts with a slow clock during a stall has no proof, and can still 
 **Test.** `FiringAlertsTest`: `aSlowClockResolvesNothing` and `aFastClockDoesNotHoldAnAlertWhoseRowHasGone`.
 
 **Cost.** None.
+
+**Rerun.** In the tester's script the alert fired for all 170 s.

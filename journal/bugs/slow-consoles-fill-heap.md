@@ -11,3 +11,5 @@ Live windows never wait, so at twice the limit the consoles with the oldest copy
 **Test.** `EventStreamTest.stalledConsolesShareOneCopyOfALargeWindow` saw 20 reads before the fix, and one after. `LargeWindowsTest` covers the waiting and the resets.
 
 **Cost.** While the room is full, a stalled console is reset after 3 to 6 s instead of 60, and the history of queries with windows over 16 KiB comes later.
+
+**Rerun.** In the tester's script the node went on with 150 stalled consoles.
