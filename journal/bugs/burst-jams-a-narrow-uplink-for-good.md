@@ -15,6 +15,8 @@ The test's first bound left out what the first eight requests still send after t
 
 **Cost.** After a timeout, and until the source has caught up, a batch that doesn't fit the window has no hedge.
 
-**Left.** A node answers 408 to a body that comes at under 32 KiB a second for long, so by its code a batch of several hundred kilobytes still needs about 256 kbit/s.
+**The node's part.** It answered 408 to a body that came at under 32 KiB a second for long, so no large batch could cross a link of under 256 kbit/s. The least rate is now 4 KiB a second (`HttpLimitsTest`).
+A silent body is still [ended after 10 s](dead-uploads-shut-the-site.md), but one that trickles may hold its share of the budget eight times as long.
 
 **Rerun.** In the tester's script the agent caught up, and the whole run took 59 s.
+With 160 kbit/s and a burst of 80,000 rows, it caught up after 80 s.

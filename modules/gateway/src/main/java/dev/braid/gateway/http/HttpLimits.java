@@ -12,7 +12,8 @@ import java.lang.management.ManagementFactory;
  */
 public record HttpLimits(
         int connections, long bodyBytes, int strangerSeconds, int idleSeconds, int bodySeconds, int stalledSeconds) {
-    private static final int SLOWEST_BYTES_PER_SECOND = 32 << 10;
+    /** 32 kbit/s. Over a slower link, a large batch can never be saved. */
+    private static final int SLOWEST_BYTES_PER_SECOND = 4 << 10;
 
     /** Clients must never use up the descriptors that the data files need. */
     private static final int RESERVED_DESCRIPTORS = 1024;
