@@ -11,3 +11,5 @@ so consoles that are all behind still hold their input. When `retention_size` sh
 **Test.** `PlacerTest.aDeadConsoleNodeHoldsNoInputPastTheRetentionTime`, which failed before the fix.
 
 **Cost.** None.
+
+**The script** passes now: the window expired after 67 s.

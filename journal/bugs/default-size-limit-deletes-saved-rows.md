@@ -14,3 +14,5 @@ A fixed share of free space would refuse the first batch on a large disk that is
 **Test.** `RoomTest.aSmallDiskRefusesBatchesAndDeletesNone`, which failed before the fix. `RecoveryTest`'s test of the default limit now sets the same size as `retention_size`.
 
 **Cost.** Availability. A site whose disks can't hold the retention time now stops taking batches until some expire, where it used to lose old ones. It warns six hours ahead.
+
+**The script** passes now: the first batches were still kept after nine minutes.
