@@ -23,5 +23,5 @@ three probes, later changed to one source). `aLongBatchKeepsItsSealsWhileAQueryH
 
 **Cost.** None in a site with room.
 
-**The script** had to be changed, since a log now leaves some room and it waited for none. The copy ends its burst once two members report full disks, and demands more room afterwards.
-It passes: room was back after 348 s, and a batch got 200.
+**The script** passes now: room was back after 336 s, and a batch got 200. A stricter copy, which demands that two members report full disks and that 8 MiB come free, passes too (348 s).
+The guess that the original would wait in vain for volumes with no byte free was wrong. On its volumes of 24 MB the log's headroom is used up, probably by the up to 4 MB that a log allocates ahead.
