@@ -42,6 +42,9 @@ final class Probe {
     /** How long its requests queue before a node sees them. */
     long queueMillis;
 
+    /** How many batches it has in flight at most, unless it is naive. */
+    int lanes = 4;
+
     /** Whether it offers every batch to its first node, whichever took the last. */
     boolean returnsHome;
 
@@ -135,7 +138,7 @@ final class Probe {
             after(silentUntilMillis - site.world.millis(), this::pump);
             return;
         }
-        while (!backlog.isEmpty() && inFlight < (naive || sent.getFirst().receipt == null ? 1 : 4)) {
+        while (!backlog.isEmpty() && inFlight < (naive || sent.getFirst().receipt == null ? 1 : lanes)) {
             inFlight++;
             Sent next = backlog.remove();
             if (queueMillis == 0) attempt(next, node, hedgeMillis);

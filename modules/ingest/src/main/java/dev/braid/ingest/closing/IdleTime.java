@@ -3,7 +3,8 @@ package dev.braid.ingest.closing;
 /**
  * How long one source has kept the site waiting, as one member sees it. It runs from the end of the first window that the
  * source hasn't covered, stands still while the member holds the source's next batch, and starts again when the source
- * gains on the present. So a source with a backlog is waited for, and a slow clock uses up its grace.
+ * gains on the present, or is kept from that by the site. So a source with a backlog is waited for, and a slow clock uses up
+ * its grace.
  */
 final class IdleTime {
     /** So many failures start the count again. Any more only stop it, or a dead source could be waited for without end. */
@@ -15,6 +16,9 @@ final class IdleTime {
     private long restartedAt;
     private long worstLagMillis;
     private long idleAtAdvanceMillis;
+    private long lagAtStartMillis;
+    private long startedAt;
+    private long overtakenMillis;
     private int failovers;
     private int shutOutsAtRestart;
     private boolean gained;
@@ -64,20 +68,37 @@ final class IdleTime {
      * The source's gapless coverage has grown.
      *
      * @param lagMillis how far that now ends before the present
+     * @param usualLagMillis the least that it has ever done so
      * @param dueAt when the first window that it hasn't covered ends
      */
-    void advance(long lagMillis, long dueAt, long graceMillis) {
+    void advance(long lagMillis, long usualLagMillis, long dueAt, long graceMillis) {
         count();
-        gained = dueAt > availability.nowAt() || lagMillis <= worstLagMillis - jitterMillis(graceMillis);
+        long now = availability.nowAt();
+        gained = dueAt > now || lagMillis <= worstLagMillis - jitterMillis(graceMillis);
         worstLagMillis = gained ? lagMillis : Math.max(worstLagMillis, lagMillis);
         if (gained) {
-            restart(availability.nowAt());
-            countedUntilAt = Math.max(restartedAt, dueAt);
+            restart(now);
+            countedUntilAt = Math.max(now, dueAt);
+        } else if (lagMillis - usualLagMillis > jitterMillis(graceMillis) && wasHeldBack(lagMillis, graceMillis)) {
+            countFrom(now);
         } else if (idleMillis - idleAtAdvanceMillis > graceMillis && failovers++ < MOST_RESTARTS) {
             // Only a member's failure lets a source outlast its grace, and the source has now found another.
-            countFrom(availability.nowAt());
+            countFrom(now);
         }
         idleAtAdvanceMillis = idleMillis;
+        if (restartedAt < now) return;
+        startedAt = now;
+        lagAtStartMillis = lagMillis;
+    }
+
+    /**
+     * A batch has come from just beyond the end of the source's gapless coverage. The source is alive, and TCP has probably
+     * yet to send the one before it again. That one may never come, so each gap starts the count again only once.
+     */
+    void overtaken(long progressMillis) {
+        if (progressMillis == overtakenMillis) return;
+        overtakenMillis = progressMillis;
+        countFrom(availability.nowAt());
     }
 
     /** A smaller change in a source's lag is neither a gain nor a loss. */
@@ -96,6 +117,18 @@ final class IdleTime {
         shutOutsAtRestart = availability.shutOuts();
         failovers = 0;
         countFrom(at);
+    }
+
+    /**
+     * Whether the site is why the source has not gained since the count started. A source that waits for each receipt is
+     * idle for a moment between its batches, and those moments must not add up to a grace. A slow clock loses no ground, and
+     * is idle for most of its time.
+     */
+    private boolean wasHeldBack(long lagMillis, long graceMillis) {
+        long elapsedMillis = availability.nowAt() - startedAt;
+        long lostMillis = lagMillis - lagAtStartMillis;
+        boolean wouldHaveKeptUp = idleMillis <= elapsedMillis - lostMillis;
+        return wouldHaveKeptUp && (lostMillis >= jitterMillis(graceMillis) || 2 * idleMillis <= elapsedMillis);
     }
 
     private void followShutOuts() {

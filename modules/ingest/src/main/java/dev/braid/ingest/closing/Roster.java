@@ -321,6 +321,7 @@ public final class Roster {
         source.coverage.add(batch.from(), coveredUntil, openMillis());
         source.heardAt = availability.nowAt();
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
+        else if (taker != UNKNOWN && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is
@@ -343,7 +344,7 @@ public final class Roster {
         long lag = nowMillis - progress;
         long due = Windows.endMillis(Windows.of(progress));
         long grace = source.stream.graceMillis();
-        source.idle.advance(lag, at(due, nowMillis), grace);
+        source.idle.advance(lag, source.usualLagMillis, at(due, nowMillis), grace);
         // Whatever was lost so long ago has been sent again since.
         source.upToDateAt = Math.max(source.upToDateAt, availability.nowAt() - source.stream.failoverGraceMillis());
         boolean asUsual = Math.abs(lag - source.usualLagMillis) < IdleTime.jitterMillis(grace);
@@ -352,6 +353,11 @@ public final class Roster {
         source.upToDateAt =
                 availability.nowAt() - lag + (asUsual ? source.usualLagMillis : Math.min(0, source.usualLagMillis));
         source.forwarders.clear();
+    }
+
+    private static boolean leavesShortGap(Source source, Label batch, long progress) {
+        long gapMillis = batch.from() - progress;
+        return gapMillis > 0 && gapMillis <= source.stream.graceMillis() + source.periodMillis;
     }
 
     private static boolean isSending(Source source, long nowMillis) {

@@ -1,0 +1,109 @@
+package dev.braid.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.frame.Batch;
+import dev.braid.wire.Windows;
+import org.junit.jupiter.api.Test;
+
+/** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
+class FallingBehindTest {
+    private static final long SLOW_SYNC_MILLIS = 70;
+
+    @Test
+    void aSourceThatSlowReceiptsPutBehindIsNeverLate() {
+        for (int failoverMillis : new int[] {0, 500})
+            for (long syncMillis = 20; syncMillis <= 140; syncMillis += 30)
+                for (long turnMillis : new long[] {30, 60, 110}) {
+                    TestSite site = steady(syncMillis + turnMillis);
+                    Probe probe = oneAtATime(site);
+                    probe.failoverMillis = failoverMillis;
+                    syncIn(site.run(3000), syncMillis);
+                    probe.queueMillis = turnMillis;
+                    syncIn(site.run(15_000), 1);
+                    assertThat(site.run(10_000).probes.getLast().lateWindows())
+                            .as("declaring %d, syncs of %d ms, turns of %d ms", failoverMillis, syncMillis, turnMillis)
+                            .isEmpty();
+                }
+    }
+
+    @Test
+    void aSourceThatCouldNotKeepUpWithAnySiteIsGivenUpOn() {
+        for (long syncMillis : new long[] {1, SLOW_SYNC_MILLIS}) {
+            TestSite site = steady(syncMillis);
+            Probe probe = oneAtATime(site);
+            syncIn(site.run(3000), syncMillis);
+            probe.queueMillis = 400;
+            long window = site.window();
+            assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(2000);
+            assertThat(probe.lateWindows()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aClockThatDriftsBackIsGivenUpOn() {
+        TestSite site = steady(1);
+        Probe probe = site.addProbe(0, false);
+        long window = site.run(3000).window();
+        for (int step = 0; step < 150; step++) site.run(200).probes.getLast().clockMillis -= 20;
+        assertThat(site.worstDelayMillis(window)).isLessThan(1100);
+        assertThat(probe.lateWindows()).isNotEmpty();
+    }
+
+    @Test
+    void aSlowClockIsGivenUpOnAtASlowSiteToo() {
+        TestSite site = steady(1);
+        syncIn(site, 40);
+        site.run(3000).addProbe(0, false).clockMillis = -4000;
+        long window = site.window();
+        assertThat(site.run(20_000).worstDelayMillis(window + 10)).isLessThan(500);
+    }
+
+    /** A short cut takes a request and TCP's first retry. The second comes 600 ms after the request. */
+    @Test
+    void aSourceWhoseNextBatchOvertakesOneThatWasHeldUpIsNotLate() {
+        TestSite site = steady(1);
+        site.machine(2).kill();
+        long end = sendUntilTheLastQuarter(site.run(15_000));
+        site.runToPhase(250).save(0, quarter(end + 250));
+        assertThat(SavingTest.late(site.runToPhase(602).save(1, quarter(end)))).isEmpty();
+    }
+
+    @Test
+    void aBatchThatNeverComesCostsOneMoreGraceAtMost() {
+        TestSite site = steady(1);
+        long end = sendUntilTheLastQuarter(site);
+        for (long until = end + 250; until <= end + 3000; until += 250)
+            site.run(until - site.world.millis()).save(0, quarter(until));
+        assertThat(site.worstDelayMillis(Windows.of(end - 1))).isBetween(500L, 800L);
+    }
+
+    /** Returns the end of the window whose last batch has not been sent. */
+    private static long sendUntilTheLastQuarter(TestSite site) {
+        long start = site.runToPhase(0).world.millis();
+        for (long until = start + 250; until < start + 3000; until += 250)
+            site.run(until - site.world.millis()).save(0, quarter(until));
+        site.runToPhase(0);
+        return start + 3000;
+    }
+
+    private static Batch quarter(long until) {
+        return TestSite.batch("a", until - 250, until, false, 1);
+    }
+
+    private static TestSite steady(long seed) {
+        var site = new TestSite(seed).start();
+        site.addProbes(9, false);
+        return site.run(3000);
+    }
+
+    private static Probe oneAtATime(TestSite site) {
+        Probe probe = site.addProbe(0, false);
+        probe.lanes = 1;
+        return probe;
+    }
+
+    private static void syncIn(TestSite site, long millis) {
+        site.world.machines().forEach(machine -> machine.disk().syncNanos = millis * 1_000_000);
+    }
+}
