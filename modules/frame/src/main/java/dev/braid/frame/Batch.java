@@ -142,6 +142,13 @@ public final class Batch {
         return in.varint();
     }
 
+    /** Whose batch it is, from just the first of its bytes. */
+    public static String peekSource(byte[] head) {
+        var in = new WireReader(head);
+        readOneOff(in);
+        return in.text();
+    }
+
     private static @Nullable OneOff readOneOff(WireReader in) {
         int version = in.u8();
         if (version < SPAN_FORMAT || version > RELAY_FORMAT)

@@ -75,21 +75,17 @@ final class BatchIntake {
         if (binary) checkColumns(request.header("braid-columns"), stream);
         int failoverMillis = failoverMillis(request.header("braid-failover-ms"));
         String siteInAddress = request.parameters().get("site");
+        var sender = new Sender(exchange, stream.name(), binary);
+        exchange.onBodyLost(sender::noteRefused, sender::noteBrokenOff);
         // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of
         // use.
-        if (failoverMillis == 0) exchange.onBodyDropped(bytes -> queue.refuseLast(bytes, () -> turnAway(exchange)));
+        if (failoverMillis == 0) exchange.onBodyDropped(bytes -> queue.refuseLast(bytes, sender::turnAway));
         exchange.readBody(
                 MOST_BODY_BYTES,
                 body -> queue.add(
                         body.size(),
                         turnOf(body.head(), binary),
-                        new Upload(exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
-    }
-
-    private void turnAway(Exchange exchange) {
-        backend.ingest().turnedAway();
-        exchange.refuse(new Refusal(
-                429, "this node has more batches than it can parse; send it again, here or to another node"));
+                        new Upload(sender, exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
     }
 
     /** A source that is a little behind must catch up to be awaited again. A backfill gets in line with the newest. */
@@ -126,7 +122,47 @@ final class BatchIntake {
         matchingColumns.put(declared, stream.schema());
     }
 
+    /** Tells ingest whose request was lost, since a source that keeps trying must not be taken for dead. */
+    private final class Sender {
+        private final Exchange exchange;
+        private final String stream;
+        private final boolean binary;
+        private @Nullable String source;
+
+        Sender(Exchange exchange, String stream, boolean binary) {
+            this.exchange = exchange;
+            this.stream = stream;
+            this.binary = binary;
+        }
+
+        void noteRefused(byte[] head) {
+            identify(head);
+            noteRefused();
+        }
+
+        void noteBrokenOff(byte[] head) {
+            identify(head);
+            if (source != null) backend.ingest().glimpsed(stream, source);
+        }
+
+        void identify(byte[] head) {
+            source = BodyPreview.source(head, binary);
+        }
+
+        void turnAway() {
+            noteRefused();
+            exchange.refuse(new Refusal(
+                    429, "this node has more batches than it can parse; send it again, here or to another node"));
+        }
+
+        private void noteRefused() {
+            if (source == null) backend.ingest().turnedAway();
+            else backend.ingest().turnedAway(stream, source);
+        }
+    }
+
     private final class Upload implements BatchQueue.Job {
+        private final Sender sender;
         private final Exchange exchange;
         private final Doorkeeper.Pass pass;
         private final StreamDefinition stream;
@@ -138,6 +174,7 @@ final class BatchIntake {
         private final long startNanos = loop.nanos();
 
         Upload(
+                Sender sender,
                 Exchange exchange,
                 Doorkeeper.Pass pass,
                 StreamDefinition stream,
@@ -145,6 +182,7 @@ final class BatchIntake {
                 int failoverMillis,
                 boolean binary,
                 Body body) {
+            this.sender = sender;
             this.exchange = exchange;
             this.pass = pass;
             this.stream = stream;
@@ -188,7 +226,8 @@ final class BatchIntake {
 
         @Override
         public void refuse() {
-            turnAway(exchange);
+            sender.identify(body.head());
+            sender.turnAway();
         }
 
         private void save(ParsedBatch parsed) {

@@ -1,10 +1,16 @@
 package dev.braid.gateway;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.braid.frame.Batch;
+import dev.braid.gateway.http.Body;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** What can be learnt of a batch's body for much less than a parse. */
 final class BodyPreview {
@@ -13,7 +19,27 @@ final class BodyPreview {
     private static final byte[] FROM = "\"from\":".getBytes(StandardCharsets.US_ASCII);
     private static final int SEARCHED_BYTES = 300;
 
+    private static final JsonFactory JSON = new JsonFactory();
+
     private BodyPreview() {}
+
+    /** The source that a parse would find, or null if the first bytes don't say. */
+    static @Nullable String source(byte[] head, boolean binary) {
+        try {
+            return binary ? Batch.peekSource(head) : jsonSource(head);
+        } catch (MalformedException | IOException _) {
+            return null;
+        }
+    }
+
+    private static @Nullable String jsonSource(byte[] head) throws IOException {
+        try (JsonParser json = JSON.createParser(head, 0, Math.min(head.length, Body.LONG_HEAD_BYTES))) {
+            if (json.nextToken() != JsonToken.START_OBJECT) return null;
+            for (String name; (name = json.nextFieldName()) != null; json.skipChildren())
+                if (json.nextToken() == JsonToken.VALUE_STRING && name.equals("source")) return json.getText();
+            return null;
+        }
+    }
 
     /** The window in which a batch seems to begin, from its first bytes. It only orders the queue, so it needn't be right. */
     static long firstWindow(byte[] body, boolean binary) {

@@ -78,6 +78,12 @@ public interface Ingest {
     /** The gateway has refused or dropped a request without learning its source, which may not be taken for silent. */
     default void turnedAway() {}
 
+    /** The gateway has refused a request unparsed, but its first bytes named its source. */
+    default void turnedAway(String stream, String source) {}
+
+    /** A source has hung up in the middle of a request. */
+    default void glimpsed(String stream, String source) {}
+
     /**
      * An operator's command: the site's trios that this node is in stop waiting for the sources that are silent now. Their
      * rows for the held windows will be late. Returns how many sources those are.

@@ -12,6 +12,7 @@ import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.store.Label;
+import dev.braid.ingest.store.SourceId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
@@ -185,6 +186,17 @@ public final class TrioIngest implements Ingest {
     @Override
     public void turnedAway() {
         for (TrioMember member : members.values()) member.availability.refusedUnknownSource();
+    }
+
+    @Override
+    public void turnedAway(String stream, String source) {
+        for (TrioMember member : members.values()) member.availability.refused();
+        glimpsed(stream, source);
+    }
+
+    @Override
+    public void glimpsed(String stream, String source) {
+        for (TrioMember member : members.values()) member.witness.glimpsed(new SourceId(stream, source));
     }
 
     @Override

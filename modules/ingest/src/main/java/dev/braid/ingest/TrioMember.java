@@ -78,6 +78,7 @@ final class TrioMember implements Peer.Handler {
     final Recovery recovery;
     final Availability availability;
     final GracePeriod grace;
+    final RequestWitness witness;
     final Fencing fencing;
     final SealedWindows sealed;
     final Store store;
@@ -90,7 +91,6 @@ final class TrioMember implements Peer.Handler {
     private final ReadThrough readThrough;
     private final Roster roster;
     private final PeerWatch peerWatch;
-    private final RequestWitness witness;
     private final Polls polls;
     private final Closer closer;
     private final CopyReconciler reconciler;

@@ -61,6 +61,8 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     volatile boolean ready = true;
     volatile boolean current = true;
     volatile boolean turnedAway;
+    final List<String> refusedSources = new CopyOnWriteArrayList<>();
+    final List<String> glimpsedSources = new CopyOnWriteArrayList<>();
     volatile int failoverMillis;
     volatile int windowsRead;
     volatile long oldestReadable;
@@ -162,6 +164,16 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     @Override
     public void turnedAway() {
         turnedAway = true;
+    }
+
+    @Override
+    public void turnedAway(String stream, String source) {
+        refusedSources.add(source);
+    }
+
+    @Override
+    public void glimpsed(String stream, String source) {
+        glimpsedSources.add(source);
     }
 
     @Override

@@ -181,9 +181,22 @@ class UnrulyClientsTest {
         Wire.Reply refused = node.call("POST", BATCHES, INGEST, batch(20_000));
         assertThat(refused.status()).isEqualTo(429);
         assertThat(refused.headers()).containsKey("retry-after");
-        TestNode.await("ingest told", () -> node.member.turnedAway);
+        TestNode.await("ingest told whose it was", () -> node.member.refusedSources.contains("p"));
+        assertThat(node.member.turnedAway).isFalse();
+        String nameLast = batch(20_000).replace("\"source\":\"p\",", "").replace("]}", "],\"source\":\"p\"}");
+        assertThat(node.call("POST", BATCHES, INGEST, nameLast).status()).isEqualTo(429);
+        TestNode.await("ingest told of a nameless one", () -> node.member.turnedAway);
         assertThat(node.call("POST", BATCHES, INGEST, batch(1000)).status()).isEqualTo(200);
         node.onLoop(() -> node.member.unanswered.getFirst().accept(node.member.saveOutcome));
+    }
+
+    @Test
+    void anUploadThatIsBrokenOffIsASignOfLife() throws Exception {
+        node = new TestNode(directory, "", Sockets.best(), TIGHT);
+        connect()
+                .send(Wire.head("POST", BATCHES, INGEST, "Content-Length: 50000") + batch(10))
+                .close();
+        TestNode.await("ingest told", () -> node.member.glimpsedSources.contains("p"));
     }
 
     @Test

@@ -16,7 +16,7 @@ public final class Body {
     private static final byte[] EMPTY = new byte[0];
 
     /** The head of a body that fills no block is all of it. That of a longer one has room for a batch's first fields. */
-    private static final int LONG_HEAD_BYTES = 1 << 10;
+    public static final int LONG_HEAD_BYTES = 1 << 10;
 
     private final BodyBudget budget;
     private final int limitBytes;
@@ -42,6 +42,15 @@ public final class Body {
     /** Its first bytes: all of them, or at least a thousand. */
     public byte[] head() {
         return size < head.length ? Arrays.copyOf(head, size) : head;
+    }
+
+    /** Its first bytes, with those of a piece that found no room. */
+    byte[] headWith(ByteBuf piece) {
+        if (size >= LONG_HEAD_BYTES) return head();
+        int more = Math.min(LONG_HEAD_BYTES - size, piece.readableBytes());
+        byte[] first = Arrays.copyOf(head, size + more);
+        piece.getBytes(piece.readerIndex(), first, size, more);
+        return first;
     }
 
     public Digest digest() {

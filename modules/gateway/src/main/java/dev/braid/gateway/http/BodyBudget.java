@@ -11,22 +11,17 @@ final class BodyBudget {
     private static final int LARGE_BYTES = 256 << 10;
 
     private final long limitBytes;
-    private final Runnable exhausted;
     private final Deque<byte[]> idleBlocks = new ArrayDeque<>();
     private int leastIdleBlocks;
     private long usedBytes;
 
-    BodyBudget(long limitBytes, Runnable exhausted) {
-        this.exhausted = exhausted;
+    BodyBudget(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 
     boolean tryGrow(int fromBytes, int toBytes) {
         long limit = toBytes > LARGE_BYTES ? limitBytes - limitBytes / 4 : limitBytes;
-        if (usedBytes + toBytes - fromBytes > limit) {
-            exhausted.run();
-            return false;
-        }
+        if (usedBytes + toBytes - fromBytes > limit) return false;
         usedBytes += toBytes - fromBytes;
         return true;
     }

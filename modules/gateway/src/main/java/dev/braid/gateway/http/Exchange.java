@@ -38,6 +38,8 @@ public final class Exchange {
     private @Nullable ReplyStream stream;
     private @Nullable FullHttpResponse unwritten;
     private int chargedBytes;
+    private Consumer<byte[]> refused = _ -> {};
+    private Consumer<byte[]> brokenOff = _ -> {};
     private boolean received;
     private boolean answering;
     private boolean answered;
@@ -85,6 +87,12 @@ public final class Exchange {
      */
     public void onBodyDropped(IntConsumer listener) {
         dropped = listener;
+    }
+
+    /** One of these gets the first bytes of a body that the reader will never see: for lack of room, or because the client left. */
+    public void onBodyLost(Consumer<byte[]> refused, Consumer<byte[]> brokenOff) {
+        this.refused = refused;
+        this.brokenOff = brokenOff;
     }
 
     public Exchange header(CharSequence name, CharSequence value) {
@@ -184,8 +192,10 @@ public final class Exchange {
         received = last;
         Body incoming = body;
         if (incoming == null) return;
-        if (!incoming.append(piece)) dropBody();
-        else if (last) bodyReader.accept(incoming);
+        if (!incoming.append(piece)) {
+            refused.accept(incoming.headWith(piece));
+            dropBody();
+        } else if (last) bodyReader.accept(incoming);
     }
 
     /** Nothing more of the request will be understood, so the connection ends with the answer. */
@@ -200,7 +210,10 @@ public final class Exchange {
 
     void clientLeft() {
         left = true;
-        if (!received) releaseBody();
+        if (!received && body != null) {
+            brokenOff.accept(body.head());
+            releaseBody();
+        }
         closeStream();
     }
 

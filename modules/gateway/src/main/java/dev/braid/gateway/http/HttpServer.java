@@ -51,7 +51,7 @@ public final class HttpServer {
     public interface Handler {
         void serve(Exchange exchange);
 
-        /** The server has itself answered 429, or may have dropped a connection unread. */
+        /** The server has refused a request before serving it, or may have dropped a connection unread. */
         default void overloaded() {}
     }
 
@@ -73,7 +73,7 @@ public final class HttpServer {
         this.certificate = certificate;
         this.metrics = metrics;
 
-        bodyBudget = new BodyBudget(limits.bodyBytes(), () -> handler.overloaded());
+        bodyBudget = new BodyBudget(limits.bodyBytes());
         replyBudget = new ReplyBudget(limits.bodyBytes());
         metrics.gauge("braid_http_connections", "Open client connections", () -> trusted.size() + strangers.size());
         metrics.gauge("braid_http_body_bytes", "Memory held by requests that await an answer", bodyBudget::usedBytes);

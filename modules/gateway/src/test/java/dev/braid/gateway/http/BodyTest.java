@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class BodyTest {
     private static final int BLOCK = BodyBudget.BLOCK_BYTES;
 
-    private final BodyBudget budget = new BodyBudget(1 << 20, () -> {});
+    private final BodyBudget budget = new BodyBudget(1 << 20);
     private final Random random = new Random(1);
 
     @Test

@@ -24,6 +24,9 @@ public final class Availability {
     /** The failures, and the moments in which a request may have been held up briefly. */
     private final Gaps gaps;
 
+    /** The downtime, and the time in which a request may have been lost without this member's learning whose it was. */
+    private final Gaps blindness;
+
     private long heardAt;
     private long requestAt;
     private long refusedAt = ReadThrough.NEVER;
@@ -38,10 +41,17 @@ public final class Availability {
         downtime = new Gaps(heardAt);
         failures = new Gaps(heardAt);
         gaps = new Gaps(heardAt);
+        blindness = new Gaps(heardAt);
     }
 
     /** The gateway has refused a request without learning its source. */
     public void refusedUnknownSource() {
+        refused();
+        wasBlind(readThrough.at(), refusedDueAt());
+    }
+
+    /** The gateway has refused a request unparsed. That slows every source that sends here, whoever sent this one. */
+    public void refused() {
         refusedAt = troubledAt = nowAt();
         skip(readThrough.at(), refusedAt + RETRY_AFTER_MILLIS);
     }
@@ -99,6 +109,7 @@ public final class Availability {
     /** This member has been unable to save anything since then. */
     void wasDown(long sinceAt) {
         downtime.add(sinceAt, nowAt());
+        wasBlind(sinceAt, nowAt());
         skip(sinceAt, nowAt());
         noteTrouble();
     }
@@ -107,6 +118,10 @@ public final class Availability {
     void wasStopped(long sinceAt) {
         wasDown(sinceAt);
         stoppedAt = nowAt();
+    }
+
+    void wasBlind(long fromAt, long untilAt) {
+        blindness.add(fromAt, untilAt);
     }
 
     void skip(long fromAt, long untilAt) {
@@ -155,6 +170,11 @@ public final class Availability {
     /** The same with the doubtful moments counted. */
     long soundMillis(long fromAt, long untilAt) {
         return failures.countedMillis(fromAt, untilAt);
+    }
+
+    /** The time in which this member would have seen any request of a source, since requests were last kept from it. */
+    long watchedMillis(long fromAt, long untilAt) {
+        return blindness.countedMillis(Math.max(fromAt, shutOutAt), untilAt);
     }
 
     long uptimeMillisSince(long fromAt) {

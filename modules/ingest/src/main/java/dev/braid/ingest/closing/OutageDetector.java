@@ -43,6 +43,8 @@ public final class OutageDetector {
         // Sources that are far ahead may then be silent because the wait for this window keeps their batches out.
         long admittedUntil = indexIsFull.getAsBoolean() ? Windows.startMillis(window + Page.WINDOWS) : Long.MAX_VALUE;
         int all = 0, missing = 0, behind = 0, heldUp = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
+        int unseen = 0;
+        long unseenSinceAt = at;
         for (Source source : roster.awaited()) {
             // A source that left before all the others fell silent says nothing about why they did.
             if (source.stopsUntil <= reachedMillis && source.covers(window)) continue;
@@ -51,6 +53,11 @@ public final class OutageDetector {
             long overdue = source.newestUntil > admittedUntil
                     ? 0
                     : Math.min(source.overdueMillis(at), at - availability.refusedDueAt());
+            long expectedAt = source.seenAt() + source.periodMillis;
+            if (source.stopsUntil == Source.UNENDING && at - expectedAt > source.stream.failoverGraceMillis() / 2) {
+                unseen++;
+                unseenSinceAt = Math.min(unseenSinceAt, expectedAt);
+            }
             if (Math.min(overdue, quiet) > grace / 5) heldUp++;
             // While requests still come here, a peer's queue is the likelier cause of a brief silence. A cut that began
             // just after this source had sent has lasted a batch longer than the source is overdue.
@@ -74,6 +81,8 @@ public final class OutageDetector {
         if (isHalf(missing, all)) availability.doubt(Math.max(endedAt, surveyedAt), at);
         if (isHalf(behind, all)) availability.skip(Math.max(endedAt, surveyedAt), at);
         if ((ownShutOut > 1 && isHalf(ownShutOut, own)) || isHalf(silent, all)) availability.shutOut(at);
+        // Refusals hide an outage from the tests above.
+        if (isHalf(unseen, all)) availability.wasBlind(unseenSinceAt, at);
         halfMissing = isHalf(missing, all) || isHalf(silent, all);
         surveyedAt = at;
     }

@@ -87,6 +87,11 @@ public final class RequestWitness {
         };
     }
 
+    /** Notes a request that named its source, and never became a batch. */
+    public void glimpsed(SourceId id) {
+        if (roster.find(id) instanceof Source source) source.glimpsedAt = availability.nowAt();
+    }
+
     public void receiveSource(Peer peer, WireReader in) {
         SourceId id = SourceId.read(in);
         int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
@@ -120,11 +125,25 @@ public final class RequestWitness {
         }
         long waited = availability.countedMillis(endedAt, throughAt);
         boolean covers = source.covers(window);
+        long idle = covers ? availability.soundMillis(endedAt, throughAt) : source.idle.millisDespiteDoubts(throughAt);
+        long silent = covers ? waited : Math.min(waited, source.idle.millis(throughAt));
+        long gone = goneMillis(source, endedAt, throughAt);
         return new Evidence(
-                covers ? availability.soundMillis(endedAt, throughAt) : source.idle.millisDespiteDoubts(throughAt),
-                covers ? waited : Math.min(waited, source.idle.millis(throughAt)),
+                Math.max(idle, gone),
+                Math.max(silent, gone),
                 dropped && fault == Fault.NONE ? Fault.DROPPED : fault,
                 (source.latelyUsed() & 1 << Roster.SELF) != 0);
+    }
+
+    /**
+     * How long nothing at all has been seen of a source, once that exceeds failover_grace, and otherwise 0. Refusals stop
+     * every source's idle time, but a source that keeps trying has by then shown itself to one of any two members.
+     */
+    private long goneMillis(Source source, long endedAt, long throughAt) {
+        // A forwarder doesn't say whom it has refused.
+        if (!source.forwarders.isEmpty()) return 0;
+        long unseen = availability.watchedMillis(Math.max(endedAt, source.seenAt() + source.periodMillis), throughAt);
+        return unseen >= source.stream.failoverGraceMillis() ? unseen : 0;
     }
 
     private Fault faultSince(long at) {

@@ -50,6 +50,8 @@ final class Source {
     int advancedBy = Roster.UNKNOWN;
 
     long heardAt;
+    /** When a request of its own was last refused unparsed, or broken off. */
+    long glimpsedAt = ReadThrough.NEVER;
     /** It has delivered all that it made until then, so earlier failures can't be holding it up. */
     long upToDateAt = ReadThrough.NEVER;
 
@@ -150,6 +152,11 @@ final class Source {
 
     boolean isCurrent(long nowMillis) {
         return newestUntil >= nowMillis - stream.graceMillis();
+    }
+
+    /** The last sign of life. */
+    long seenAt() {
+        return idle.isHeld() ? availability.nowAt() : Math.max(heardAt, glimpsedAt);
     }
 
     /** How much longer than usual it has sent nothing. A steady lag doesn't count, and nor does a wait for a receipt. */
