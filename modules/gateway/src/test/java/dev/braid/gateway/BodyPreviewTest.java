@@ -14,14 +14,17 @@ import org.junit.jupiter.api.Test;
 class BodyPreviewTest {
     @Test
     void aBodysFirstBytesNameItsSourceRightlyOrNotAtAll() {
-        assertThat(source("{ \"from\": 1, \"source\" : \"p\\u0031\", \"rows\": [{\"ts\"")).isEqualTo("p1");
-        assertThat(source("{\"rows\":[{\"source\":\"other\"}],\"source\":\"p\"}")).isEqualTo("p");
+        assertThat(source("{ \"from\": 1, \"source\" : \"p\\u0031\", \"rows\": [{\"ts\""))
+                .isEqualTo("p1");
+        assertThat(source("{\"rows\":[{\"source\":\"other\"}],\"source\":\"p\"}"))
+                .isEqualTo("p");
         assertThat(source("{\"rows\":[{\"source\":\"other\"},")).isNull();
         assertThat(source("{\"source\":\"pro")).isNull();
         assertThat(source("[{\"source\":\"p\"}]")).isNull();
         assertThat(source("")).isNull();
 
-        byte[] binary = Batch.of("probe", 0, 1, false, new Rows(Schema.of(new Field("ts", Type.BIGINT, false)))).bytes();
+        byte[] binary = Batch.of("probe", 0, 1, false, new Rows(Schema.of(new Field("ts", Type.BIGINT, false))))
+                .bytes();
         assertThat(BodyPreview.source(Arrays.copyOf(binary, 7), true)).isEqualTo("probe");
         assertThat(BodyPreview.source(Arrays.copyOf(binary, 5), true)).isNull();
     }

@@ -64,7 +64,8 @@ class RefusalsTest {
         probes.subList(0, 7).forEach(probe -> probe.fallSilent(40_000));
         probes.getFirst().fallSilent(46_000);
         refuse(50_000, "greedy");
-        for (Probe probe : site.run(5000).probes) assertThat(probe.lateWindows()).isEmpty();
+        for (Probe probe : site.run(5000).probes)
+            assertThat(probe.lateWindows()).isEmpty();
     }
 
     private void refuse(long millis, String source) {
