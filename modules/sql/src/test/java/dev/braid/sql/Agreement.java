@@ -20,9 +20,15 @@ final class Agreement {
     private Agreement() {}
 
     static QueryPlan plan(String script) {
-        return ((Planner.DeclaredQuery)
-                        new SqlPlanner().plan(List.of(TestData.STREAMS), script).getLast())
-                .plan();
+        return plan(TestData.STREAMS, script);
+    }
+
+    static QueryPlan plan(String streams, String script) {
+        return declare(streams, script).plan();
+    }
+
+    static Planner.DeclaredQuery declare(String streams, String script) {
+        return (Planner.DeclaredQuery) new SqlPlanner().plan(List.of(streams), script).getLast();
     }
 
     /** Returns the number of rows compared. */

@@ -31,6 +31,15 @@ class SharedPlanTest {
     private static final List<List<Integer>> KEYS =
             List.of(List.of(1), List.of(5), List.of(4), List.of(5, 2), List.of(), List.of(4, 8));
 
+    private static final String GROWN_STREAMS = """
+            CREATE STREAM m (ts TIMESTAMP, target INET, n BIGINT, d DECIMAL(18, 2));
+            ALTER STREAM m ADD COLUMN x DOUBLE;
+            ALTER STREAM m ADD COLUMN tag VARCHAR;
+            ALTER STREAM m ADD COLUMN ok BOOLEAN;
+            CREATE STREAM r (ts TIMESTAMP, prefix CIDR, tag VARCHAR);
+            ALTER STREAM r ADD COLUMN n BIGINT;
+            """;
+
     private record Member(String sql, QueryPlan plan, long first) {
         Candidate candidate() {
             return new Candidate(plan, first);
@@ -97,6 +106,40 @@ class SharedPlanTest {
     }
 
     @Test
+    void queriesShareWhicheverAddedColumnsTheyRead() throws SQLException {
+        var members = new ArrayList<Member>();
+        for (String call : List.of("COUNT(*)", "MAX(tag)", "MAX(source)", "COUNT(*) FILTER (WHERE ok)", "SUM(x)")) {
+            String sql = "CREATE QUERY q AS SELECT target, site, " + call
+                    + " FROM m WHERE source <> 'p1' GROUP BY target, site";
+            members.add(new Member(sql, Agreement.plan(GROWN_STREAMS, sql), TestData.FIRST));
+        }
+        try (var data = new TestData(1)) {
+            check(members, data, 3);
+        }
+        assertThat(Program.decode(SharedPlan.of(Lists.map(members, Member::candidate))
+                                .stages()
+                                .getFirst()
+                                .program())
+                        .operators())
+                .filteredOn(Operator.Scan.class::isInstance)
+                .hasSize(1);
+    }
+
+    @Test
+    void anyQueriesOverAddedColumnsAgreeWithUnsharedRuns() throws SQLException {
+        var members = new ArrayList<Member>();
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + 4L * SETS; seed++) {
+            var random = new RandomQueries(seed);
+            RandomQueries.Table query =
+                    seed % 2 == 0 ? random.script() : random.sibling(KEYS.get((int) (seed / 2 % KEYS.size())), 0);
+            add(GROWN_STREAMS, query.braid(), members, seed);
+        }
+        try (var data = new TestData(FIRST_SEED)) {
+            assertThat(checkFamilies(members, data)).isGreaterThan(SETS / 2);
+        }
+    }
+
+    @Test
     void tablesAndJavaFunctionsAreNotShared() {
         for (String sql : List.of(
                 "CREATE QUERY q AS SELECT tag, COUNT(*) FROM LATEST(TABLE r, DESCRIPTOR(ts), DESCRIPTOR(prefix)) GROUP BY tag",
@@ -107,9 +150,13 @@ class SharedPlanTest {
 
     /** False if the planner refuses it. One query in three starts late. */
     private static boolean add(String sql, List<Member> members, long seed) {
+        return add(TestData.STREAMS, sql, members, seed);
+    }
+
+    private static boolean add(String streams, String sql, List<Member> members, long seed) {
         try {
             long first = TestData.FIRST + Math.max(0, new SplittableRandom(seed).nextInt(-5, 4));
-            return members.add(new Member(sql, Agreement.plan(sql), first));
+            return members.add(new Member(sql, Agreement.plan(streams, sql), first));
         } catch (SqlException _) {
             return false;
         }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A query that might share its stages, with its programs decoded. Immutable. */
 public final class Candidate {
+    /** Where a family's name puts the source, so that it doesn't depend on which added columns a query reads. */
+    private static final int PAST_ANY_COLUMN = 1 << 30;
+
     private final QueryPlan plan;
     private final long inputFromWindow;
     private final List<Program> programs;
@@ -66,15 +69,10 @@ public final class Candidate {
                         .noneMatch(Operator.Latest.class::isInstance);
     }
 
-    Operator.Scan scan(int siteStage) {
-        return (Operator.Scan) operators(siteStage).stream()
-                .filter(Operator.Scan.class::isInstance)
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private boolean hasFewKeys(Operator.Aggregate aggregate, int stage) {
-        return Grouping.Use.of(aggregate, operators(stage)) instanceof Grouping.Use use && use.hasFewKeys(scan(stage));
+    private String describeKeys(Operator.Aggregate aggregate, int stage) {
+        Grouping.Use use = Grouping.Use.of(aggregate, operators(stage), PAST_ANY_COLUMN);
+        if (use == null) return aggregate.keys().toString();
+        return use.hasFewKeys(PAST_ANY_COLUMN) ? "few" : use.keys().toString();
     }
 
     private String describeFamily() {
@@ -84,10 +82,7 @@ public final class Candidate {
             var groupings = new TreeSet<String>();
             for (Operator operator : operators(index))
                 if (operator instanceof Operator.Aggregate aggregate && stage.scope() == Stage.Scope.SITE)
-                    groupings.add(
-                            hasFewKeys(aggregate, index)
-                                    ? "few"
-                                    : aggregate.keys().toString());
+                    groupings.add(describeKeys(aggregate, index));
             parts.add(List.of(stage.scope(), String.valueOf(stage.stream()), stage.reach(), stage.inputs()));
             parts.add(List.of(stage.splittable(), stage.historyWindows() > 0, groupings));
         }

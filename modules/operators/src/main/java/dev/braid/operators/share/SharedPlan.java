@@ -42,12 +42,7 @@ public final class SharedPlan {
      * Queries with different filters share a table only if its keys are few. With many, a selective query would pay for
      * all the others' keys in each of its columns. See journal/shared-stages.md.
      */
-    private record GroupingKey(int stage, List<Expr> keys, Set<Expr> conditions) {
-        static GroupingKey of(Candidate member, int stage, Grouping.Use use) {
-            boolean few = use.hasFewKeys(member.scan(stage));
-            return new GroupingKey(stage, use.keys(), few ? Set.of() : Set.copyOf(use.conditions()));
-        }
-    }
+    private record GroupingKey(int stage, List<Expr> keys, Set<Expr> conditions) {}
 
     /** A place where a shared relation is sent on or kept, so that each of its columns has a cost. */
     private record Place(Grouping grouping, int stage, Object what) {}
@@ -55,6 +50,10 @@ public final class SharedPlan {
     private final List<Candidate> members;
     private final List<Stage> stages;
     private final long inputFromWindow;
+
+    /** By site stage, the members' scan with the most added columns, which all their aggregates read. */
+    private final Map<Integer, Operator.Scan> scans = new HashMap<>();
+
     private final Map<GroupingKey, Grouping> groupings = new HashMap<>();
 
     /** By stage, for the conditions that even its different groupings have in common. */
@@ -77,6 +76,7 @@ public final class SharedPlan {
         if (family == null || !members.stream().allMatch(member -> family.equals(member.family())))
             throw new IllegalArgumentException("these queries are not of one family");
         var fused = new SharedPlan(members);
+        fused.findScans();
         fused.findGroupings();
         // The first pass finds who uses each frame and sliding window, and the second lets them share it.
         fused.write();
@@ -112,13 +112,36 @@ public final class SharedPlan {
         return new Addition(tables, columns, windows);
     }
 
+    private void findScans() {
+        for (Candidate member : members)
+            for (int stage = 0; stage < stages.size(); stage++)
+                for (Operator operator : member.operators(stage))
+                    if (operator instanceof Operator.Scan scan)
+                        scans.merge(stage, scan, (a, b) -> a.schema().size() < b.schema().size() ? b : a);
+    }
+
+    private Operator.Scan scan(int stage) {
+        return Objects.requireNonNull(scans.get(stage));
+    }
+
+    private Grouping.@Nullable Use use(Candidate member, int stage, Operator operator) {
+        return scans.containsKey(stage)
+                ? Grouping.Use.of(operator, member.operators(stage), scan(stage).schema().size())
+                : null;
+    }
+
+    private GroupingKey groupingKey(int stage, Grouping.Use use) {
+        boolean few = use.hasFewKeys(scan(stage).schema().size());
+        return new GroupingKey(stage, use.keys(), few ? Set.of() : Set.copyOf(use.conditions()));
+    }
+
     private void findGroupings() {
         for (Candidate member : members)
             for (int stage = 0; stage < stages.size(); stage++)
                 for (Operator operator : member.operators(stage))
-                    if (Grouping.Use.of(operator, member.operators(stage)) instanceof Grouping.Use use) {
+                    if (use(member, stage, operator) instanceof Grouping.Use use) {
                         groupings
-                                .computeIfAbsent(GroupingKey.of(member, stage, use), _ -> new Grouping())
+                                .computeIfAbsent(groupingKey(stage, use), _ -> new Grouping())
                                 .add(use);
                         everyUse.computeIfAbsent(stage, _ -> new Grouping()).add(use);
                     }
@@ -213,7 +236,7 @@ public final class SharedPlan {
         }
 
         private Value fuse(Operator operator) {
-            if (Grouping.Use.of(operator, member.operators(stage)) instanceof Grouping.Use use) return aggregate(use);
+            if (use(member, stage, operator) instanceof Grouping.Use use) return aggregate(use);
             if (operator instanceof Operator.Input(int edgeIndex)) {
                 Stage.Edge edge = stages.get(stage).inputs().get(edgeIndex);
                 Value section = Objects.requireNonNull(sent.get(edge.from()));
@@ -227,11 +250,7 @@ public final class SharedPlan {
             if (operator instanceof Operator.Narrow narrow
                     && narrow.presence() < 0
                     && value(narrow.input()).share() instanceof Share share) {
-                Grouping.Use use = share.use();
-                var fewer = new Grouping.Use(
-                        use.conditions(),
-                        use.keys(),
-                        narrow.sources().stream().map(use.calls()::get).toList());
+                Grouping.Use fewer = share.use().withCalls(narrow.sources());
                 return new Value(value(narrow.input()).index(), new Share(share.grouping(), fewer, share.carried()));
             }
             if (operator instanceof Operator.Slide slide) return slide(slide);
@@ -239,8 +258,8 @@ public final class SharedPlan {
         }
 
         private Value aggregate(Grouping.Use use) {
-            Grouping grouping = Objects.requireNonNull(groupings.get(GroupingKey.of(member, stage, use)));
-            int rows = add(member.scan(stage));
+            Grouping grouping = Objects.requireNonNull(groupings.get(groupingKey(stage, use)));
+            int rows = add(scan(stage));
             List<Expr> first = Objects.requireNonNull(everyUse.get(stage)).common();
             List<Expr> rest = grouping.common().stream()
                     .filter(condition -> !first.contains(condition))
@@ -279,7 +298,7 @@ public final class SharedPlan {
             Value rows = value(index);
             Share share = rows.share();
             if (share == null) return rows.index();
-            List<AggregateCall> calls = share.use().calls();
+            List<AggregateCall> calls = share.use().ownCalls();
             List<AggregateCall> shared = share.grouping().neededBy(share.use()).subList(0, calls.size());
             return narrow(rows.index(), share, calls, shared, share.grouping().presence(share.use()));
         }
@@ -290,7 +309,7 @@ public final class SharedPlan {
                 List<AggregateCall> calls,
                 List<AggregateCall> shared,
                 @Nullable AggregateCall presence) {
-            if (presence == null && calls.equals(share.carried())) return rows;
+            if (presence == null && calls.equals(shared) && calls.equals(share.carried())) return rows;
             List<Integer> sources =
                     shared.stream().map(share.carried()::indexOf).toList();
             return add(new Operator.Narrow(
