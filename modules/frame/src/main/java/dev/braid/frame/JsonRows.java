@@ -27,6 +27,34 @@ public final class JsonRows {
         return render(json -> writeArray(rows, json));
     }
 
+    /** How many of the first rows fit in an {@link #array} of so many bytes. It keeps no text, and stops at the limit. */
+    public static int countWithin(Rows rows, int mostBytes) {
+        var counter = new OutputStream() {
+            long bytes;
+
+            @Override
+            public void write(int b) {
+                bytes++;
+            }
+
+            @Override
+            public void write(byte[] part, int offset, int length) {
+                bytes += length;
+            }
+        };
+        try (JsonGenerator json = JSON.createGenerator(counter)) {
+            json.writeStartArray();
+            for (int row = 0; row < rows.size(); row++) {
+                writeObject(rows, row, json);
+                // The closing bracket takes a byte too.
+                if (counter.bytes + json.getOutputBuffered() >= mostBytes) return row;
+            }
+            return rows.size();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     /** One row, in UTF-8 and on one line. */
     public static byte[] object(Rows rows, int row) {
         return render(json -> writeObject(rows, row, json));

@@ -17,11 +17,9 @@ public record Result(byte[] rowsJson, long moreRows) {
     public static Result of(CompiledQuery query, byte[] frame) {
         Rows rows = query.resultRows(frame);
         long total = rows.size() + query.moreRows(frame);
-        byte[] json = JsonRows.array(rows);
-        while (json.length > MOST_JSON_BYTES) {
-            rows.truncate(rows.size() / 2);
-            json = JsonRows.array(rows);
-        }
-        return new Result(json, total - rows.size());
+        int fitting = JsonRows.countWithin(rows, MOST_JSON_BYTES);
+        // Every gateway must give the same rows for a window, and those of 0.3 halve them.
+        while (rows.size() > fitting) rows.truncate(rows.size() / 2);
+        return new Result(JsonRows.array(rows), total - rows.size());
     }
 }

@@ -3,8 +3,10 @@ package dev.braid.operators;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Field;
+import dev.braid.frame.JsonRows;
 import dev.braid.frame.Net;
 import dev.braid.frame.Rows;
 import dev.braid.frame.Schema;
@@ -20,6 +22,8 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireWriter;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -228,6 +232,25 @@ class LargeStateTest {
         Result result = Result.of(query, runner.finish());
         assertThat(result.rowsJson().length).isLessThan(16 << 20);
         assertThat(result.moreRows()).isEqualTo(200 - 35);
+    }
+
+    @Test
+    void rowsPastTheLimitOnJsonAreNotWritten() {
+        builder.endStage(builder.project(scan, List.of(scan.ref(1))), 0, List.of());
+        QueryPlan plan = builder.endPlan(builder.input(0, false, 0), 0, List.of());
+        Schema named = Schema.of(new Field("n".repeat(40_000), Type.BIGINT, true));
+        CompiledQuery query = Engine.compile(new QueryPlan(plan.encodingVersion(), named, plan.stages()));
+        StageRunner runner = query.stageRunner(1, 0);
+        runner.accept(0, siteFrame(query, 0, 0, 10_000));
+        byte[] frame = runner.finish();
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        Result result = Result.of(query, frame);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(64 << 20);
+        assertThat(result.moreRows()).isEqualTo(10_000 - 312);
+        Rows first = query.resultRows(frame);
+        first.truncate(312);
+        assertThat(Arrays.equals(result.rowsJson(), JsonRows.array(first))).isTrue();
     }
 
     @Test

@@ -28,7 +28,8 @@ final class Agreement {
     }
 
     static Planner.DeclaredQuery declare(String streams, String script) {
-        return (Planner.DeclaredQuery) new SqlPlanner().plan(List.of(streams), script).getLast();
+        return (Planner.DeclaredQuery)
+                new SqlPlanner().plan(List.of(streams), script).getLast();
     }
 
     /** Returns the number of rows compared. */

@@ -38,7 +38,11 @@ final class Grouping {
             }
             if (!(program.get(input) instanceof Operator.Scan scan)) return null;
             var move = new Renumbering(scan.schema().size(), sourceColumn);
-            return new Use(move.all(conditions), move.all(keys), calls.stream().map(move::call).toList(), calls);
+            return new Use(
+                    move.all(conditions),
+                    move.all(keys),
+                    calls.stream().map(move::call).toList(),
+                    calls);
         }
 
         Use withCalls(List<Integer> positions) {

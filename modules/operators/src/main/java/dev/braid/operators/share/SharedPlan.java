@@ -117,7 +117,10 @@ public final class SharedPlan {
             for (int stage = 0; stage < stages.size(); stage++)
                 for (Operator operator : member.operators(stage))
                     if (operator instanceof Operator.Scan scan)
-                        scans.merge(stage, scan, (a, b) -> a.schema().size() < b.schema().size() ? b : a);
+                        scans.merge(
+                                stage,
+                                scan,
+                                (a, b) -> a.schema().size() < b.schema().size() ? b : a);
     }
 
     private Operator.Scan scan(int stage) {
@@ -126,7 +129,8 @@ public final class SharedPlan {
 
     private Grouping.@Nullable Use use(Candidate member, int stage, Operator operator) {
         return scans.containsKey(stage)
-                ? Grouping.Use.of(operator, member.operators(stage), scan(stage).schema().size())
+                ? Grouping.Use.of(
+                        operator, member.operators(stage), scan(stage).schema().size())
                 : null;
     }
 
