@@ -4,7 +4,7 @@
 
 **Cause.** A body earned a second for each 32 KiB that had arrived, and could spend them all in silence, holding its share of the budget.
 
-**Fix.** A body that gets no byte for 10 s is ended with 408.
+**Fix.** A body that gets no byte for 10 s is ended with 408. With that in place the slowest rate could fall from 32 to 4 KiB a second, so that a large batch on a narrow uplink no longer gets 408 for ever.
 
 **Test.** `UnrulyClientsTest.anUploadThatFallsSilentIsDroppedHoweverMuchOfItHasCome`.
 

@@ -13,11 +13,15 @@ on an old disk, then A and B see exactly what they would see with a sound disk, 
 
 - Small clusters seat five members, or four, unless that makes some site or region indispensable that wasn't with three. Either number lets one restart while one is dead.
 - A member that is silent for 10 s loses its seat, in a storm too. With no heir the set shrinks, down to two, since every decision of two is on both disks.
-- A seat moves back a minute after a place has returned. Otherwise each cut would herd the members further into one site.
+- A seat moves back once a place has returned. Otherwise each cut would herd the members further into one site.
 - A member no longer merges again at each change of members, once it has outlasted the version that it merged for. Before, a newcomer that died at once blocked a set of three.
 
 **What is left.** A bare majority in which one member restarts before the dead are unseated, as when three nodes lose power and two return, has no safe way on, by the example above.
 The member now warns `catalog-member-waiting` and names whom it awaits, and `catalog recover` takes two names, so that a cluster of three has a way out.
+
+**Two mistakes in the fix.** A tester of it (a model) cut one site of three off from its power for 14 s. Its seats went to the others, one of which then had three of five, and for over a minute the loss of that site
+alone stopped the catalog (`seats-herd-after-power-blip`). The minute's wait now applies only while no site is indispensable. And another bug's script showed that a cluster in which every node had a seat refused to
+drain or replace any, for want of nodes for five members. Three are now enough. Both have cases in `MembersTest`.
 
 **Test.** `MembersTest`, in which nothing that is lost returns, and every other member restarts on a kept, an old and an empty disk. 19 of its 20 cases failed before.
 

@@ -76,9 +76,32 @@ class MembersTest {
         Runnable heal = rig.isolate("asia1");
         rig.await("no seat in the cut", 25, () -> seatsBySite().size() == 2);
         heal.run();
+        rig.await("no site with a majority", 12, () -> seatsBySite().equals(List.of(1L, 2L, 2L)));
+    }
+
+    @Test
+    void aSeatThatOnlyCrowdsItsRegionMovesAfterAMinute() {
+        rig = Rig.formed(1, Maps.topology(5, 3, 1));
+        Runnable heal = rig.isolate("oceania1");
+        rig.await("no seat in the cut", 25, () -> seatsBySite().size() == 4);
+        heal.run();
         rig.run(40);
-        assertThat(seatsBySite()).hasSize(2);
-        rig.await("seats at every site", 60, () -> seatsBySite().equals(List.of(1L, 2L, 2L)));
+        assertThat(seatsBySite()).hasSize(4);
+        rig.await("seats at every site", 60, () -> seatsBySite().size() == 5);
+    }
+
+    @Test
+    void aNodeCanBeDrainedAndRemovedThoughEveryNodeHasASeat() {
+        rig = Rig.formed(1, Maps.topology(1, 4, 1));
+        var asked = new NodeId("europe1-1");
+        assertThat(members()).hasSize(4);
+        assertThat(rig.requestAt(asked, "POST", "nodes/europe1-4/drain", "").status())
+                .isEqualTo(200);
+        rig.run(60);
+        assertThat(rig.requestAt(asked, "DELETE", "nodes/europe1-4", "").status())
+                .isEqualTo(200);
+        assertThat(rig.requestAt(asked, "POST", "nodes/europe1-3/drain", "").status())
+                .isEqualTo(409);
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.consensus.Members;
 import dev.braid.control.health.NodeReport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -179,10 +180,9 @@ final class NodeChanges {
     private static void drain(Draft draft, NodeId node) {
         Call.node(draft.topology, node.name());
         draft.draining.add(node);
-        if (draft.topology.nodes().size() - draft.draining.size() < draft.members.size())
+        int fewest = Math.min(draft.members.size(), Members.FEWEST_BY_CHOICE);
+        if (draft.topology.nodes().size() - draft.draining.size() < fewest)
             throw new Refusal(
-                    409,
-                    "too few nodes would be left for the catalog's " + draft.members.size()
-                            + " members; add one first");
+                    409, "too few nodes would be left for the catalog's " + fewest + " members; add one first");
     }
 }

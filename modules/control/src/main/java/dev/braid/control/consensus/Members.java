@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes that agree on the catalog: spread over regions first, then over sites. */
 public final class Members {
+    /** Fewer can't lose a member, so only a failure leaves fewer. */
+    public static final int FEWEST_BY_CHOICE = 3;
+
     private static final int SMALL_CLUSTER_SITES = 4;
 
     private Members() {}
@@ -35,7 +38,17 @@ public final class Members {
     }
 
     private static long indispensablePlaces(Topology topology, int count) {
-        return fill(topology, List.of(), _ -> true, count).stream()
+        return indispensablePlaces(topology, fill(topology, List.of(), _ -> true, count));
+    }
+
+    /** Whether the loss of some site or region would take the majority, where better seats would outlive it. */
+    public static boolean areExposed(Topology topology, List<NodeId> members) {
+        return indispensablePlaces(topology, members) > indispensablePlaces(topology, wanted(topology));
+    }
+
+    private static long indispensablePlaces(Topology topology, List<NodeId> members) {
+        int count = members.size();
+        return members.stream()
                 .map(topology::siteOf)
                 .flatMap(site -> Stream.of("site " + site.name(), "region " + site.region()))
                 .collect(Collectors.groupingBy(place -> place, Collectors.counting()))

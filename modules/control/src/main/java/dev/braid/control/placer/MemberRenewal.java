@@ -24,6 +24,9 @@ final class MemberRenewal {
     /** So that a link that comes and goes doesn't move the seats each time. */
     private static final long STEADY_NANOS = Seconds.nanos(60);
 
+    /** While one more loss would take the majority. */
+    private static final long URGENT_STEADY_NANOS = Seconds.nanos(3);
+
     /** Every decision of two is on both disks. One alone would hold the only copy. */
     private static final int FEWEST = 2;
 
@@ -66,7 +69,7 @@ final class MemberRenewal {
                 .toList();
         List<NodeId> renewed = Members.fill(state.topology(), staying, fitness::isUsable);
         // A drained node that still runs is better than a set that can't lose anyone.
-        return renewed.size() >= Math.min(FEWEST + 1, Members.wanted(state.topology()))
+        return renewed.size() >= Math.min(Members.FEWEST_BY_CHOICE, Members.wanted(state.topology()))
                 ? renewed
                 : Members.fill(state.topology(), alive, fitness::isUsable);
     }
@@ -84,10 +87,11 @@ final class MemberRenewal {
         List<NodeId> members = state.catalog().members();
         NodeId crowded = Members.mostCrowded(topology, members, state.placer());
         if (crowded == null) return members;
+        long steadyNanos = Members.areExposed(topology, members) ? URGENT_STEADY_NANOS : STEADY_NANOS;
         List<NodeId> moved = Members.fill(
                 topology,
                 members.stream().filter(member -> !member.equals(crowded)).toList(),
-                node -> fitness.isUsable(node) && view.upNanos(node) >= STEADY_NANOS);
+                node -> fitness.isUsable(node) && view.upNanos(node) >= steadyNanos);
         return moved.size() >= Math.min(members.size(), Members.wanted(topology))
                         && Members.crowding(topology, moved) < Members.crowding(topology, members)
                 ? moved
