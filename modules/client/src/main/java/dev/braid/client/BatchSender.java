@@ -18,6 +18,7 @@ public final class BatchSender {
     static final int MOST_RELAYED_IN_FLIGHT = 32;
     private static final int MOST_REMEMBERED_SOURCES = 100_000;
 
+    final SiteName siteName;
     private final IngestEndpoint endpoint;
     private final Map<String, SourceQueue> bySource = new LinkedHashMap<>(16, 0.75f, true);
     private final SourceQueue relayed;
@@ -34,7 +35,7 @@ public final class BatchSender {
     public BatchSender(Nodes nodes, @Nullable String site, String stream, Schema schema, int failoverMillis) {
         if (failoverMillis < 1 || failoverMillis > SendSchedule.MOST_FAILOVER_MILLIS)
             throw new IllegalArgumentException("the failover time must be from 1 to 5,000 ms");
-        var siteName = new SiteName(nodes, site);
+        siteName = new SiteName(nodes, site);
         endpoint = new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, false);
         relayed = new SourceQueue(
                 new IngestEndpoint(nodes, siteName, stream, schema, failoverMillis, true), MOST_RELAYED_IN_FLIGHT);

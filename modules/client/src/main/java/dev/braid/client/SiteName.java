@@ -5,6 +5,8 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ final class SiteName {
 
     private final Nodes nodes;
     private volatile @Nullable String name;
+    private volatile @Nullable Path file;
 
     SiteName(Nodes nodes, @Nullable String name) {
         this.nodes = nodes;
@@ -38,7 +41,21 @@ final class SiteName {
         return connection;
     }
 
-    void learnFrom(HttpURLConnection saved) {
-        if (name == null && saved.getHeaderField("Braid-Site") instanceof String named) name = named;
+    synchronized void learnFrom(HttpURLConnection saved) throws IOException {
+        if (name != null || !(saved.getHeaderField("Braid-Site") instanceof String named)) return;
+        name = named;
+        if (file instanceof Path kept) Files.writeString(kept, record(named));
+    }
+
+    /** Remembers the site for later runs with the same addresses, which may not show it while a node is down or replaced. */
+    void keepIn(Path kept) throws IOException {
+        file = kept;
+        String text = Files.exists(kept) ? Files.readString(kept, StandardCharsets.ISO_8859_1) : "";
+        String first = text.lines().findFirst().orElse("");
+        if (name == null && text.equals(record(first))) name = first;
+    }
+
+    private String record(String site) {
+        return site + "\n" + nodes.addresses() + "\n";
     }
 }

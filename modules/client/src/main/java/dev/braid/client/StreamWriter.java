@@ -71,6 +71,7 @@ public final class StreamWriter implements AutoCloseable {
         open = new OpenBatches(source, schema);
         spoolSender = new SpoolSender(spool, sender, listener, this::wake);
         try {
+            sender.siteName.keepIn(spoolDirectory.resolve("site"));
             long covered = spool.coveredUntil();
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
             // Ending the run that was killed frees the windows since, without claiming that they had no rows.

@@ -26,6 +26,8 @@ final class ExportEndpoint {
     /** The most that a decoded value takes, apart from a text's own bytes. */
     private static final int BYTES_PER_VALUE = 20;
 
+    private static final int HUGE_LINE_BYTES = 4 << 20;
+
     private final Backend backend;
     private final Doorkeeper doorkeeper;
     private final Loop loop;
@@ -37,6 +39,9 @@ final class ExportEndpoint {
 
     /** For the rows of the lines that take several steps. */
     private final ExportBudget rowBytes = new ExportBudget(16 << 20);
+
+    /** Apart, so that a slow reader of a huge line holds up only others like it. */
+    private final ExportBudget hugeRowBytes = new ExportBudget(16 << 20);
 
     private int running;
 
@@ -81,6 +86,7 @@ final class ExportEndpoint {
 
         private long ownPageBytes;
         private long ownRowBytes;
+        private ExportBudget ownRowBudget = rowBytes;
         private boolean working;
         private boolean closed;
 
@@ -135,7 +141,7 @@ final class ExportEndpoint {
             long batches = page.isEmpty() ? ownPageBytes : 0;
             ownRowBytes = 0;
             ownPageBytes -= batches;
-            rowBytes.giveBack(rows);
+            ownRowBudget.giveBack(rows);
             pageBytes.giveBack(batches);
         }
 
@@ -156,8 +162,9 @@ final class ExportEndpoint {
         private void beginLine() {
             long bytes = decodedBytes(page.element());
             if (bytes > STEP_BYTES) {
-                if (!rowBytes.hasRoom(bytes, this::carryOnSoon)) return;
-                rowBytes.take(bytes);
+                ownRowBudget = bytes > HUGE_LINE_BYTES ? hugeRowBytes : rowBytes;
+                if (!ownRowBudget.hasRoom(bytes, this::carryOnSoon)) return;
+                ownRowBudget.take(bytes);
                 ownRowBytes = bytes;
             }
             encodeSome();

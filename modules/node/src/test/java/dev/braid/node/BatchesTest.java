@@ -239,6 +239,20 @@ class BatchesTest {
         TestNode.await("a free place", () -> postSparse(2_000).status() == 200 && exportsLastBatch());
     }
 
+    @Test
+    void aSlowReaderOfAHugeBatchHoldsUpNoOrdinaryExport() throws Exception {
+        postSparse(30_000);
+        node.member.exportOutcome = pages(1, new AtomicInteger(), null);
+        try (Wire slow = node.connect().request("GET", EXPORT.replace("pings", "wide"), READ, "")) {
+            assertThat(slow.replyHead().status()).isEqualTo(200);
+            postSparse(2_000);
+            assertThat(exportsLastBatch()).isTrue();
+            assertThat(node.metric("braid_http_connections"))
+                    .as("the slow one has not been reset")
+                    .isGreaterThan(1);
+        }
+    }
+
     private boolean exportsLastBatch() throws IOException {
         Batch batch = node.member.saved.getLast();
         var pages = new ArrayDeque<>(

@@ -216,6 +216,19 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, kind VARCHAR);
     }
 
     @Test
+    void aQueryWithAnOldCommentIsRestoredAndOneWhosePlanHasChangedIsNamed() {
+        ObjectNode backup = (ObjectNode) new Cluster(STREAMS + slow(1) + OUTER + query("replanned")).backup();
+        ((ObjectNode) backup.get("queries").get(0)).put("plan", "0123456789abcdef");
+        backup.withArray("queries")
+                .addObject()
+                .put("name", "noted")
+                .put("sql", "CREATE QUERY noted AS SELECT COUNT(*) AS n // how many\nFROM measurements");
+        JsonNode answer = new Cluster(STREAMS).call("POST catalog/restore", backup.toString());
+        assertThat(answer.get("result").asText()).contains("noted");
+        assertThat(answer.get("problems")).singleElement().asString().contains("replanned may give other rows");
+    }
+
+    @Test
     void whatCanNotRunIsNamedAndTheRestIsRestored() {
         var cluster = new Cluster(
                 STREAMS + slow(1) + OUTER + query("sound") + "CREATE QUERY kinds AS SELECT kind FROM route_changes;");

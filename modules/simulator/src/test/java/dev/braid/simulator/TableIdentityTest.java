@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.world.Machine;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +48,21 @@ class TableIdentityTest extends TableScenario {
         assertThat(keysAfter(8)).isEqualTo(keys);
         assertThat(send("DELETE queries/q", "")).isEqualTo(200);
         assertThat(send("POST queries", within)).isEqualTo(200);
+    }
+
+    @Test
+    void anotherBranchOrAnotherOrderOfTheColumnsIsRefusedToo() {
+        String text =
+                "CREATE OR REPLACE QUERY q AS WITH t AS (%s) SELECT COUNT(*) + 0 * COUNT(rtt_us) AS n FROM LATEST(TABLE t, DESCRIPTOR(ts), DESCRIPTOR(target))";
+        String rows = "SELECT ts, target, rtt_us FROM measurements";
+        String more = "SELECT ts, target, rtt_us + 1 FROM measurements";
+        startScript(text.formatted(rows), PLANNER);
+        long keys = fill();
+        for (String changed : List.of(rows + " UNION ALL " + more, "SELECT ts, rtt_us, target FROM measurements"))
+            assertThat(send("POST queries", text.formatted(changed)))
+                    .as(changed)
+                    .isEqualTo(409);
+        assertThat(keysAfter(8)).isEqualTo(keys);
     }
 
     @Test

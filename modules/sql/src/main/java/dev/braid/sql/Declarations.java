@@ -32,10 +32,18 @@ import java.util.TreeSet;
 /** What the statements so far have declared. */
 final class Declarations {
     private final Budget budget = new Budget();
-    private final Namespace names = new Namespace();
+
+    /** Only one of a query's two plans is stored. */
+    private final Budget formerBudget = new Budget();
+
+    private final Namespace names;
     private final Map<String, Statement> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<String, StreamDefinition> streams = new TreeMap<>();
     private final Set<String> queries = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
+    Declarations(boolean ofEarlierRelease) {
+        names = new Namespace(ofEarlierRelease);
+    }
 
     /** Declares something new, or the same again. */
     Planner.Declaration add(Statement statement) {
@@ -113,9 +121,10 @@ final class Declarations {
                 Relation query = bind(select);
                 QueryPlan plan = plan(query, Optimizer.optimize(query.rel()), select, rankingMode)
                         .with(options);
-                QueryPlan formerPlan = Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel
-                        ? plan(query, rel, select, rankingMode).with(options)
-                        : plan;
+                QueryPlan formerPlan =
+                        formerBudget.statement(() -> Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel
+                                ? plan(query, rel, select, rankingMode).with(options)
+                                : plan);
                 return new Planner.DeclaredQuery(name, statement.sql(), plan, formerPlan, statement.replace());
             }
             case Statement.View(var select) -> {

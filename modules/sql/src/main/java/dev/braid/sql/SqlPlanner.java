@@ -25,7 +25,15 @@ public final class SqlPlanner implements Planner {
     public List<Declaration> plan(List<String> earlier, String script) {
         List<Statement> statements = Script.parse(script);
         Misreadings.check(script);
-        var declarations = new Declarations();
+        return plan(new Declarations(false), earlier, statements);
+    }
+
+    @Override
+    public List<Declaration> planStored(List<String> earlier, String script) {
+        return plan(new Declarations(true), earlier, Script.parse(script));
+    }
+
+    private static List<Declaration> plan(Declarations declarations, List<String> earlier, List<Statement> statements) {
         var unusable = new LinkedHashMap<String, String>();
         for (String text : earlier)
             for (Statement statement : Script.parse(text))

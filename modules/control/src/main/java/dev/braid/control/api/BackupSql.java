@@ -20,6 +20,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** What a cluster lacks of a backup's SQL, with each query planned on the definitions that it was running on. Slow. */
 final class BackupSql {
@@ -183,11 +185,17 @@ final class BackupSql {
             Collection<String> names = outlines.getFirst().mentions();
             int place =
                     Math.clamp(query.path("planned_on").asInt(), 0, saved.all().size());
-            Guess guess = query.has("planned_on") ? new Guess(plan(sql, names, place), true) : guess(sql, names, plan);
+            Guess guess = query.has("planned_on")
+                    ? new Guess(plan(sql, names, place, planner::plan), true)
+                    : guess(sql, names, plan);
             Planned planned = guess.planned();
             if (!need(name, saved.reached(names, planned.place(), outliner))) return;
             queries.add(planned);
-            if (!guess.isSure())
+            if (!plan.isEmpty() && !hasFingerprint(planned, plan))
+                problems.add(
+                        name
+                                + " may give other rows than it did, since this release plans it differently; see the changelog");
+            else if (!guess.isSure())
                 problems.add(name
                         + " may give other rows than it did: something that it reads was changed, and the backup doesn't"
                         + " say whether before or after it was made. It now reads the newest that fits");
@@ -206,12 +214,9 @@ final class BackupSql {
             if (!tried.add(saved.reached(names, place, outliner))) continue;
             if (tried.size() > MOST_GUESSES && meanings.size() > 1) break;
             try {
-                Planned planned = plan(sql, names, place);
-                Digest key = Definitions.key(sql, planned.query().plan());
-                Digest formerKey = Definitions.key(sql, planned.query().formerPlan());
-                if (fingerprint(key).equals(fingerprint)
-                        || fingerprint(formerKey).equals(fingerprint)) return new Guess(planned, true);
-                meanings.putIfAbsent(key, planned);
+                Planned planned = plan(sql, names, place, planner::planStored);
+                if (hasFingerprint(planned, fingerprint)) return new Guess(planned, true);
+                meanings.putIfAbsent(Definitions.key(sql, planned.query().plan()), planned);
             } catch (SqlException mistake) {
                 if (first == null) first = mistake;
                 // This release may refuse what the query was running on.
@@ -222,8 +227,19 @@ final class BackupSql {
         return new Guess(meanings.firstEntry().getValue(), newestPlans && meanings.size() == 1);
     }
 
-    private Planned plan(String sql, Collection<String> names, int place) {
+    private static boolean hasFingerprint(Planned planned, String fingerprint) {
+        Planner.DeclaredQuery query = planned.query();
+        return Stream.of(query.plan(), query.formerPlan())
+                .anyMatch(
+                        plan -> fingerprint(Definitions.key(query.sql(), plan)).equals(fingerprint));
+    }
+
+    private Planned plan(
+            String sql,
+            Collection<String> names,
+            int place,
+            BiFunction<List<String>, String, List<Planner.Declaration>> planning) {
         List<String> earlier = saved.texts(saved.reached(names, place, outliner));
-        return new Planned((Planner.DeclaredQuery) planner.plan(earlier, sql).getFirst(), place);
+        return new Planned((Planner.DeclaredQuery) planning.apply(earlier, sql).getFirst(), place);
     }
 }

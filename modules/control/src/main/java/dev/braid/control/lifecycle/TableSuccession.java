@@ -169,13 +169,13 @@ public final class TableSuccession {
 
     /** Whether a table ends, and one that users would take for the same begins. A feed has no choice but to follow its query. */
     private boolean wouldEmptyATable(QueryPlan plan) {
-        Set<String> outlines = ending(plan).stream()
+        List<StageTable.Outline> outlines = ending(plan).stream()
                 .map(former -> former.outline(earlier.plan()))
-                .collect(Collectors.toSet());
+                .toList();
         return !outlines.isEmpty()
                 && !earlier.isRegionalFeed()
                 && notAmong(StageTable.all(plan), formers).stream()
-                        .anyMatch(table -> outlines.contains(table.outline(plan)));
+                        .anyMatch(table -> outlines.stream().anyMatch(table.outline(plan)::resembles));
     }
 
     private List<StageTable> ending(QueryPlan plan) {

@@ -3,6 +3,7 @@ package dev.braid.operators.plan;
 import dev.braid.frame.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param tableDepth the most LATESTs that its rows have passed through
  */
 record Lineage(Detail detail, List<String> steps, List<String> columns, int lag, int tableDepth) {
+    /** Stands between a column's formulas in an outline. */
+    static final String OR = "\0";
+
     enum Detail {
         /** Equal texts mean equal rows. It is the former text for rows that are only filtered and computed on. */
         EXACT,
@@ -97,10 +101,12 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
                                     .map(all::get)
                                     .reduce(Lineage::beside)
                                     .orElseThrow();
+                            int width = all.get(inputs.getFirst()).columns.size();
                             yield each.then("union " + each.columns)
-                                    .with(numbered(
-                                            detail == Detail.OUTLINE ? "union" + each.columns : "union",
-                                            all.get(inputs.getFirst()).columns.size()));
+                                    .with(
+                                            detail == Detail.OUTLINE
+                                                    ? alternatives(each.columns, width)
+                                                    : numbered("union", width));
                         }
                         case Operator.Narrow narrow -> {
                             Lineage input = all.get(narrow.input());
@@ -201,6 +207,15 @@ record Lineage(Detail detail, List<String> steps, List<String> columns, int lag,
 
     private static List<String> concat(List<String> first, List<String> second) {
         return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    /** Each column of a union, as those of its branches. */
+    private static List<String> alternatives(List<String> ofAllBranches, int width) {
+        return IntStream.range(0, width)
+                .mapToObj(column -> IntStream.iterate(column, i -> i < ofAllBranches.size(), i -> i + width)
+                        .mapToObj(ofAllBranches::get)
+                        .collect(Collectors.joining(OR)))
+                .toList();
     }
 
     private static List<String> numbered(String kind, int count) {

@@ -37,6 +37,11 @@ public interface Planner {
      */
     List<Declaration> plan(List<String> earlier, String script);
 
+    /** The same for a text that an earlier release ran. It is spared new checks of its spelling, and refused if its meaning has changed. */
+    default List<Declaration> planStored(List<String> earlier, String script) {
+        return plan(earlier, script);
+    }
+
     /** One for each statement. It is much quicker than planning, and throws only for text that has no tokens. */
     List<Outline> outline(String script);
 }

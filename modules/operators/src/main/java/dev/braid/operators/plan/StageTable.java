@@ -3,8 +3,9 @@ package dev.braid.operators.plan;
 import dev.braid.wire.Digest;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -46,12 +47,27 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
         return plan.stages().get(stage).historyWindows() == Stage.UNBOUNDED;
     }
 
-    /** Its columns and key. Tables that share these differ at most in which rows reach them. */
-    public String outline(QueryPlan plan) {
+    /** A table's columns and key, each as the formulas that fill it in the branches of any union. */
+    public record Outline(List<Set<String>> columns, List<Set<String>> key) {
+        /** Whether users would take them for one table, with other rows reaching it or its columns in another order. */
+        public boolean resembles(Outline other) {
+            return match(columns, other.columns) && match(key, other.key);
+        }
+
+        private static boolean match(List<Set<String>> some, List<Set<String>> others) {
+            return some.size() == others.size()
+                    && some.stream()
+                            .allMatch(one -> others.stream().anyMatch(other -> !Collections.disjoint(one, other)));
+        }
+    }
+
+    public Outline outline(QueryPlan plan) {
         var latest = (Operator.Latest)
                 Program.decode(plan.stages().get(stage).program()).operators().get(operator);
-        return Lineage.ofEach(plan, stage, Lineage.Detail.OUTLINE).get(operator).columns() + " "
-                + new TreeSet<>(latest.keys()) + " " + latest.order();
+        List<Set<String>> columns = Lineage.ofEach(plan, stage, Lineage.Detail.OUTLINE).get(operator).columns().stream()
+                .map(column -> Set.copyOf(List.of(column.split(Lineage.OR, -1))))
+                .toList();
+        return new Outline(columns, latest.keys().stream().map(columns::get).toList());
     }
 
     /** Whether it holds every row that the other would. */

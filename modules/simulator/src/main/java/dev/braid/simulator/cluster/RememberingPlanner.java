@@ -13,6 +13,12 @@ public final class RememberingPlanner implements Planner {
     private final Map<List<Object>, List<Declaration>> plans = new ConcurrentHashMap<>();
 
     @Override
+    public List<Declaration> planStored(List<String> earlier, String script) {
+        return plans.computeIfAbsent(
+                List.of(List.copyOf(earlier), script, "stored"), _ -> planner.planStored(earlier, script));
+    }
+
+    @Override
     public List<Outline> outline(String script) {
         return planner.outline(script);
     }

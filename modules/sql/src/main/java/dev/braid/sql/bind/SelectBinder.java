@@ -107,7 +107,21 @@ final class SelectBinder {
             // Standard SQL has no answer, as when the input's column isn't grouped, so the selected one is meant.
             key = sortKey(value, columns, this::columnNamed);
         }
+        if (names.ofEarlierRelease() && hasAnotherReading(value, key, columns))
+            throw SqlNodes.refuse(
+                    value,
+                    "this meant the selected column, and would now mean the input's; give the selected one another name");
         return Lists.intern(columns, key);
+    }
+
+    /** Standard SQL means the input's column, and release 0.3 meant the selected one. */
+    private boolean hasAnotherReading(SqlNode value, Expr key, List<Expr> columns) {
+        if (!mentionsAlias(value, this::columnNamed)) return false;
+        try {
+            return !sortKey(value, columns, this::columnNamed).equals(key);
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     /** @param selected gives the selected column that a name stands for, or -1 */
