@@ -36,7 +36,8 @@ class TableTest extends TableScenario {
         assertThat(send("POST queries", query("m", table))).isEqualTo(200);
         assertThat(keysAfter(8)).isEqualTo(keys);
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
-        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
+        if (table.equals(TABLE)) assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        else suspendByForceAlone();
         assertThat(keysAfter(8)).isEqualTo(keys);
         for (NodeId member : cluster.ingestNodes(site("s0"))) {
             cluster.machine(member).losePower();
@@ -62,7 +63,7 @@ class TableTest extends TableScenario {
         world.runFor(Duration.ofSeconds(8));
         sources.forEach(SimulatedSource::stop);
         world.runFor(Duration.ofSeconds(130));
-        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
+        suspendByForceAlone();
         assertThat(keysAfter(15)).isBetween(50L, keys);
         heal.run();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
@@ -75,7 +76,7 @@ class TableTest extends TableScenario {
     void aCheckpointedTableNamesTheSiteWhoseRowsExpiredWhileItWasSuspended() {
         start(DERIVED_TABLE);
         long keys = fillAndExpire();
-        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
+        suspendByForceAlone();
         keysAfter(10);
         expire();
         assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
@@ -90,7 +91,7 @@ class TableTest extends TableScenario {
         long keys = fillAndExpire();
         assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
         Query before = newest();
-        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
+        suspendByForceAlone();
         keysAfter(70);
         // All at once, since a holder that has lost its copy fetches another.
         String former = "replica/" + Dataflow.fileName(before);
@@ -100,6 +101,27 @@ class TableTest extends TableScenario {
         assertThat(keysAfter(40)).isEqualTo(keys);
         assertThat(cluster.catalog().queries().getLast().tableOrigin().lackingSites())
                 .containsExactly("s2");
+    }
+
+    @Test
+    void theCheckpointsFromBeforeASuspensionOutliveEachOfTheirDisksInTurn() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        suspendByForceAlone();
+        keysAfter(70);
+        assertThat(newest().tableOrigin().checkpoints()).isNotEmpty();
+        for (var checkpoint : newest().tableOrigin().checkpoints())
+            for (NodeId holder : checkpoint.holders()) {
+                cluster.machine(holder).losePower();
+                cluster.machine(holder).disk().wipe();
+                cluster.machine(holder).start();
+                world.runFor(Duration.ofSeconds(30));
+            }
+        assertThat(send("POST sites/s2/resume", "")).isEqualTo(200);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+        assertThat(newest().leftOutSites()).isEmpty();
+        assertThat(newest().tableOrigin().lackingSites()).isEmpty();
     }
 
     @Test
@@ -276,5 +298,11 @@ class TableTest extends TableScenario {
         long from = Windows.of(world.millis());
         keysAfter(12);
         assertThat(deliveries.lateFrom(from)).isEmpty();
+    }
+
+    /** A checkpointed table would keep the site's rows. */
+    private void suspendByForceAlone() {
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(409);
+        assertThat(send("POST sites/s2/suspend force=true", "")).isEqualTo(200);
     }
 }
