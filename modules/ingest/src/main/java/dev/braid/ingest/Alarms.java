@@ -98,7 +98,14 @@ final class Alarms {
                     "Wait for this to pass before you stop another member.");
         if (member.peers.anyStoring()) inspectWindows(member, trio, found);
         long skew = member.peers.ownClockErrorMillis();
-        if (Math.abs(skew) > Windows.LENGTH_MILLIS)
+        if (!member.peers.knowsSiteClock())
+            found.add(
+                    "ingest-clock-wrong",
+                    trio,
+                    "The two clocks of " + trio + " that this node has heard disagree, and either may be wrong.",
+                    "The site goes by the slower one, and refuses rows that have no time.",
+                    "Check both machines' time service, or start the third member.");
+        else if (Math.abs(skew) > Windows.LENGTH_MILLIS)
             found.add(
                     "ingest-clock-wrong",
                     trio,

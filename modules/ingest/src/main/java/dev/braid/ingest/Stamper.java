@@ -60,8 +60,21 @@ final class Stamper {
     }
 
     void save(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
-        if (batch.isStampedOnce()) new Keyed(stream, batch, saver, reply).step();
-        else saveUnkeyed(batch, 0, saver, reply);
+        Saver checked = (stamped, outcome) -> saveStamped(stamped, saver, outcome);
+        if (batch.isStampedOnce()) new Keyed(stream, batch, checked, reply).step();
+        else saveUnkeyed(batch, 0, checked, reply);
+    }
+
+    /** The stamp is not the sender's doing, so no fault of it is final. A new site's first window may be minutes away. */
+    private void saveStamped(Batch stamped, Saver saver, Consumer<SaveOutcome> reply) {
+        if (!peers.knowsSiteClock()) reply.accept(new SaveOutcome.Unavailable("this node can't tell the site's time"));
+        else
+            saver.save(
+                    stamped,
+                    outcome -> reply.accept(
+                            outcome instanceof SaveOutcome.OutOfTime
+                                    ? new SaveOutcome.Unavailable("the site has no open window yet for rows with no time")
+                                    : outcome));
     }
 
     /** Each further try is stamped further ahead, so that even a batch that takes a second to copy gets in. */

@@ -267,6 +267,7 @@ public final class TrioIngest implements Ingest {
             case PULL -> member.pages.pull(in, reply);
             case SAVE -> forwarding.serveSave(member, from, in, reply);
             case READ_THROUGH -> readThrough.refresh(() -> reply.accept(forwarding.testify(trio, member.failedAt())));
+            case FENCE -> member.fencing.answer(from, reply);
             case EXPORT -> forwarding.serveExport(member, in, reply);
             case EXPORT_PAGE -> forwarding.servePage(in, reply);
         }

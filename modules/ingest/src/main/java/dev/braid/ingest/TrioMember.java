@@ -146,7 +146,7 @@ final class TrioMember implements Peer.Handler {
         history = new HistoryMerge(loop, peers, ledger, reconciler);
         peerWatch = new PeerWatch(loop, peers, roster, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
-        fencing = new Fencing(loop, self, peers, store, ledger, reconciler);
+        fencing = new Fencing(loop, self, name, calls, peers, store, ledger, reconciler);
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing);
         var forwarders = new Forwarders(calls, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, availability, forwarders, peerWatch);
@@ -404,6 +404,7 @@ final class TrioMember implements Peer.Handler {
         peerWatch.sendHeartbeats(nextPeer().slot(), grace.isRunning());
         for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick();
         fencing.tick(recovery.isReady() && history.isWhole());
+        if (catalog.isUpgraded()) fencing.askForLaterFence();
         receipts.tick();
         recovery.tick();
         if (recovery.isReady()) history.tick();

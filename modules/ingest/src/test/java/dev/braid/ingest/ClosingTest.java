@@ -1,5 +1,7 @@
 package dev.braid.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
@@ -123,6 +125,40 @@ class ClosingTest {
                 .isEqualTo(3);
         assertThat(site.run(1000).windows().lastKey()).isEqualTo(site.window() - 1);
         Promises.check(site);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {100, 1500})
+    void aReleaseSparesSourcesThatAreSendingTheirBacklog(long pauseMillis) {
+        long until = site.run(3000).world.millis();
+        for (int source = 0; source < 4; source++)
+            site.save(0, TestSite.batch("p" + source, until - 250, until, false, 1));
+        site.run(30_000);
+        for (int round = 0; round < 20; round++, until += 250) {
+            for (int source = 0; source < 4; source++)
+                assertThat(SavingTest.late(site.save(0, TestSite.batch("p" + source, until, until + 250, false, 1))))
+                        .isEmpty();
+            site.run(pauseMillis);
+            if (round == 3) assertThat(release()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReleaseEndsTheWaitForSilentSourcesWhateverTheySentLast(boolean lastBeyondAGap) {
+        long until = site.run(3000).world.millis();
+        for (int source = 0; source < 4; source++)
+            site.save(0, TestSite.batch("p" + source, until - (lastBeyondAGap ? 250 : 240_000), until, false, 1));
+        site.run(20_000);
+        if (lastBeyondAGap) site.save(0, TestSite.batch("p0", until + 4750, until + 5000, true, 1));
+        assertThat(site.run(20_000).windows().lastKey()).isLessThan(site.window() - 15);
+        assertThat(release()).isEqualTo(4);
+        assertThat(site.run(1000).windows().lastKey()).isEqualTo(site.window() - 1);
+    }
+
+    private int release() {
+        return site.await(reply ->
+                site.machine(2).run(() -> reply.accept(site.ingest(2).release(TestSite.SITE))));
     }
 
     @Test

@@ -1,5 +1,8 @@
 package dev.braid.ingest;
 
+import dev.braid.wire.Windows;
+import dev.braid.frame.Batch;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.world.Machine;
@@ -87,6 +90,19 @@ class FencingTest {
     }
 
     @Test
+    void aMemberRestartsOnADiskThatHoldsAnEarlierFenceWithTheDeadOne() {
+        Map<String, byte[]> fencedDisk = site.machine(0).disk().copy();
+        site.machine(2).start();
+        site.run(5000).machine(1).kill();
+        site.run(15_000).machine(0).kill();
+        site.machine(0).disk().restore(fencedDisk);
+        site.machine(0).start();
+        assertThat(site.run(3000).ingest(0).ready()).isTrue();
+        assertThat(site.run(5000).ingest(0).trios().getFirst().fenced()).containsExactly(site.ids.get(1));
+        Promises.check(site);
+    }
+
+    @Test
     void theDeadMemberIsReplacedAfterARestart() {
         site.machine(0).losePower();
         site.machine(0).start();
@@ -111,5 +127,36 @@ class FencingTest {
             assertThat(site.run(1000).ingest(2).stopWaitingForDeadMembers()).containsExactly(site.ids.get(1));
         }
         Promises.check(site);
+    }
+
+    @Test
+    void twoLiveMembersGoOnWithoutADeadFencerIsExpectedToFail() {
+        site.machine(1).kill();
+        site.machine(2).start();
+        long now = site.run(60_000).world.millis();
+        SaveOutcome outcome = site.save(0, TestSite.batch("late", now - 100, now, true, 1));
+        assertThatThrownBy(() -> assertThat(outcome).isInstanceOf(SaveOutcome.Saved.class))
+                .as("a known issue")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    /** Why the wait above can't be ended unasked. */
+    @Test
+    void liftingAFenceAloneCanLoseAnAcknowledgedBatch() {
+        site.follows = false;
+        site.machine(0).kill();
+        site.machine(2).start();
+        for (int node = 1; node < 3; node++)
+            assertThat(site.run(5000).ingest(node).stopWaitingForDeadMembers()).containsExactly(site.ids.get(0));
+        long now = site.run(3000).world.millis();
+        Batch batch = TestSite.batch("late", now - 100, now, true, 1);
+        assertThat(site.save(1, batch)).isInstanceOf(SaveOutcome.Saved.class);
+        site.machine(2).kill();
+        site.machine(1).kill();
+        site.machine(1).disk().wipe();
+        site.machine(0).start();
+        site.machine(1).start();
+        assertThat(site.run(10_000).export(1, Windows.of(now) - 1, Windows.of(now)))
+                .noneMatch(saved -> saved.batch().digest().equals(batch.digest()));
     }
 }

@@ -42,6 +42,41 @@ class OneOffTest {
     }
 
     @Test
+    void aRowWithNoTimeIsNotRefusedForGoodAtASiteThatHasYetToOpen() {
+        site = new TestSite(1);
+        site.firstWindow += 60;
+        site.start();
+        for (String key : Arrays.asList(null, "a"))
+            assertThat(site.save(0, oneOff("{}", key))).isInstanceOf(SaveOutcome.Unavailable.class);
+        site.run(60_000);
+        for (String key : Arrays.asList(null, "a"))
+            assertThat(SavingTest.late(site.save(0, oneOff("{}", key)))).isEmpty();
+        site.run(3000);
+        assertThat(counted()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {86_400_000, 5000, -86_400_000})
+    void twoClocksThatDisagreeStampNothingAndTakeNothingFromTheFuture(long stepMillis) {
+        site.machine(2).kill();
+        site.run(13_000).machine(0).kill();
+        site.machine(1).kill();
+        site.machine(1).stepClock(stepMillis);
+        site.machine(0).start();
+        site.machine(1).start();
+        long tomorrow = site.run(3000).world.millis() + 86_400_000;
+        for (int node = 0; node < 2; node++) {
+            for (Batch batch : List.of(oneOff("{}", null), oneOff("{}", "a"), oneOff("{\"ts\":" + tomorrow + "}", null)))
+                assertThat(site.save(node, batch)).isInstanceOf(SaveOutcome.Unavailable.class);
+            assertThat(site.warnings(node)).contains("ingest-clock-wrong");
+        }
+        site.machine(1).stepClock(-stepMillis);
+        assertThat(SavingTest.late(site.run(3000).save(1, oneOff("{}", null)))).isEmpty();
+        site.run(3000);
+        assertThat(counted()).isEqualTo(1);
+    }
+
+    @Test
     void requestsWithTimesNeverOverlapAndARepeatCountsOnce() {
         String row = "{\"ts\":" + (site.world.millis() + 100) + "}";
         for (String rows : List.of(row, row + "," + row, row))

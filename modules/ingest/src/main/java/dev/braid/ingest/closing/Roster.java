@@ -33,6 +33,10 @@ public final class Roster {
     private static final int EVERY_MEMBER = 7;
     private static final int MAX_SOURCES = 100_000;
     private static final long FORGET_MILLIS = 600_000;
+
+    /** A source that has sent nothing for longer, beyond its grace, is silent to an operator. */
+    private static final long LONGEST_PAUSE_MILLIS = 5000;
+
     private static final StreamDefinition UNDECLARED = StreamDefinition.withDefaultGraces("", new Schema(List.of()));
 
     final Availability availability;
@@ -220,7 +224,7 @@ public final class Roster {
     public int releaseSilent(long nowMillis) {
         int released = 0;
         for (Source source : awaited) {
-            if (source.isCurrent(nowMillis) || isSending(source, nowMillis)) continue;
+            if (source.isCurrent(nowMillis) || source.hasFinished(ledger.judgedBefore()) || isSending(source, nowMillis)) continue;
             source.releasedThroughWindow = Windows.of(nowMillis);
             released++;
         }
@@ -320,6 +324,7 @@ public final class Roster {
         long coveredUntil = batch.last() ? source.coverage.nextStart(batch.until()) : batch.until();
         source.coverage.add(batch.from(), coveredUntil, openMillis());
         source.heardAt = availability.nowAt();
+        if (taker != UNKNOWN) source.sentAt = source.heardAt;
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
         else if (taker != UNKNOWN && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
@@ -360,9 +365,13 @@ public final class Roster {
         return gapMillis > 0 && gapMillis <= source.stream.graceMillis() + source.periodMillis;
     }
 
-    private static boolean isSending(Source source, long nowMillis) {
-        return source.stopsUntil != Source.UNENDING
-                || nowMillis - source.newestUntil - source.periodMillis <= source.stream.graceMillis();
+    /** A source with a backlog sends as its uplink allows, so its batches' length says nothing of its pauses. */
+    private boolean isSending(Source source, long nowMillis) {
+        if (source.idle.isHeld()) return true;
+        if (source.sentAt == ReadThrough.NEVER) return false;
+        long behindMillis = source.sentAt - at(source.progress(ledger.judgedBefore()), nowMillis);
+        long pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(source.periodMillis, behindMillis));
+        return availability.nowAt() - source.sentAt <= pauseMillis + source.stream.graceMillis();
     }
 
     private boolean isLeftBehind(Source source, long window) {

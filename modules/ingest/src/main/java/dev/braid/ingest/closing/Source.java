@@ -52,6 +52,10 @@ final class Source {
     long heardAt;
     /** When a request of its own was last refused unparsed, or broken off. */
     long glimpsedAt = ReadThrough.NEVER;
+
+    /** When a member last took a batch from it. One that was fetched, or read at a start, is no sign of life. */
+    long sentAt = ReadThrough.NEVER;
+
     /** It has delivered all that it made until then, so earlier failures can't be holding it up. */
     long upToDateAt = ReadThrough.NEVER;
 
@@ -148,6 +152,11 @@ final class Source {
 
     boolean covers(long window) {
         return reach(window) >= Math.min(stopsUntil, Windows.endMillis(window));
+    }
+
+    /** Whether it has sent its last batch, and left no gap from a window on. */
+    boolean hasFinished(long window) {
+        return reach(window) >= stopsUntil;
     }
 
     boolean isCurrent(long nowMillis) {

@@ -21,7 +21,9 @@ public final class Calls {
         EXPORT,
         EXPORT_PAGE,
         /** How far a node that forwards batches has read, and when it last lost a request. */
-        READ_THROUGH
+        READ_THROUGH,
+        /** The fence of a peer that the asker shuts out. Release 0.3 doesn't know it. */
+        FENCE
     }
 
     /** Answers requests, at once or later or never. */

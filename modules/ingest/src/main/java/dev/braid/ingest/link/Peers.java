@@ -65,15 +65,18 @@ public final class Peers implements Iterable<Peer> {
 
     /**
      * The site's clock: the middle one of the three, so that one wrong clock changes nothing. It stands still rather
-     * than run backwards.
+     * than run backwards. Of only two that disagree it is the slower, since nothing that is done too early can be undone.
      */
     public long siteMillis() {
         long own = loop.wallMillis();
         long first = peerMillis(0, own);
         long second = peerMillis(1, own);
-        long middle = Math.clamp(own, Math.min(first, second), Math.max(first, second));
+        boolean known = knowsSiteClock(own, first, second);
+        long middle = known
+                ? Math.clamp(own, Math.min(first, second), Math.max(first, second))
+                : Math.min(own, Math.min(first, second));
         if (middle < latestMillis && latestMillis - middle <= LONGEST_STANDSTILL_MILLIS) return latestMillis;
-        if (knowsSiteClock(own, first, second)) latestMillis = middle;
+        if (known) latestMillis = middle;
         return middle;
     }
 

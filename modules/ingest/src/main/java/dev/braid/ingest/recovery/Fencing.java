@@ -1,5 +1,8 @@
 package dev.braid.ingest.recovery;
 
+import java.util.function.Consumer;
+import dev.braid.overlay.Messenger;
+import dev.braid.ingest.link.Calls;
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Item;
@@ -28,6 +31,7 @@ public final class Fencing {
     private static final long MISSED_NANOS = 10_000_000_000L;
 
     private static final long RETRY_NANOS = 1_000_000_000;
+    private static final long ASK_NANOS = 5_000_000_000L;
 
     /**
      * What a member tells its peers, once it is on its disk.
@@ -49,6 +53,8 @@ public final class Fencing {
 
     private final Loop loop;
     private final NodeId self;
+    private final String trio;
+    private final Calls calls;
     private final Peers peers;
     private final Store store;
     private final Ledger ledger;
@@ -73,15 +79,18 @@ public final class Fencing {
     private long closedBeforeCopy;
     private boolean copying;
     private long copyAgainAtNanos;
+    private long askAgainAtNanos;
 
-    public Fencing(Loop loop, NodeId self, Peers peers, Store store, Ledger ledger, CopyReconciler reconciler) {
+    public Fencing(Loop loop, NodeId self, String trio, Calls calls, Peers peers, Store store, Ledger ledger, CopyReconciler reconciler) {
         this.loop = loop;
         this.self = self;
+        this.trio = trio;
+        this.calls = calls;
         this.peers = peers;
         this.store = store;
         this.ledger = ledger;
         this.reconciler = reconciler;
-        heardAtNanos[0] = heardAtNanos[1] = copyAgainAtNanos = loop.nanos();
+        heardAtNanos[0] = heardAtNanos[1] = copyAgainAtNanos = askAgainAtNanos = loop.nanos();
         fence = written = store.fence();
         mate = mateIn(fence);
     }
@@ -143,6 +152,40 @@ public final class Fencing {
             absentSlot = peer.slot();
         }
         if (absence != 0) copyFrom(peers.get(1 - absentSlot));
+    }
+
+    /**
+     * An old disk may hold a fence that was lifted long ago, with a mate that has died since. The peer that it shuts out
+     * then knows of a later epoch, and has no session to say so in.
+     */
+    public void askForLaterFence() {
+        for (Peer peer : peers) {
+            if (!keepsWaiting(peer) || peers.other(peer).isOpen() || loop.nanos() - askAgainAtNanos < 0) continue;
+            askAgainAtNanos = loop.nanos() + RETRY_NANOS;
+            calls.call(
+                    new Calls.Target(peer.id(), trio, Messenger.Priority.LIVE, ASK_NANOS),
+                    Calls.Request.FENCE,
+                    new WireWriter(),
+                    in -> followLaterEpoch(Fence.read(in)),
+                    () -> {});
+        }
+    }
+
+    /** Tells a peer only what a session would, so one that is shut out here learns nothing. */
+    public void answer(NodeId from, Consumer<WireWriter> reply) {
+        Peer peer = peers.find(from);
+        if (peer == null || shutsOut(peer) || !isSynced()) return;
+        var out = new WireWriter();
+        fence.write(out);
+        reply.accept(out);
+    }
+
+    /** An epoch begins only after both fencers of the one before have stopped vouching, so that one binds nobody. */
+    private void followLaterEpoch(Fence theirs) {
+        if (theirs.epoch() <= fence.epoch()) return;
+        fence = theirs.phase() == Phase.PREPARED ? theirs.in(Phase.LIFTING) : theirs;
+        thirdIsBack = false;
+        write();
     }
 
     public void step() {

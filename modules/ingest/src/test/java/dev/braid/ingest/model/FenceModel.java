@@ -143,11 +143,16 @@ final class FenceModel {
         Member me = state.members[self];
         Member peer = state.members[other];
         // By symmetry the first fence shuts out member 2. The second shuts out that one again, or one of its fencers.
-        boolean mayFence = me.fence >> 4 < EPOCHS && (third == 2 || (third == 0 && me.fence != NO_FENCE));
+        boolean mayFence = me.fence >> 4 < EPOCHS && (third == 2 || me.fence != NO_FENCE);
         if (mayFence && me.isReady() && phase(me.fence) == LIFTED && me.misses != third)
             step(next -> {
                 next.members[self].misses = third;
                 next.members[self].copied = 0;
+            });
+        if (shutsOut(me, other) && !shutsOut(peer, self) && peer.fence >> 4 > me.fence >> 4)
+            step(next -> {
+                next.members[self].fence = phase(peer.fence) == PREPARED ? in(peer.fence, LIFTING) : peer.fence;
+                if (phase(peer.fence) == STANDING) outcomes.add("left an outdated fence for a standing one");
             });
         if (shutsOut(me, other) || shutsOut(peer, self)) return;
         if (me.misses == other || peer.misses == self) {
