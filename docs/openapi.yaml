@@ -311,6 +311,17 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/nodes/{name}/accept-loss:
+    parameters:
+      - $ref: "#/components/parameters/name"
+    post:
+      summary: Reopens a trio that has lost its disks, and gives up all its earlier batches
+      x-role: admin
+      parameters:
+        - $ref: "#/components/parameters/force"
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{name}/stop-waiting:
     parameters:
       - $ref: "#/components/parameters/name"

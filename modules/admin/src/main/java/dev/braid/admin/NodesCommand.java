@@ -111,6 +111,17 @@ public final class NodesCommand extends Group {
         return cluster.change("POST", address(name) + "/stop-waiting?force=" + force, "");
     }
 
+    @Command(
+            name = "accept-loss",
+            description = "Reopens a node's trio after it has lost its disks. All its earlier batches are given up.")
+    int acceptLoss(
+            @Mixin Connection cluster,
+            @Parameters(paramLabel = "NODE") String name,
+            @Option(names = "--force", description = "Confirms that.") boolean force)
+            throws IOException {
+        return cluster.change("POST", address(name) + "/accept-loss?force=" + force, "");
+    }
+
     static ObjectNode describe(Node node) {
         return Connection.object()
                 .put("name", node.id().name())

@@ -46,13 +46,14 @@ class FormationTest {
     void restartsFromItsDiskAloneOrFromAnyPeer() {
         var rig = Rig.formed(3, Maps.topology(5, 3, 2));
         List<NodeId> members = rig.catalog().members();
+        long version = rig.catalog().version();
         rig.world.machines().forEach(Machine::losePower);
         rig.world.machine("asia1-1").start();
-        assertThat(rig.peers.get("asia1-1").version()).isEqualTo(1);
+        assertThat(rig.peers.get("asia1-1").version()).isEqualTo(version);
         rig.world.machine("asia1-2").disk().wipe();
         rig.world.machine("asia1-2").start();
         assertThat(members).doesNotContain(new NodeId("asia1-1"), new NodeId("asia1-2"));
-        rig.await("a copy from a peer", 5, () -> rig.everyoneHas(1));
+        rig.await("a copy from a peer", 5, () -> rig.everyoneHas(version));
     }
 
     @Test

@@ -138,6 +138,7 @@ class OperationsTest {
 
     @Test
     void refusesWhatCannotWork() {
+        long version = rig.catalog().version();
         JsonNode mistake = rig.request("POST", "explain", "light:a oops").json();
         assertThat(mistake.path("column").asInt()).isEqualTo(9);
         assertThat(rig.request("POST", "queries", "light:a nowhere:b")
@@ -152,7 +153,7 @@ class OperationsTest {
         assertThat(rig.request("POST", "nodes", "[").status()).isEqualTo(400);
         assertThat(rig.request("DELETE", "nodes/asia1-1", "").status()).isEqualTo(409);
         assertThat(rig.request("PUT", "status", "").status()).isEqualTo(405);
-        assertThat(rig.catalog().version()).isEqualTo(1);
+        assertThat(rig.catalog().version()).isEqualTo(version);
     }
 
     @Test
@@ -296,7 +297,7 @@ class OperationsTest {
                 "nodes",
                 "{\"name\": \"%s\", \"site\": \"%s\", \"peer\": \"h:1\", \"http\": \"h:2\"}"
                         .formatted(heir.id(), site.name()));
-        rig.await("the new node", 10, () -> rig.everyoneHas(2));
+        rig.await("the new node", 10, () -> rig.everyoneHas(rig.catalog().version()));
         rig.run(3);
         rig.ok("POST", "nodes/" + old + "/replace", "{\"with\": \"" + heir.id() + "\"}");
         assertThat(rig.catalog().topology().trio(site.name()).members())
@@ -535,6 +536,7 @@ class OperationsTest {
 
     @Test
     void aDryRunRefusesWhatTheRealThingWouldAndChangesNothing() {
+        long version = rig.catalog().version();
         assertThat(rig.request("POST", "queries?dry_run=true", "light:health").status())
                 .isEqualTo(200);
         assertThat(rig.request("POST", "queries?dry_run=true", "global:health").status())
@@ -542,6 +544,6 @@ class OperationsTest {
         assertThat(rig.ok("POST", "queries?dry_run=true", "global:health! light:extra")
                         .findValuesAsText("network_delay_ms"))
                 .hasSize(2);
-        assertThat(rig.catalog().version()).isEqualTo(1);
+        assertThat(rig.catalog().version()).isEqualTo(version);
     }
 }

@@ -48,7 +48,9 @@ final class Peer implements Messenger {
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
         MessageKind kind = MessageKind.values()[message[1]];
         if (kind == MessageKind.UPDATE && rig.deafToCatalogs.contains(to)) return true;
-        rig.carry(this, to, message);
+        long delayMillis = kind == MessageKind.UPDATE ? rig.catalogDelayMillis.applyAsLong(to) : 0;
+        if (delayMillis == 0) rig.carry(this, to, message);
+        else loop.schedule(delayMillis * 1_000_000, () -> rig.carry(this, to, message));
         return true;
     }
 

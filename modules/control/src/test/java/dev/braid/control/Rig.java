@@ -72,6 +72,9 @@ final class Rig {
     /** What every node has to complain of. */
     List<Warning> warnings = List.of();
 
+    /** How much longer than other messages a new version takes to reach a node. */
+    ToLongFunction<NodeId> catalogDelayMillis = _ -> 0;
+
     /** Nodes that hear everything but new versions. */
     final Set<NodeId> deafToCatalogs = new HashSet<>();
 

@@ -65,6 +65,15 @@ final class Alarms {
                                 + member.peers.other(peer).id() + " is not here to agree to its return.",
                         "The site saves nothing, and results are stale.",
                         "Start " + member.peers.other(peer).id() + ", on an empty disk if need be, or replace it.");
+        if (member.recovery.hasLostHistory()) {
+            found.add(
+                    "ingest-history-lost",
+                    trio,
+                    "No disk of " + trio + " has the last windows that it sealed. The disks are empty or old.",
+                    "The site saves and exports nothing, and results are stale.",
+                    "Start the members on their own disks. If those are gone, suspend the site and run `braid nodes accept-loss`.");
+            return;
+        }
         if (!member.recovery.isReady()) {
             found.add(
                     "ingest-merging",

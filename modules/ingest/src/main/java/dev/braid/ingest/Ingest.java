@@ -101,6 +101,11 @@ public interface Ingest {
         return List.of();
     }
 
+    /** An operator's command: the trios here whose disks lack sealed windows give up their past. Returns their names. */
+    default List<String> acceptLoss() {
+        return List.of();
+    }
+
     default List<TrioState> trios() {
         return List.of();
     }

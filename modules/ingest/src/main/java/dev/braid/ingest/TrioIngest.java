@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Saves batches and seals windows in every trio that this node belongs to. It does nothing until it has a catalog. */
 public final class TrioIngest implements Ingest {
+    private static final String NOT_OPENED = "the site opens once its nodes run and the queries are ready to count it";
+
     private final Platform platform;
     private final NodeId self;
     private final Messenger messenger;
@@ -104,6 +106,7 @@ public final class TrioIngest implements Ingest {
         Trio trio = Ingest.trioOf(trios, batch.source());
         TrioMember member = members.get(trio.name());
         if (member != null) member.save(stream, batch, failoverMillis, null, reply);
+        else if (!isOpened(trio)) reply.accept(new SaveOutcome.Unavailable(NOT_OPENED));
         else forwarding.save(trio, stream, batch, reply);
     }
 
@@ -150,6 +153,7 @@ public final class TrioIngest implements Ingest {
         for (Trio trio : trios(site)) {
             TrioMember member = members.get(trio.name());
             if (member != null) parts.add(opened -> member.export(stream, first, last, opened));
+            else if (!isOpened(trio)) parts.add(opened -> opened.accept(new ExportOutcome.NotYet(NOT_OPENED)));
             else parts.add(opened -> forwarding.export(trio, stream, first, last, opened));
         }
         if (parts.isEmpty()) reply.accept(new ExportOutcome.NotYet("this node doesn't know the site's trio yet"));
@@ -218,6 +222,14 @@ public final class TrioIngest implements Ingest {
     }
 
     @Override
+    public List<String> acceptLoss() {
+        var reopened = new ArrayList<String>();
+        for (TrioMember member : members.values())
+            if (member.recovery.acceptLoss()) reopened.add(member.trio().name());
+        return reopened;
+    }
+
+    @Override
     public List<TrioState> trios() {
         var states = new ArrayList<TrioState>();
         for (TrioMember member : members.values()) {
@@ -236,6 +248,11 @@ public final class TrioIngest implements Ingest {
                     member.retention.fitsFromWindow()));
         }
         return states;
+    }
+
+    /** The members of a trio that isn't would never answer. */
+    private boolean isOpened(Trio trio) {
+        return catalog != null && catalog.feeds().stream().anyMatch(feed -> feed.trio().equals(trio.name()));
     }
 
     private List<Trio> trios(String site) {

@@ -1,5 +1,6 @@
 package dev.braid.ingest;
 
+import dev.braid.catalog.Feed;
 import dev.braid.catalog.Catalog;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
@@ -198,7 +199,13 @@ final class TrioMember implements Peer.Handler {
         sealed.configure(catalog::findStream);
         stamper.configure(catalog.level().fromWindow());
         agreement.configure(trio.members());
-        recovery.configure(trio.members());
+        recovery.configure(
+                trio.members(),
+                catalog.feeds().stream()
+                        .filter(feed -> feed.trio().equals(trio.name()))
+                        .mapToLong(Feed::sealedBefore)
+                        .max()
+                        .orElse(0));
         if (!changed) return;
         for (Peer peer : peers)
             if (!trio.members().contains(peer.id()) || !peer.status().ready() || !recovery.isReady()) peer.reset();
@@ -460,6 +467,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     private String merging() {
+        if (recovery.hasLostHistory()) return "the disks of this trio lack windows that it has sealed";
         return "this node has just started, and is merging with " + recovery.waitingFor();
     }
 

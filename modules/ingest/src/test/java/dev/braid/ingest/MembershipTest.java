@@ -154,4 +154,15 @@ class MembershipTest {
         }
         assertThat(refused).isEqualTo(2);
     }
+
+    @Test
+    void aSiteThatHasYetToOpenSaysSoAtOnce() {
+        var unopened = new TestSite(1);
+        unopened.opened = false;
+        long now = unopened.start().world.millis();
+        assertThat(unopened.open(0, unopened.window(), unopened.window())).isInstanceOf(ExportOutcome.NotYet.class);
+        assertThat(unopened.save(0, TestSite.batch("a", now - 100, now, true, 1)))
+                .isInstanceOf(SaveOutcome.Unavailable.class);
+        assertThat(unopened.world.millis() - now).isLessThan(100);
+    }
 }

@@ -60,6 +60,10 @@ final class TestSite {
     long firstWindow = FIRST_WINDOW;
     long keepWindows = Catalog.DEFAULT_KEEP_WINDOWS;
     long safeBeforeWindow = Long.MAX_VALUE;
+    /** What the placer has noted of every trio. */
+    long knownSealedBefore;
+
+    boolean opened = true;
     long version = 1;
     Level level = Level.OF_NEW_CLUSTER;
     /** Whether every member reads every window, and compares its batches with the others'. */
@@ -149,7 +153,8 @@ final class TestSite {
         var names = streams.stream().map(StreamDefinition::name).toList();
         var topology = new Topology(List.of(new Site(SITE, "europe", null, names, false, nodes, List.copyOf(trios))));
         var feeds = trios.stream()
-                .map(trio -> new Feed(trio.name(), firstWindow, Long.MAX_VALUE))
+                .filter(_ -> opened)
+.map(trio -> new Feed(trio.name(), firstWindow, Long.MAX_VALUE, knownSealedBefore))
                 .toList();
         ingest(node)
                 .catalog(new Catalog(

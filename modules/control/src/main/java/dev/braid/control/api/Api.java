@@ -177,6 +177,7 @@ public final class Api {
         add("POST sites/*/release", Where.HERE, ingest::releaseSite);
         add("POST nodes/*/release", Where.NAMED_NODE, ingest::releaseHere);
         add("POST nodes/*/stop-waiting", Where.NAMED_NODE, ingest::stopWaiting);
+        add("POST nodes/*/accept-loss", Where.NAMED_NODE, ingest::acceptLoss);
 
         var catalog = new CatalogChanges(context);
         add("POST revocations", Where.PLACER, catalog::revoke);

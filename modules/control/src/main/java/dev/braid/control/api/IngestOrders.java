@@ -42,6 +42,17 @@ final class IngestOrders {
                 + (without.isEmpty() ? " was not waiting for a dead member" : " goes on without " + without));
     }
 
+    void acceptLoss(Call call) {
+        if (!call.isForced())
+            throw new Refusal(
+                    409,
+                    "the trio of " + call.name()
+                            + " would give up all its batches until now, even on disks that come back later. Force it if you are sure");
+        List<String> trios = context.ingest().acceptLoss();
+        if (trios.isEmpty()) throw new Refusal(409, call.name() + " does not show ingest-history-lost");
+        call.confirm("trio " + String.join(", ", trios) + " has given up its earlier windows, and takes batches again");
+    }
+
     /** Trio by trio, through the first member of each that answers. */
     private void release(Call call, Site site, int trio, int member, int sources) {
         if (trio == site.trios().size()) {

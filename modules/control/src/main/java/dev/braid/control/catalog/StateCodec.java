@@ -93,6 +93,8 @@ final class StateCodec {
                         catalog.feeds(),
                         (out, feed) ->
                                 out.text(feed.trio()).varint(feed.firstWindow()).varint(feed.endWindow()));
+        if (catalog.feeds().stream().anyMatch(feed -> feed.sealedBefore() > 0))
+            for (Feed feed : catalog.feeds()) section.apply(FEEDS).varint(feed.sealedBefore());
         section.apply(STREAMS)
                 .list(catalog.streams(), QueryCodec::writeStream)
                 .list(
@@ -151,7 +153,7 @@ final class StateCodec {
                 sections.read(MEMBERS, in -> Fields.readList(in, Fields::readNode)),
                 streams.streams(),
                 List.copyOf(queries),
-                sections.read(FEEDS, in -> Fields.readList(in, _ -> new Feed(in.text(), in.varint(), in.varint()))),
+                sections.read(FEEDS, StateCodec::readFeeds),
                 new Placement(replicas),
                 head.keepWindows(),
                 head.safeBeforeWindow(),
@@ -181,6 +183,13 @@ final class StateCodec {
                 REPLICAS + id,
                 in -> new Placement.Group(in.list(_ -> readCopy(in).serving(in.bool())))));
         return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
+    }
+
+    private static List<Feed> readFeeds(WireReader in) {
+        List<Feed> feeds = Fields.readList(in, _ -> new Feed(in.text(), in.varint(), in.varint()));
+        return in.remaining() == 0
+                ? feeds
+                : feeds.stream().map(feed -> feed.withSealedBefore(in.varint())).toList();
     }
 
     private static SortedMap<Digest, Integer> readBindings(WireReader in) {

@@ -49,6 +49,7 @@ public final class Handovers {
 
     private static final int MOST_WARM_UP_WINDOWS = 120;
     private static final long PATIENCE_NANOS = Seconds.nanos(3.5);
+    private static final long LONGEST_PATIENCE_NANOS = 8 * PATIENCE_NANOS;
     private static final long PAUSED_PATIENCE_NANOS = Seconds.nanos(12);
     private static final long RETRY_NANOS = Seconds.nanos(30);
     private static final long FORCED_NANOS = Seconds.nanos(30);
@@ -61,6 +62,10 @@ public final class Handovers {
     private final Map<Long, Long> heldSinceNanos = new HashMap<>();
     private final Map<Long, String> disputes = new HashMap<>();
     private long retryAtNanos;
+
+    /** Doubles with each planned renewal that is given up, or a site would never open where versions travel slowly. */
+    private long renewalPatienceNanos = PATIENCE_NANOS;
+
     private long forcedUntilNanos;
 
     public Handovers(Loop loop, ClusterView view, Sharing sharing) {
@@ -151,6 +156,8 @@ public final class Handovers {
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
     void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
         long lead = LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Horizons.lookBack(query.plan()));
+        // The consoles are not held up for the longer wait.
+        lead += Seconds.toMillis(renewalPatienceNanos - PATIENCE_NANOS) / Windows.LENGTH_MILLIS;
         long end = Math.max(Windows.of(view.millis()) + lead, query.firstWindow());
         hold(state, draft, Handover.planned(query, end, admits, draft.version));
     }
@@ -237,6 +244,7 @@ public final class Handovers {
                 group.forEach(handover -> release(draft, handover));
             else {
                 if (ofScript) scripts.complete(draft, group);
+                if (isPlannedRenewal(group)) renewalPatienceNanos = PATIENCE_NANOS;
                 for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
                 // The next script must see this one's queries in the catalog.
                 if (ofScript) return;
@@ -244,9 +252,15 @@ public final class Handovers {
         }
     }
 
+    private static boolean isPlannedRenewal(List<Handover> group) {
+        return group.stream().noneMatch(handover -> handover.urgent() || handover.isReplacement());
+    }
+
     /** Replacements that were asked for together fail together, and before their caller is answered. */
     private void abandonIfHopeless(ClusterState state, Draft draft, List<Handover> group, long heldNanos) {
-        if (heldNanos <= PATIENCE_NANOS) return;
+        boolean renews = isPlannedRenewal(group);
+        if (heldNanos <= (renews ? renewalPatienceNanos : PATIENCE_NANOS)) return;
+        if (renews) renewalPatienceNanos = Math.min(2 * renewalPatienceNanos, LONGEST_PATIENCE_NANOS);
         List<Handover> hopeless = group.stream()
                 .filter(handover -> !handover.urgent()
                         || (handover.isReplacement() && heldNanos > PAUSED_PATIENCE_NANOS)

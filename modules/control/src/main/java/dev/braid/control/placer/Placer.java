@@ -150,6 +150,7 @@ public final class Placer {
                         now.sizing.review(state, draft);
                         now.memberRenewal.advance(state, draft);
                         now.maintenance.advance(state, draft);
+                        SealMarks.advance(state, draft, view);
                         now.pauses.review(state, draft);
                         if (!now.incidents.isStorm()) now.sharing.advance(state, draft);
                     }

@@ -1,5 +1,7 @@
 package dev.braid.ingest.recovery;
 
+import dev.braid.wire.Windows;
+import dev.braid.ingest.closing.PeerWatch;
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.CopyReconciler;
@@ -31,6 +33,9 @@ public final class Recovery {
     /** A seal that a peer has on disk and this member still lacks after so long has gone astray. */
     private static final int BEHIND_TICKS = 3;
 
+    /** A peer's word of its seals can trail the catalog's for a moment. */
+    private static final long LOST_TICKS = 5_000_000_000L / PeerWatch.TICK_NANOS;
+
     /** What concerns one peer, in the current session. */
     private static final class Side {
         @Nullable
@@ -57,6 +62,8 @@ public final class Recovery {
     private final Side[] sides;
     private final boolean[] merged = new boolean[2];
     private List<NodeId> members = List.of();
+    private long knownSealedBefore;
+    private long lackingTicks;
     private boolean inherited;
     private boolean ready;
     private long readyTicket;
@@ -86,8 +93,27 @@ public final class Recovery {
         sides = new Side[] {new Side(loop.nanos()), new Side(loop.nanos())};
     }
 
-    public void configure(List<NodeId> trioMembers) {
+    /** @param sealedBefore how far the catalog knows the trio to have sealed */
+    public void configure(List<NodeId> trioMembers, long sealedBefore) {
         members = trioMembers;
+        knownSealedBefore = sealedBefore;
+    }
+
+    /** Whether no member has windows that the trio once sealed. It would seal them again, without their rows. */
+    public boolean hasLostHistory() {
+        return lackingTicks >= LOST_TICKS;
+    }
+
+    /** An operator's command: gives up every window until now, so that none passes for empty. False if nothing is lost. */
+    public boolean acceptLoss() {
+        if (!hasLostHistory() || !lacksSealedWindows()) return false;
+        long first = Math.max(knownSealedBefore, Windows.of(peers.siteMillis()) + 1);
+        LOG.warn("{} give up all windows before {}", members, first);
+        ledger.skipTo(first, first);
+        ledger.closeBefore(first);
+        // The peers learn of it from new greetings.
+        for (Peer peer : peers) peer.reset();
+        return true;
     }
 
     /** Whether this member knows which windows it may have closed, and so may store batches. */
@@ -141,6 +167,12 @@ public final class Recovery {
         if (!store.startSynced()) return;
         for (Peer peer : peers)
             if (!merged[peer.slot()] && fencing.excuses(peer) && isGreeted(peers.other(peer))) doWithout(peer);
+        if (lacksSealedWindows()) {
+            // A peer may yet return on its own disk, and must then be merged from anew.
+            inherited = false;
+            for (Peer peer : peers) if (isGreeted(peer)) merged[peer.slot()] = false;
+            return;
+        }
         // A peer that has fallen silent since its greeting may have closed a window whose batches died with it.
         for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
         for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
@@ -166,6 +198,7 @@ public final class Recovery {
     }
 
     public void tick() {
+        lackingTicks = lacksSealedWindows() ? lackingTicks + 1 : 0;
         // Silence shows only when an answer is owed.
         for (Peer peer : peers) if (!inherited && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
         boolean behind = false;
@@ -175,6 +208,19 @@ public final class Recovery {
         if (behindTicks < BEHIND_TICKS) return;
         behindTicks = 0;
         for (Peer peer : peers) if (peer.status().syncedSealsBefore() > ledger.sealedBefore()) peer.caughtUp(false);
+    }
+
+    /** False while a peer that may have them is still to be heard. */
+    private boolean lacksSealedWindows() {
+        if (ready || (!isGreeted(peers.get(0)) && !isGreeted(peers.get(1)))) return false;
+        long reached = ledger.closedBefore();
+        for (Peer peer : peers) {
+            if (!merged[peer.slot()] && !isGreeted(peer)) return false;
+            if (sides[peer.slot()].greeting instanceof Greeting greeting)
+                reached = Math.max(reached, greeting.progress().closedBefore());
+            reached = Math.max(reached, peer.status().syncedSealsBefore());
+        }
+        return reached < knownSealedBefore;
     }
 
     private void doWithout(Peer peer) {

@@ -1,0 +1,53 @@
+package dev.braid.control.placer;
+
+import org.jspecify.annotations.Nullable;
+import dev.braid.catalog.Feed;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
+import dev.braid.control.catalog.ClusterState;
+import dev.braid.control.catalog.Draft;
+import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.NodeReport;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.wire.Windows;
+
+/**
+ * Notes in the catalog how far each trio has sealed, so that one whose disks are lost can't take itself for new. Every
+ * version is written on every node, so a mark moves only as it must to stay ahead of an empty disk, and of a member that
+ * is away.
+ */
+final class SealMarks {
+    /** Longer than a restart takes. */
+    private static final long AWAY_WINDOWS = 10;
+
+    private SealMarks() {}
+
+    static void advance(ClusterState state, Draft draft, ClusterView view) {
+        if (!state.catalog().isUpgraded()) return;
+        draft.feeds.replaceAll(feed -> advanced(feed, draft.topology.trio(feed.trio()), view));
+    }
+
+    private static Feed advanced(Feed feed, Trio trio, ClusterView view) {
+        long sealedAtTwo = trio.members().stream()
+                .mapToLong(member -> sealedBefore(view.report(member), trio))
+                .sorted()
+                .toArray()[1];
+        if (sealedAtTwo <= feed.firstWindow()) return feed;
+        long missed = 0;
+        for (NodeId member : trio.members()) missed = Math.max(missed, missedWindows(member, trio, sealedAtTwo, view));
+        boolean due = feed.sealedBefore() == 0 || (missed >= AWAY_WINDOWS && sealedAtTwo - feed.sealedBefore() > missed / 2);
+        return due ? feed.withSealedBefore(sealedAtTwo) : feed;
+    }
+
+    private static long missedWindows(NodeId member, Trio trio, long sealedBefore, ClusterView view) {
+        NodeReport report = view.report(member);
+        if (report == null) return Seconds.toMillis(view.silentNanos(member)) / Windows.LENGTH_MILLIS;
+        long own = sealedBefore(report, trio);
+        return own == 0 ? report.upMillis() / Windows.LENGTH_MILLIS : sealedBefore - own;
+    }
+
+    /** 0 unless the member is up and has merged. */
+    private static long sealedBefore(@Nullable NodeReport report, Trio trio) {
+        return report == null ? 0 : report.sealedBefore().getOrDefault(trio.name(), 0L);
+    }
+}
