@@ -67,7 +67,7 @@ final class Stamper {
 
     /** The stamp is not the sender's doing, so no fault of it is final. A new site's first window may be minutes away. */
     private void saveStamped(Batch stamped, Saver saver, Consumer<SaveOutcome> reply) {
-        if (!peers.knowsSiteClock()) reply.accept(new SaveOutcome.Unavailable("this node can't tell the site's time"));
+        if (stamped.rowCount() > 0 && !peers.knowsSiteClock()) reply.accept(new SaveOutcome.Unavailable("this node can't tell the site's time"));
         else
             saver.save(
                     stamped,
