@@ -9,3 +9,5 @@
 **Test.** `OneOffTest.aRowWithNoTimeIsNotRefusedForGoodAtASiteThatHasYetToOpen`.
 
 **Cost.** None.
+
+**Rerun** of the case that showed it, once, on real processes: neither request got a final refusal.

@@ -10,3 +10,5 @@ A peer that shuts the asker out doesn't answer. The call waits until the cluster
 **Tests.** `FencingTest.aMemberRestartsOnADiskThatHoldsAnEarlierFenceWithTheDeadOne`. `FenceModel` has the new step, and stays safe. It had missed this case twice over: it asks only for safety, and its second fence never shut out the mate of the member with the backup. Now it may.
 
 **Cost.** One call a second while a fence is stuck. The model takes longer, about 8 s.
+
+**Rerun** of the case that showed it, once, on real processes: the site saved again.

@@ -9,3 +9,5 @@
 **Test.** `ClosingTest.aReleaseSparesSourcesThatAreSendingTheirBacklog`.
 
 **Cost.** A source that dies while it is behind can be released only after about 5 s.
+
+**Rerun** of the case that showed it, once, on real processes: all 1,067 batches counted.

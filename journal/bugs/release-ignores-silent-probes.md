@@ -9,3 +9,5 @@
 **Test.** `ClosingTest.aReleaseEndsTheWaitForSilentSourcesWhateverTheySentLast`. My first form of its second case had all four sources send `last` after a gap, and the site did not wait at all, since that was no outage.
 
 **Cost.** A live source that sends less often than every 5 s can be released between two batches.
+
+**Rerun** of the case that showed it, once, on real processes: the windows flowed again.

@@ -67,13 +67,15 @@ final class Stamper {
 
     /** The stamp is not the sender's doing, so no fault of it is final. A new site's first window may be minutes away. */
     private void saveStamped(Batch stamped, Saver saver, Consumer<SaveOutcome> reply) {
-        if (stamped.rowCount() > 0 && !peers.knowsSiteClock()) reply.accept(new SaveOutcome.Unavailable("this node can't tell the site's time"));
+        if (stamped.rowCount() > 0 && !peers.knowsSiteClock())
+            reply.accept(new SaveOutcome.Unavailable("this node can't tell the site's time"));
         else
             saver.save(
                     stamped,
                     outcome -> reply.accept(
                             outcome instanceof SaveOutcome.OutOfTime
-                                    ? new SaveOutcome.Unavailable("the site has no open window yet for rows with no time")
+                                    ? new SaveOutcome.Unavailable(
+                                            "the site has no open window yet for rows with no time")
                                     : outcome));
     }
 

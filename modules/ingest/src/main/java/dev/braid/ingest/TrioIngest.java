@@ -252,7 +252,8 @@ public final class TrioIngest implements Ingest {
 
     /** The members of a trio that isn't would never answer. */
     private boolean isOpened(Trio trio) {
-        return catalog != null && catalog.feeds().stream().anyMatch(feed -> feed.trio().equals(trio.name()));
+        return catalog != null
+                && catalog.feeds().stream().anyMatch(feed -> feed.trio().equals(trio.name()));
     }
 
     private List<Trio> trios(String site) {

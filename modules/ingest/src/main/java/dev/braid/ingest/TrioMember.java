@@ -1,7 +1,7 @@
 package dev.braid.ingest;
 
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
 import dev.braid.frame.Batch;

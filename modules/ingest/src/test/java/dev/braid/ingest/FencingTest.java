@@ -1,10 +1,10 @@
 package dev.braid.ingest;
 
-import dev.braid.wire.Windows;
-import dev.braid.frame.Batch;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.frame.Batch;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

@@ -46,15 +46,17 @@ class LostDisksTest {
     void disksThatFailedToMountComeBackWhole() {
         long window = site.window();
         saveAndNote();
-        var disks =
-                site.world.machines().stream().map(machine -> machine.disk().copy()).toList();
+        var disks = site.world.machines().stream()
+                .map(machine -> machine.disk().copy())
+                .toList();
         for (int node = 0; node < 3; node++) wipe(node);
         site.world.machines().forEach(Machine::start);
         site.run(10_000).machine(0).kill();
         site.machine(0).disk().restore(disks.getFirst());
         site.machine(0).start();
         site.run(10_000);
-        for (int node = 0; node < 3; node++) assertThat(site.export(node, window, window + 1)).hasSize(1);
+        for (int node = 0; node < 3; node++)
+            assertThat(site.export(node, window, window + 1)).hasSize(1);
         assertThat(SavingTest.late(site.save(1, batch()))).isEmpty();
     }
 

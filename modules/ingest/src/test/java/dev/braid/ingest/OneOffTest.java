@@ -66,7 +66,8 @@ class OneOffTest {
         site.machine(1).start();
         long tomorrow = site.run(3000).world.millis() + 86_400_000;
         for (int node = 0; node < 2; node++) {
-            for (Batch batch : List.of(oneOff("{}", null), oneOff("{}", "a"), oneOff("{\"ts\":" + tomorrow + "}", null)))
+            for (Batch batch :
+                    List.of(oneOff("{}", null), oneOff("{}", "a"), oneOff("{\"ts\":" + tomorrow + "}", null)))
                 assertThat(site.save(node, batch)).isInstanceOf(SaveOutcome.Unavailable.class);
             assertThat(site.warnings(node)).contains("ingest-clock-wrong");
         }

@@ -154,7 +154,7 @@ final class TestSite {
         var topology = new Topology(List.of(new Site(SITE, "europe", null, names, false, nodes, List.copyOf(trios))));
         var feeds = trios.stream()
                 .filter(_ -> opened)
-.map(trio -> new Feed(trio.name(), firstWindow, Long.MAX_VALUE, knownSealedBefore))
+                .map(trio -> new Feed(trio.name(), firstWindow, Long.MAX_VALUE, knownSealedBefore))
                 .toList();
         ingest(node)
                 .catalog(new Catalog(

@@ -1,6 +1,5 @@
 package dev.braid.control.placer;
 
-import org.jspecify.annotations.Nullable;
 import dev.braid.catalog.Feed;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
@@ -10,6 +9,7 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.wire.Windows;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notes in the catalog how far each trio has sealed, so that one whose disks are lost can't take itself for new. Every
@@ -35,7 +35,8 @@ final class SealMarks {
         if (sealedAtTwo <= feed.firstWindow()) return feed;
         long missed = 0;
         for (NodeId member : trio.members()) missed = Math.max(missed, missedWindows(member, trio, sealedAtTwo, view));
-        boolean due = feed.sealedBefore() == 0 || (missed >= AWAY_WINDOWS && sealedAtTwo - feed.sealedBefore() > missed / 2);
+        boolean due =
+                feed.sealedBefore() == 0 || (missed >= AWAY_WINDOWS && sealedAtTwo - feed.sealedBefore() > missed / 2);
         return due ? feed.withSealedBefore(sealedAtTwo) : feed;
     }
 

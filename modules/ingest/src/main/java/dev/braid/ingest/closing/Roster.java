@@ -224,7 +224,9 @@ public final class Roster {
     public int releaseSilent(long nowMillis) {
         int released = 0;
         for (Source source : awaited) {
-            if (source.isCurrent(nowMillis) || source.hasFinished(ledger.judgedBefore()) || isSending(source, nowMillis)) continue;
+            if (source.isCurrent(nowMillis)
+                    || source.hasFinished(ledger.judgedBefore())
+                    || isSending(source, nowMillis)) continue;
             source.releasedThroughWindow = Windows.of(nowMillis);
             released++;
         }

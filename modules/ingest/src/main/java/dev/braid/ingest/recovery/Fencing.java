@@ -1,10 +1,8 @@
 package dev.braid.ingest.recovery;
 
-import java.util.function.Consumer;
-import dev.braid.overlay.Messenger;
-import dev.braid.ingest.link.Calls;
 import dev.braid.cluster.NodeId;
 import dev.braid.ingest.copy.CopyReconciler;
+import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
@@ -12,9 +10,11 @@ import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Fence;
 import dev.braid.ingest.store.Fence.Phase;
 import dev.braid.ingest.store.Store;
+import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +81,15 @@ public final class Fencing {
     private long copyAgainAtNanos;
     private long askAgainAtNanos;
 
-    public Fencing(Loop loop, NodeId self, String trio, Calls calls, Peers peers, Store store, Ledger ledger, CopyReconciler reconciler) {
+    public Fencing(
+            Loop loop,
+            NodeId self,
+            String trio,
+            Calls calls,
+            Peers peers,
+            Store store,
+            Ledger ledger,
+            CopyReconciler reconciler) {
         this.loop = loop;
         this.self = self;
         this.trio = trio;

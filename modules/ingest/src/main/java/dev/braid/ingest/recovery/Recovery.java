@@ -1,8 +1,7 @@
 package dev.braid.ingest.recovery;
 
-import dev.braid.wire.Windows;
-import dev.braid.ingest.closing.PeerWatch;
 import dev.braid.cluster.NodeId;
+import dev.braid.ingest.closing.PeerWatch;
 import dev.braid.ingest.closing.Roster;
 import dev.braid.ingest.copy.CopyReconciler;
 import dev.braid.ingest.link.Item;
@@ -13,6 +12,7 @@ import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -48,7 +48,10 @@ class ModelTest {
         var model = new FenceModel(EnumSet.allOf(FenceModel.Rule.class));
         assertThat(model.explore()).isNull();
         assertThat(model.outcomes())
-                .containsExactly("left an outdated fence for a standing one", "regained from one peer in epoch 1", "regained from one peer in epoch 2");
+                .containsExactly(
+                        "left an outdated fence for a standing one",
+                        "regained from one peer in epoch 1",
+                        "regained from one peer in epoch 2");
     }
 
     @ParameterizedTest
