@@ -11,3 +11,5 @@
 **Cost.** In that state rows with no time wait until a clock is mended or the third member returns. If the wrong clock is over 10 s slow, so do all new batches; before, one member took them, though no window could close.
 
 My first fix also refused a request with no rows, which has nothing to stamp. The tester's script waits for a receipt for one, and so gave no verdict. Such a request now passes.
+
+**Rerun** of that script, once, on real processes: the node answered 503.
