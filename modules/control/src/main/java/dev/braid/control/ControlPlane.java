@@ -5,6 +5,7 @@ import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.api.Api;
 import dev.braid.control.api.ApiContext;
+import dev.braid.control.api.Dismissal;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.consensus.Bootstrap;
@@ -35,6 +36,7 @@ import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,7 @@ public final class ControlPlane implements Control {
     private final ClusterView view;
     private final Placer placer;
     private final Api api;
+    private final Dismissal dismissal;
     private final List<Consumer<Catalog>> listeners = new ArrayList<>();
     private @Nullable List<NodeId> founders;
     private @Nullable Catalog catalog;
@@ -83,6 +86,7 @@ public final class ControlPlane implements Control {
         this.self = self;
         this.file = file;
         store = new CatalogStore(platform);
+        dismissal = new Dismissal(self, store);
         var channel = new ControlChannel(self, messenger, store);
         var distributor = new CatalogDistributor(loop, channel, store);
         view = new ClusterView(loop, channel, store);
@@ -110,7 +114,7 @@ public final class ControlPlane implements Control {
                 routes,
                 ingest,
                 this::warnings));
-        channel.onStranger(this::meetStranger);
+        channel.onStranger(this::metStranger);
         store.watch(this::announce);
         if (store.encoded() != null) announce();
         platform.metrics()
@@ -124,7 +128,7 @@ public final class ControlPlane implements Control {
                         () -> store.encoded() == null
                                 ? 0
                                 : store.state().moves().size());
-        startupCheck = new StartupCheck(loop, channel, store);
+        startupCheck = new StartupCheck(loop, channel, store, dismissal::holds);
         loop.defer(this::tick);
     }
 
@@ -135,7 +139,7 @@ public final class ControlPlane implements Control {
 
     @Override
     public boolean isCurrent() {
-        return startupCheck.hasPassed();
+        return !dismissal.holds() && startupCheck.hasPassed();
     }
 
     @Override
@@ -148,10 +152,10 @@ public final class ControlPlane implements Control {
     public List<Warning> warnings() {
         if (store.encoded() == null) return List.of(bootstrap.warning());
         var warnings = new ArrayList<Warning>();
-        if (!store.state().topology().contains(self))
+        if (dismissal.holds())
             warnings.add(new Warning(
                     "not-in-catalog",
-                    "The catalog has no node named " + self,
+                    dismissal.problem(),
                     0,
                     "It does no work",
                     "Run `braid nodes add " + self + "`, or stop it"));
@@ -178,7 +182,18 @@ public final class ControlPlane implements Control {
 
     @Override
     public void handle(Request request, Consumer<Response> reply) {
-        api.handle(request, reply);
+        dismissal.handle(request, reply, api);
+    }
+
+    /** Call only once there is a catalog. */
+    long clusterId() {
+        return Objects.requireNonNull(store.encoded()).clusterId();
+    }
+
+    void unlistedBy(NodeId node, long cluster, long version) {
+        if (store.encoded() == null) bootstrap.unlistedBy(node);
+        else if (cluster == clusterId()) dismissal.unlistedIn(version);
+        else metStranger(node);
     }
 
     private List<NodeId> founders() {
@@ -196,7 +211,8 @@ public final class ControlPlane implements Control {
         election.tick();
         if (store.encoded() == null) bootstrap.tick();
         pledger.pledge();
-        reporter.tick();
+        // Nodes that were removed together must not take each other for the cluster.
+        if (!dismissal.holds()) reporter.tick();
         placer.tick();
         loop.schedule(store.encoded() == null ? FORMING_TICK_NANOS : TICK_NANOS, this::tick);
     }
@@ -212,13 +228,13 @@ public final class ControlPlane implements Control {
         reporter.follow(state);
     }
 
-    private void meetStranger(NodeId node) {
+    void metStranger(NodeId node) {
         if (stranger != null && loop.wallMillis() - stranger.sinceMillis() < STRANGER_WARNING_MILLIS) return;
         stranger = new Warning(
                 "other-cluster",
                 self + " and " + node + " have the catalogs of different clusters",
                 loop.wallMillis(),
-                "They ignore each other's versions",
+                "They exchange nothing",
                 "One was started on another cluster's data directory: stop it, and give it its own or an empty one");
         LOG.error("{}", stranger.problem());
     }

@@ -9,6 +9,7 @@ import dev.braid.ingest.TrioIngest;
 import dev.braid.ingest.transport.SiteMessenger;
 import dev.braid.operators.Engine;
 import dev.braid.operators.plan.Planner;
+import dev.braid.overlay.Identity;
 import dev.braid.overlay.Overlay;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Platform;
@@ -41,8 +42,21 @@ public record Member(
         var results = new ResultKeeper(platform, self, overlay, overlay, ceilings, Engine::compile);
         var control = new ControlPlane(
                 platform, self, file, planner, overlay, overlay, ingest, replicas, results, ceilings, heapBytes);
+        overlay.onIdentity(new Identity() {
+            @Override
+            public void metStranger(NodeId node) {
+                siteMessenger.partFrom(node);
+                control.metStranger(node);
+            }
+
+            @Override
+            public void unlistedBy(NodeId node, long cluster, long version) {
+                control.unlistedBy(node, cluster, version);
+            }
+        });
         control.watch(catalog -> {
             overlay.topology(catalog.topology());
+            overlay.catalog(control.clusterId(), catalog.version());
             if (catalog.isUpgraded()) overlay.refuseOlderReleases();
             siteMessenger.topology(catalog.topology());
             ingest.catalog(catalog);

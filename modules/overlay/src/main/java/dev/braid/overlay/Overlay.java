@@ -62,6 +62,15 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
         survey.topologyChanged();
     }
 
+    /** Names the catalog that the topology comes from. From then on, nodes of other clusters get no session. */
+    public void catalog(long cluster, long version) {
+        links.catalog(cluster, version);
+    }
+
+    public void onIdentity(Identity listener) {
+        links.onIdentity(listener);
+    }
+
     /** Call once all nodes run this release. An older one would misread what they store and send from then on. */
     public void refuseOlderReleases() {
         links.refuseOlderReleases();

@@ -143,7 +143,11 @@ final class NodeChanges {
                     draft.suspendedSites.removeIf(name -> draft.topology.findSite(name) == null);
                     draft.draining.remove(node);
                 },
-                () -> call.confirm("Removed " + node + "; stop it, and take it out of the cluster file"));
+                () -> call.confirm(removed(node)));
+    }
+
+    static String removed(NodeId node) {
+        return "Removed " + node + "; stop it, and take it out of the cluster file";
     }
 
     static Node parse(JsonNode node, String site) {

@@ -2,6 +2,7 @@ package dev.braid.control.consensus;
 
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
@@ -15,6 +16,7 @@ import dev.braid.platform.Warning;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.Windows;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,10 +79,15 @@ public final class Bootstrap {
     public Warning warning() {
         return new Warning(
                 "not-formed",
-                "This node knows no catalog: " + obstacle,
+                "This node knows no catalog: " + Objects.requireNonNullElse(poll.runningCluster(), obstacle),
                 startMillis,
                 "It takes no batches and serves no results",
                 "To form a cluster, start every node with one cluster file. To join one, run `braid nodes add`");
+    }
+
+    /** The node knows a catalog that lacks this one. */
+    public void unlistedBy(NodeId node) {
+        poll.unlistedBy(node);
     }
 
     /** Call until the store has a version. */

@@ -29,6 +29,9 @@ final class BootstrapPoll {
     private static final long ASK_AGAIN_NANOS = Seconds.nanos(2);
     private static final long AGREEING_MILLIS = 5000;
 
+    /** A running cluster that doesn't list this node ignores the roll call, and answers the overlay a little later. */
+    private static final int CALLS_FOR_THE_SILENT = 5;
+
     /** The origin is what the node's clock would have said when this one's monotonic clock read zero. */
     private record Answer(long nanos, long originMillis) {}
 
@@ -37,6 +40,9 @@ final class BootstrapPoll {
     private final Topology topology;
     private final Map<NodeId, Answer> answers = new HashMap<>();
     private final SortedSet<NodeId> dissenters = new TreeSet<>();
+    private @Nullable NodeId running;
+    private long runningHeardNanos;
+    private long calls;
 
     BootstrapPoll(Loop loop, ControlChannel channel, Topology topology, Supplier<List<NodeId>> founders) {
         this.loop = loop;
@@ -59,7 +65,22 @@ final class BootstrapPoll {
         });
     }
 
+    void unlistedBy(NodeId node) {
+        running = node;
+        runningHeardNanos = loop.nanos();
+    }
+
+    /** Null unless a node has lately said that it is in a cluster without this one. */
+    @Nullable
+    String runningCluster() {
+        return running == null || loop.nanos() - runningHeardNanos > VALID_NANOS
+                ? null
+                : running + " is in a running cluster that doesn't list " + channel.self() + "; run `braid nodes add "
+                        + channel.self() + "`";
+    }
+
     void call() {
+        calls++;
         long freshNanos =
                 answers.size() > topology.nodes().size() / 2 && !clocksAgree() ? ASK_AGAIN_NANOS : VALID_NANOS / 2;
         for (Node node : topology.nodes()) {
@@ -72,13 +93,15 @@ final class BootstrapPoll {
     /** Why the cluster can't form yet, or null if it can. */
     @Nullable
     String obstacle() {
+        String runningCluster = runningCluster();
+        if (runningCluster != null) return runningCluster;
         answers.values().removeIf(answer -> loop.nanos() - answer.nanos() > VALID_NANOS);
         List<String> silent = topology.sites().stream()
                 .filter(site -> site.nodes().stream().noneMatch(node -> answers.containsKey(node.id())))
                 .map(Site::name)
                 .toList();
         int nodes = topology.nodes().size();
-        if (silent.isEmpty() && answers.size() > nodes / 2)
+        if (silent.isEmpty() && answers.size() > nodes / 2 && (answers.size() == nodes || calls > CALLS_FOR_THE_SILENT))
             return clocksAgree()
                     ? null
                     : "the clocks of the nodes that have answered disagree; check their time service";

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * Finds out, after a start, whether the catalog on this node's disk is current. An old one would let revoked tokens in.
@@ -40,15 +41,14 @@ public final class StartupCheck {
 
     private long patienceNanos = Long.MAX_VALUE;
 
-    public StartupCheck(Loop loop, ControlChannel channel, CatalogStore store) {
+    public StartupCheck(Loop loop, ControlChannel channel, CatalogStore store, BooleanSupplier dismissed) {
         this.loop = loop;
         this.channel = channel;
         this.store = store;
-        channel.on(
-                MessageKind.VERSION_REQUEST,
-                received -> channel.send(
-                        received.from(),
-                        channel.start(MessageKind.VERSION_REPLY).bool(hasPassed())));
+        channel.on(MessageKind.VERSION_REQUEST, received -> {
+            if (!dismissed.getAsBoolean())
+                channel.send(received.from(), channel.start(MessageKind.VERSION_REPLY).bool(hasPassed()));
+        });
         channel.on(MessageKind.VERSION_REPLY, received -> {
             if (received.version() == 0) return;
             answered.add(received.from());

@@ -115,6 +115,14 @@ public final class SiteMessenger implements Messenger {
             if (!node.id().equals(self)) mates.computeIfAbsent(node.id().code(), _ -> new Mate(node));
     }
 
+    /** Ends the connection to a node that has turned out to be another cluster's. */
+    public void partFrom(NodeId stranger) {
+        Mate mate = mates.get(stranger.code());
+        if (mate == null) return;
+        for (SecureConnection opening : List.copyOf(handshakes)) if (opening.peer() == stranger.code()) opening.close();
+        disconnect(mate);
+    }
+
     /** Ends every connection, since a secret that opened it may be gone. */
     public void secrets(List<byte[]> newSecrets) {
         secrets = newSecrets;

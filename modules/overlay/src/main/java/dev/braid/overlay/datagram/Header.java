@@ -1,6 +1,5 @@
 package dev.braid.overlay.datagram;
 
-import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 
@@ -21,12 +20,13 @@ public record Header(int version, Kind kind, int from, int to, Route route, long
         /** The first to be refused by a busy relay. */
         BULK,
         /** The answer to a datagram whose echo is not the current session. */
-        CHALLENGE
+        CHALLENGE,
+        /** Outside any session: asks whether the receiver lists the sender or, with an echo, says that it doesn't. */
+        INQUIRY
     }
 
     public static Header read(WireReader in) {
         int first = in.u8();
-        if ((first >> 2 & 3) >= KINDS.length) throw new MalformedException("not a kind of datagram");
         return new Header(
                 first >> 4,
                 KINDS[first >> 2 & 3],

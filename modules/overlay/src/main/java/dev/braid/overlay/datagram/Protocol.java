@@ -9,6 +9,9 @@ public final class Protocol {
     public static final int OLDEST = 2;
     public static final int NEWEST = 3;
 
+    /** From this version on, the ends of a session name their clusters. */
+    public static final int NAMES_CLUSTERS = 3;
+
     private Protocol() {}
 
     public static boolean speaks(int version) {

@@ -44,6 +44,10 @@ public final class Session {
         return window != null;
     }
 
+    public int version() {
+        return version;
+    }
+
     public void unpair() {
         window = null;
     }
@@ -89,6 +93,10 @@ public final class Session {
     public Header challenge(Header refused, Route route) {
         return new Header(
                 refused.version(), Kind.CHALLENGE, self, peer, route, spare, (int) refused.session(), nextNumber++);
+    }
+
+    public Header inquiry() {
+        return new Header(Protocol.NEWEST, Kind.INQUIRY, self, peer, Route.DIRECT, spare, 0, nextNumber++);
     }
 
     /** Odd, so that its echo is never zero. */

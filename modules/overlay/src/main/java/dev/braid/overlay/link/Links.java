@@ -2,6 +2,7 @@ package dev.braid.overlay.link;
 
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.overlay.Identity;
 import dev.braid.overlay.congestion.NodeConditions;
 import dev.braid.overlay.congestion.Pacer;
 import dev.braid.overlay.datagram.Header;
@@ -53,6 +54,7 @@ public final class Links {
     final NodeConditions conditions;
     public final Pacer pacer;
     final WireWriter body = new WireWriter(2 * Network.MAX_DATAGRAM_BYTES);
+    final Membership membership = new Membership(this);
     private final Network network;
     private final Keyring keyring;
     private final int self;
@@ -147,6 +149,14 @@ public final class Links {
         return incompatible;
     }
 
+    public void onIdentity(Identity listener) {
+        membership.listen(listener);
+    }
+
+    public void catalog(long cluster, long version) {
+        membership.catalog(cluster, version);
+    }
+
     public void refuseOlderReleases() {
         oldestVersion = Protocol.NEWEST;
     }
@@ -179,6 +189,7 @@ public final class Links {
         conditions.timerRan(late < TICK_NANOS ? late : 0, now);
         stalls.tick();
         for (Peer peer : peers()) if (!peer.tick(now)) forget(peer);
+        membership.tick();
         if (++ticks % TICKS_PER_SWEEP != 0) return;
         keyring.forgetKeys();
         pacer.forgetUnused(now);
@@ -201,12 +212,14 @@ public final class Links {
         Header header = Header.read(in);
         if (header.from() == self || (header.to() != self && !header.route().passes(self)))
             throw new MalformedException("the datagram's route doesn't lead here");
-        if (!peers.containsKey(header.from()) && geography.topology().findNode(header.from()) == null) {
+        boolean inquiry = header.kind() == Header.Kind.INQUIRY && header.to() == self;
+        if (!inquiry && !peers.containsKey(header.from()) && geography.topology().findNode(header.from()) == null) {
             strangers.add(1);
             return;
         }
         Keyring.Bytes opened = keyring.open(header, buffer, offset, in.position() - offset, length);
         if (opened == null) forged.add(1);
+        else if (inquiry) membership.receive(header, new WireReader(opened.array(), 0, opened.length()));
         else if (header.to() == self && !Protocol.speaks(header.version()))
             incompatible.heard(
                     Objects.requireNonNull(geography.topology().findNode(header.from()))
@@ -242,6 +255,12 @@ public final class Links {
         sentBytes.add(sealed.length());
         sentDatagrams.add(1);
         return sealed.length();
+    }
+
+    /** For a node that the topology doesn't have at this address. */
+    void transmitTo(String address, Header header, WireWriter content) {
+        Keyring.Bytes sealed = keyring.seal(header, content);
+        network.send(address, sealed.array(), 0, sealed.length());
     }
 
     private void sendTo(int code, byte[] buffer, int offset, int length) {

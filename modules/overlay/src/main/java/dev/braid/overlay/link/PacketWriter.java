@@ -82,6 +82,9 @@ final class PacketWriter {
             arrivals.add(packet, now);
             arrivals.acknowledge(links.conditions.stallMillis(), now).write(body);
         }
+        long cluster = links.membership.cluster();
+        // As padding, which an older release skips.
+        if (cluster != Membership.NONE) body.u8(PacketChunk.Type.PADDING.ordinal()).i64(cluster);
         links.transmit(
                 session.challenge(refused, packet == null ? refused.route().reversed() : packet.back()), body);
     }

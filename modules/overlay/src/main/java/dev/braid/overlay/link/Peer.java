@@ -4,10 +4,12 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.Routes;
 import dev.braid.overlay.datagram.Header;
+import dev.braid.overlay.datagram.Protocol;
 import dev.braid.overlay.datagram.Route;
 import dev.braid.overlay.datagram.Session;
 import dev.braid.overlay.geography.Reach;
 import dev.braid.overlay.packet.Ack;
+import dev.braid.overlay.packet.Note;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.packet.PathHeader;
 import dev.braid.overlay.packet.SendQueue;
@@ -44,6 +46,7 @@ public final class Peer implements Link {
     private final Dispatcher dispatcher;
     private final Runnable flushTask = this::flush;
     private final Alarm alarm;
+    private long cluster = Membership.NONE;
     private boolean flushDue;
     private boolean closed;
     private long usedAt;
@@ -171,9 +174,21 @@ public final class Peer implements Link {
             packets.challenge(header, packet, now);
             return true;
         }
+        Ack ack = null;
+        if (verdict == Session.Verdict.PAIRED && challenge) {
+            cluster = Membership.NONE;
+            while (in.remaining() > 0) {
+                if (in.oneOf(Links.TYPES) == PacketChunk.Type.ACK) ack = Ack.read(in);
+                else cluster = in.i64();
+            }
+            if (partFromStranger()) return true;
+            // The end that accepts a challenge judges it. If that names no cluster, the peer must judge later.
+            if (cluster == Membership.NONE) nameCluster();
+        } else if (verdict == Session.Verdict.PAIRED) cluster = Membership.NONE;
         heardAt = now;
         flushSoon();
         if (verdict == Session.Verdict.PAIRED) restart(header.route(), now);
+        if (ack != null) paths.acknowledged(ack, now);
         if (packet != null) {
             packets.arrived(packet, in.remaining() == 0, now);
             paths.hint(header.route(), packet.back(), now);
@@ -181,10 +196,40 @@ public final class Peer implements Link {
         while (in.remaining() > 0) {
             PacketChunk.Type type = in.oneOf(Links.TYPES);
             if (type == PacketChunk.Type.PADDING) break;
-            if (type != PacketChunk.Type.ACK) links.dispatch(this, type, in);
+            if (type == PacketChunk.Type.CLUSTER) {
+                cluster = in.i64();
+                if (partFromStranger()) break;
+            } else if (type != PacketChunk.Type.ACK) links.dispatch(this, type, in);
             else paths.acknowledged(Ack.read(in), now);
         }
         return true;
+    }
+
+    /** A session from before this node had a catalog may be with any cluster. */
+    void joinedCluster() {
+        if (session.paired() && !partFromStranger() && cluster == Membership.NONE) nameCluster();
+    }
+
+    private void nameCluster() {
+        long own = links.membership.cluster();
+        if (own != Membership.NONE && session.version() >= Protocol.NAMES_CLUSTERS)
+            send(Note.fleeting(Note.begin(PacketChunk.Type.CLUSTER).i64(own), links.loop));
+    }
+
+    private boolean partFromStranger() {
+        if (!links.membership.refuses(id(), cluster)) return false;
+        session.unpair();
+        return true;
+    }
+
+    /** Whether there is something to say to the peer, and no word from it. */
+    boolean isSilent(long nanos) {
+        long now = links.loop.nanos();
+        return inUse(now) && now - heardAt > nanos;
+    }
+
+    Header inquiry() {
+        return session.inquiry();
     }
 
     private void restart(Route arrivedBy, long now) {

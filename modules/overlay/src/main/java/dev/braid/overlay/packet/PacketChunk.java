@@ -20,7 +20,8 @@ public abstract class PacketChunk {
         DIGEST,
         GONE,
         REPORT,
-        REFUSAL
+        REFUSAL,
+        CLUSTER
     }
 
     /** What an urgent chunk is sent twice for, ahead of any timeout. Each includes those before it. */

@@ -1,0 +1,12 @@
+package dev.braid.overlay;
+
+import dev.braid.cluster.NodeId;
+
+/** Hears of nodes that share this one's secret, but disagree with it about who belongs to the cluster. */
+public interface Identity {
+    /** The node has another cluster's catalog. Nothing is exchanged with it. */
+    void metStranger(NodeId node);
+
+    /** The node's catalog, of that cluster and version, doesn't list this node at its address. */
+    void unlistedBy(NodeId node, long cluster, long version);
+}

@@ -1,0 +1,103 @@
+package dev.braid.overlay.link;
+
+import dev.braid.cluster.Names;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.overlay.Identity;
+import dev.braid.overlay.datagram.Header;
+import dev.braid.overlay.datagram.Protocol;
+import dev.braid.overlay.datagram.Route;
+import dev.braid.overlay.time.Nanos;
+import dev.braid.wire.MalformedException;
+import dev.braid.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which cluster this node is in, and tells those who call from outside it.
+ *
+ * <p>A node that isn't listed gets no session, and could not tell that from a cut. So it inquires of silent peers, and
+ * gives its address, which they have no other way to know.
+ */
+final class Membership {
+    /** The cluster of a node that has no catalog yet. It may talk to any. */
+    static final long NONE = 0;
+
+    private static final int MOST_ANSWERS_PER_TICK = 64;
+    private static final int TICKS_PER_INQUIRY = 4;
+
+    private final Links links;
+    private @Nullable Identity listener;
+    private long cluster = NONE;
+    private long version;
+    private long answeringSession;
+    private long nextNumber;
+    private int answers;
+    private long ticks;
+
+    Membership(Links links) {
+        this.links = links;
+    }
+
+    void listen(Identity listener) {
+        this.listener = listener;
+    }
+
+    long cluster() {
+        return cluster;
+    }
+
+    void catalog(long cluster, long version) {
+        boolean joined = cluster != this.cluster;
+        this.cluster = cluster;
+        this.version = version;
+        if (joined) links.peers().forEach(Peer::joinedCluster);
+    }
+
+    /** Whether a peer of that cluster is refused. Reports it if so. */
+    boolean refuses(NodeId peer, long itsCluster) {
+        if (cluster == NONE || itsCluster == NONE || itsCluster == cluster) return false;
+        if (listener != null) listener.metStranger(peer);
+        return true;
+    }
+
+    void tick() {
+        answers = 0;
+        // A node without a catalog may be about to form a cluster, so it asks sooner.
+        boolean forming = cluster == NONE;
+        if (listener == null || (++ticks % TICKS_PER_INQUIRY != 0 && !forming)) return;
+        for (Peer peer : links.peers())
+            if (peer.isSilent(forming ? Links.TICK_NANOS / 2 : Nanos.SECOND))
+                links.transmit(
+                        peer.inquiry(),
+                        links.body.clear().text(links.geography.self().peer()));
+    }
+
+    /** Takes an authentic inquiry, which echoes nothing, or the answer to one. */
+    void receive(Header header, WireReader in) {
+        if (header.echo() == 0) {
+            answer(header, in.text());
+            return;
+        }
+        Peer peer = links.existing(header.from());
+        if (listener != null && peer != null && (int) peer.inquiry().session() == header.echo())
+            listener.unlistedBy(peer.id(), in.i64(), in.varint());
+    }
+
+    private void answer(Header inquiry, String address) {
+        Node listed = links.geography.topology().findNode(inquiry.from());
+        if (cluster == NONE || (listed != null && listed.peer().equals(address))) return;
+        if (Names.problemWithAddress(address) != null) throw new MalformedException("an inquiry has no address");
+        if (++answers > MOST_ANSWERS_PER_TICK) return;
+        if (answeringSession == 0) answeringSession = links.loop.random().nextLong() | 1;
+        var header = new Header(
+                Protocol.NEWEST,
+                Header.Kind.INQUIRY,
+                inquiry.to(),
+                inquiry.from(),
+                Route.DIRECT,
+                answeringSession,
+                (int) inquiry.session(),
+                nextNumber++);
+        links.transmitTo(address, header, links.body.clear().i64(cluster).varint(version));
+    }
+}

@@ -1,0 +1,176 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trio;
+import dev.braid.control.Control;
+import dev.braid.control.Member;
+import dev.braid.platform.Warning;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A name and the secret don't make a node part of the cluster. */
+class IdentityTest {
+    private final World world = new World(1);
+    private final Map<Integer, Member> members = new HashMap<>();
+
+    @Test
+    void aNodeOnAnotherClustersDiskTakesNoPartInItsTrio() {
+        install(3, 1, 2, 3);
+        awaitReady(1, 2, 3);
+        world.machines().forEach(Machine::kill);
+        var foreign = machine(1).disk().copy();
+        for (Machine machine : world.machines()) {
+            machine.disk().wipe();
+            machine.start();
+        }
+        awaitReady(1, 2, 3);
+
+        machine(1).kill();
+        machine(1).disk().restore(foreign);
+        machine(1).start();
+        run(15);
+        assertThat(members.get(1).ingest().ready()).isFalse();
+        assertThat(codes(1)).contains("other-cluster");
+        assertThat(codes(2)).contains("other-cluster");
+        awaitReady(2, 3);
+
+        machine(1).kill();
+        machine(1).disk().wipe();
+        machine(1).start();
+        awaitReady(1, 2, 3);
+    }
+
+    @Test
+    void aRemovedNodeAnswersItsRemovalAndThenNothingUntilItIsAddedAgain() {
+        growToFive();
+        assertThat(status(4, "DELETE", "nodes/ams-4", "")).isEqualTo(200);
+        assertDismissed(4);
+
+        machine(4).kill();
+        machine(4).start();
+        run(10);
+        assertDismissed(4);
+
+        add(4);
+        awaitReady(4);
+    }
+
+    @Test
+    void nodesThatWereRemovedWhileDownDoNotVouchForEachOther() {
+        growToFive();
+        for (int number : List.of(4, 5)) {
+            machine(number).kill();
+            assertThat(status(1, "DELETE", "nodes/ams-" + number, "")).isEqualTo(200);
+        }
+        machine(4).start();
+        machine(5).start();
+        run(10);
+        assertDismissed(4);
+        assertDismissed(5);
+    }
+
+    @Test
+    void newNodesThatOutnumberTheRunningOnesWaitToBeAdded() {
+        install(3, 1, 2, 3);
+        awaitReady(1, 2, 3);
+        install(8, 4, 5, 6, 7, 8);
+        run(90);
+        for (int number = 4; number <= 8; number++) {
+            assertThat(members.get(number).control().catalog()).isNull();
+            assertThat(members.get(number).warnings().getFirst().problem()).contains("braid nodes add");
+        }
+        for (int number = 4; number <= 8; number++) add(number);
+        awaitReady(4, 5, 6, 7, 8);
+    }
+
+    private void growToFive() {
+        install(3, 1, 2, 3);
+        awaitReady(1, 2, 3);
+        for (int number : List.of(4, 5)) {
+            add(number);
+            assertThat(status(1, "POST", "nodes/ams-" + number + "/drain", "")).isEqualTo(200);
+        }
+        install(5, 4, 5);
+        awaitReady(4, 5);
+    }
+
+    private void assertDismissed(int number) {
+        assertThat(members.get(number).ready()).isFalse();
+        assertThat(members.get(number).control().isCurrent()).isFalse();
+        assertThat(codes(number)).contains("not-in-catalog");
+        assertThat(status(number, "GET", "catalog", "")).isEqualTo(503);
+    }
+
+    /** Starts machines with a cluster file of so many nodes. */
+    private void install(int nodes, int... numbers) {
+        List<Node> all = IntStream.rangeClosed(1, nodes).mapToObj(IdentityTest::node).toList();
+        var trio = new Trio("ams", "ams", all.stream().limit(3).map(Node::id).toList());
+        var site = new Site("ams", "europe", null, List.of("m"), false, all, List.of(trio));
+        var file = ClusterFile.of(
+                new Topology(List.of(site)), new byte[32], "CREATE STREAM m (ts TIMESTAMP NOT NULL, v BIGINT);");
+        for (int number : numbers) {
+            Node node = node(number);
+            world.add(
+                            node.id().name(),
+                            node.peer(),
+                            platform -> members.put(
+                                    number,
+                                    Member.start(platform, file, node.id(), new RememberingPlanner(), 384L << 20)))
+                    .start();
+        }
+    }
+
+    private static Node node(int number) {
+        return new Node(new NodeId("ams-" + number), "ams", "ams-" + number + ":1", "ams-" + number + ":2");
+    }
+
+    private void add(int number) {
+        String body = """
+                {"name": "ams-%1$d", "site": "ams", "peer": "ams-%1$d:1", "http": "ams-%1$d:2"}""".formatted(number);
+        assertThat(status(1, "POST", "nodes", body)).isEqualTo(200);
+    }
+
+    private int status(int at, String method, String path, String body) {
+        var request =
+                new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
+        var responses = new ArrayList<Control.Response>();
+        machine(at).run(() -> members.get(at).control().handle(request, responses::add));
+        world.runUntil(() -> !responses.isEmpty(), Duration.ofSeconds(40));
+        return responses.getFirst().status();
+    }
+
+    private void awaitReady(int... numbers) {
+        run(1);
+        assertThat(world.runUntil(
+                        () -> IntStream.of(numbers).allMatch(number -> members.get(number).ready()),
+                        Duration.ofSeconds(30)))
+                .isTrue();
+    }
+
+    private List<String> codes(int number) {
+        return members.get(number).warnings().stream().map(Warning::code).toList();
+    }
+
+    private Machine machine(int number) {
+        return world.machine("ams-" + number);
+    }
+
+    private void run(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+}
