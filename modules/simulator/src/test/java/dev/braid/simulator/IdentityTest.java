@@ -85,6 +85,19 @@ class IdentityTest {
     }
 
     @Test
+    void aMachineWhoseNameWentToAnotherAddressIsTold() {
+        growToFive();
+        String moved = """
+                {"name": "ams-4", "site": "ams", "peer": "elsewhere:1", "http": "elsewhere:2"}""";
+        machine(4).pause();
+        assertThat(status(1, "POST", "nodes", moved)).isEqualTo(200);
+        run(5);
+        machine(4).resume();
+        run(10);
+        assertDismissed(4);
+    }
+
+    @Test
     void newNodesThatOutnumberTheRunningOnesWaitToBeAdded() {
         install(3, 1, 2, 3);
         awaitReady(1, 2, 3);
