@@ -10,10 +10,11 @@ tokens and requests, and vouches for no one's catalog. It stops greeting its mat
 
 The report proposed to push the removing version to the node, which misses one that is down just then. A list of removed nodes in the catalog would grow for ever, and would not help [new nodes](second-cluster-while-growing.md).
 
-**Tests.** `IdentityTest.aRemovedNodeAnswersItsRemovalAndThenNothingUntilItIsAddedAgain` and `nodesThatWereRemovedWhileDownDoNotVouchForEachOther` failed without the fix. `aMachineWhoseNameWentToAnotherAddressIsTold` was written after it.
+**Tests.** `IdentityTest.aRemovedNodeAnswersItsRemovalAndThenNothingUntilItIsAddedAgain` and `nodesThatWereRemovedWhileDownDoNotVouchForEachOther` failed without the fix. `aMachineWhoseNameWentToAnotherAddressDuringACutIsTold` was written after it. Its first form paused the machine instead, and failed; see below.
 
 **Cost.** A new kind of datagram, sent to each silent peer every two seconds. Nodes of 0.3 count it as malformed.
 
 **Left.** The node serves for a few seconds until it is told, and for as long as it is also cut off. The dismissal is not stored, so two removed nodes that restart together can vouch for each other until they are told again.
+A swapped machine that still receives the version which moves its name, as from its socket after a pause, gives the new address as its own, and is not told. It gets no session, but stays ready.
 
 **Reruns** of the case that showed it, on real processes. The first never reached the removal: with all four nodes seated in the catalog, `nodes replace` was refused, a separate fault. With that mended, the removed node gave no old answers.

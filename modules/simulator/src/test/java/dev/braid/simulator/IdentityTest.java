@@ -85,14 +85,14 @@ class IdentityTest {
     }
 
     @Test
-    void aMachineWhoseNameWentToAnotherAddressIsTold() {
+    void aMachineWhoseNameWentToAnotherAddressDuringACutIsTold() {
         growToFive();
         String moved = """
                 {"name": "ams-4", "site": "ams", "peer": "elsewhere:1", "http": "elsewhere:2"}""";
-        machine(4).pause();
+        Runnable heal = world.network().cut(machine(4)::equals, other -> !other.equals(machine(4)));
         assertThat(status(1, "POST", "nodes", moved)).isEqualTo(200);
         run(5);
-        machine(4).resume();
+        heal.run();
         run(10);
         assertDismissed(4);
     }
@@ -131,7 +131,8 @@ class IdentityTest {
 
     /** Starts machines with a cluster file of so many nodes. */
     private void install(int nodes, int... numbers) {
-        List<Node> all = IntStream.rangeClosed(1, nodes).mapToObj(IdentityTest::node).toList();
+        List<Node> all =
+                IntStream.rangeClosed(1, nodes).mapToObj(IdentityTest::node).toList();
         var trio = new Trio("ams", "ams", all.stream().limit(3).map(Node::id).toList());
         var site = new Site("ams", "europe", null, List.of("m"), false, all, List.of(trio));
         var file = ClusterFile.of(
@@ -170,7 +171,8 @@ class IdentityTest {
     private void awaitReady(int... numbers) {
         run(1);
         assertThat(world.runUntil(
-                        () -> IntStream.of(numbers).allMatch(number -> members.get(number).ready()),
+                        () -> IntStream.of(numbers)
+                                .allMatch(number -> members.get(number).ready()),
                         Duration.ofSeconds(30)))
                 .isTrue();
     }

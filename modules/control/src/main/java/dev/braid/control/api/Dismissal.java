@@ -22,7 +22,8 @@ public final class Dismissal {
     /** It ends with a later version that lists the node again. */
     public boolean holds() {
         return store.encoded() != null
-                && (unlistedInVersion > store.version() || !store.state().topology().contains(self));
+                && (unlistedInVersion > store.version()
+                        || !store.state().topology().contains(self));
     }
 
     public String problem() {

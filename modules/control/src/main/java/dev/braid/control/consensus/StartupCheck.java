@@ -47,7 +47,9 @@ public final class StartupCheck {
         this.store = store;
         channel.on(MessageKind.VERSION_REQUEST, received -> {
             if (!dismissed.getAsBoolean())
-                channel.send(received.from(), channel.start(MessageKind.VERSION_REPLY).bool(hasPassed()));
+                channel.send(
+                        received.from(),
+                        channel.start(MessageKind.VERSION_REPLY).bool(hasPassed()));
         });
         channel.on(MessageKind.VERSION_REPLY, received -> {
             if (received.version() == 0) return;

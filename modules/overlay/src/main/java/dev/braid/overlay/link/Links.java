@@ -213,7 +213,9 @@ public final class Links {
         if (header.from() == self || (header.to() != self && !header.route().passes(self)))
             throw new MalformedException("the datagram's route doesn't lead here");
         boolean inquiry = header.kind() == Header.Kind.INQUIRY && header.to() == self;
-        if (!inquiry && !peers.containsKey(header.from()) && geography.topology().findNode(header.from()) == null) {
+        if (!inquiry
+                && !peers.containsKey(header.from())
+                && geography.topology().findNode(header.from()) == null) {
             strangers.add(1);
             return;
         }

@@ -84,7 +84,8 @@ final class PacketWriter {
         }
         long cluster = links.membership.cluster();
         // As padding, which an older release skips.
-        if (cluster != Membership.NONE) body.u8(PacketChunk.Type.PADDING.ordinal()).i64(cluster);
+        if (cluster != Membership.NONE)
+            body.u8(PacketChunk.Type.PADDING.ordinal()).i64(cluster);
         links.transmit(
                 session.challenge(refused, packet == null ? refused.route().reversed() : packet.back()), body);
     }
