@@ -1,0 +1,34 @@
+package dev.braid.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.Site;
+import dev.braid.world.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Each test asserts the right behaviour, and is reported once it passes. */
+class OpenBugsTest {
+    @Test
+    @ExpectedToFail("A site that can reach no member takes its own newest catalog for the current one")
+    void aSiteThatRestartsWhileCutOffAcceptsNoTokenThatWasRevokedMeanwhile() {
+        Rig rig = Rig.formed(1, Maps.topology(7, 3, 1));
+        Site far = rig.catalog().topology().sites().stream()
+                .filter(site -> site.nodes().stream()
+                        .noneMatch(node -> rig.catalog().members().contains(node.id())))
+                .findFirst()
+                .orElseThrow();
+        List<Machine> machines =
+                far.nodes().stream().map(node -> rig.machine(node.id())).toList();
+        machines.forEach(Machine::kill);
+        rig.ok("POST", "revocations", "{\"token\": \"leaked\"}");
+        rig.isolate(far.name() + "-");
+        machines.forEach(Machine::start);
+        rig.run(20);
+        Control control = rig.peers.get(machines.getFirst().name()).control;
+        assertThat(control.isCurrent() && !control.catalog().revokedTokens().contains("leaked"))
+                .as("the revoked token gets in")
+                .isFalse();
+    }
+}
