@@ -6,6 +6,8 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.catalog.Draft;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.Stage;
@@ -19,6 +21,7 @@ import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -242,6 +245,28 @@ class TableTest extends TableScenario {
         assertThat(keysAfter(40)).isZero();
     }
 
+    /** As just after an upgrade, since 0.3 let the sites go of all input but the newest. */
+    @Test
+    void aTableDoesNotStartInThePastWhileASiteCanNotBeToldToKeepItsInput() {
+        start(TABLE);
+        world.runFor(Duration.ofSeconds(20));
+        long safeBefore = Windows.of(world.millis());
+        restartWithCatalog(draft -> draft.safeBeforeWindow = safeBefore);
+        keysAfter(20);
+        Predicate<Machine> away = machine -> machine.name().startsWith("s2-");
+        Runnable heal = world.network().cut(away, away.negate());
+        world.runFor(Duration.ofSeconds(12));
+        assertThat(cluster.catalog().safeBeforeWindow()).isEqualTo(safeBefore);
+        String request = "POST queries from=" + (safeBefore - 1);
+        String past = query("n", TABLE).replace(" q ", " past ");
+        assertThat(send(request, past)).isEqualTo(503);
+        assertThat(send("POST queries from=" + safeBefore, past.replace(" past ", " kept ")))
+                .isEqualTo(200);
+        heal.run();
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(send(request, past)).isEqualTo(200);
+    }
+
     @Test
     void aTableThatStartsInThePastJustAsASiteIsCutOffGetsThatSitesInput() {
         start(TABLE);
@@ -298,6 +323,22 @@ class TableTest extends TableScenario {
         long from = Windows.of(world.millis());
         keysAfter(12);
         assertThat(deliveries.lateFrom(from)).isEmpty();
+    }
+
+    private void restartWithCatalog(Consumer<Draft> edit) {
+        List<Machine> nodes = List.copyOf(world.machines());
+        nodes.forEach(Machine::losePower);
+        Machine editor = world.add("editor", "192.0.2.1:1", platform -> {
+            var store = new CatalogStore(platform);
+            var draft = new Draft(store.state(), cluster.catalog().version() + 1);
+            edit.accept(draft);
+            store.offer(store.encoded().next(draft.toState()));
+        });
+        editor.disk().restore(nodes.getFirst().disk().copy());
+        editor.start();
+        world.runFor(Duration.ofSeconds(1));
+        nodes.getFirst().disk().restore(editor.disk().copy());
+        nodes.forEach(Machine::start);
     }
 
     /** A checkpointed table would keep the site's rows. */
