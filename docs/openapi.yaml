@@ -133,7 +133,7 @@ paths:
         "200": {$ref: "#/components/responses/Page"}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Creates or replaces queries and views
+      summary: Runs any SQL that declares no stream and adds no column
       x-role: analyst
       parameters:
         - $ref: "#/components/parameters/dry_run"
@@ -250,7 +250,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/name"
     delete:
-      summary: Removes a drained node
+      summary: Removes a node that is drained and in no trio
       x-role: admin
       parameters:
         - $ref: "#/components/parameters/force"
