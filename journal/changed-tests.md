@@ -1,0 +1,51 @@
+# Changed tests, judged by someone who didn't change them
+
+A reviewer (a model) read each change against release 0.3, and asked what the old test would have caught that the new one lets pass.
+
+## Changed after 0.3
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| The simulator's `TableTest`, four suspensions | They became forced | **Looser; restored.** Force also skips the proof that consoles agree, and a table that trios keep needs none. That case is unforced again. The others must now get 409 before they force. |
+| The same, lost checkpoints | It deletes every copy at once, where it wiped each holder's disk in turn | Right for its purpose, since a wiped holder now fetches another copy. But **the old workload was gone; restored** as `theCheckpointsFromBeforeASuspensionOutliveEachOfTheirDisksInTurn`, which demands more: the table lacks no site. |
+| The same, a start in the past | The test of a 503 became one that the start succeeds with the right rows | Stricter for what it covers. But the refusal is still in the product, for a catalog that 0.3 left, and **had no test; restored.** The test writes such a catalog to a disk. |
+| The same, its helpers | Moved to `TableScenario` | As strict. `stopQuery` waits for one query's replicas to go, not for all, and that test has only one. |
+| `FeedsTest` | The mock node's 400 names the columns, where it was `{}` | As strict. That is the wording of real nodes, of 0.3 too, and `BatchesTest` holds them to it. No assertion was touched. |
+| `PythonProbeTest` | New since 0.3, and only added to | Nothing was eased. It is skipped without `python3`. |
+| `RecoveryTest` in `ingest`, the size limit | It sets `retention_size` to 14 MB, where the default gave 70% of 20 MB | As strict: the same limit, load and assertions. The default was removed on purpose, and `RoomTest` covers the new one. |
+| The simulator's `NodeFaults` | It spares a second disk only if no other could give some table | Harsher than before, with one blind spot: it goes by the files that the product wrote. If a bug leaves too few copies, the last is spared. The first disk of a storm never is, and `TableCheck` demands two holders for a new version, but not later. A check that each table survives any one disk when a storm begins would close that. |
+
+After the restoring, all of `TableTest` passed.
+
+The testers' scripts are not in this repository. These were mended:
+
+| Script | Change | Judgement |
+| --- | --- | --- |
+| [A split during a stall](bugs/table-moved-during-stall.md) | The split must begin in the stall, not finish there. It must finish afterwards, with windows going on. | Stricter. The reviewer ran the mended copy once on real processes of 0.3, and it showed the bug: 410 for the stalled window. |
+| [A revoked token](bugs/revoked-token-after-site-restart.md) | The far site must have a minority of the catalog's members, not exactly one | As strict: only a precondition changed, and it is the same one for three members. With two members at the site a start may take another path, so the unit test is the better proof. Read, not run. |
+| The two scripts of `catalog recover` | Two more sites, and a majority of the members is killed | As strict: the checks are unchanged. Read, not run. |
+| [Full disks](bugs/full-disks-never-recover.md) | Two members must report a full disk, and 8 MiB must be free afterwards, not 1 | Stricter. Read, not run. |
+
+## Eased before 0.3
+
+None of these was changed now. The simulator's checks were read in the code. The other tests were judged from the [audit of 0.3](audit-0.3.md), the [one on separate machines](machines-audit.md)
+and, for `merge`, `overload`, `surge` and `scan`, their files. One experiment was run, that of the second row.
+
+| Check | May it hide a bug? | How to find out |
+| --- | --- | --- |
+| `WaitCheck`: a held request restarts the 10 s | **Yes**, of delay. Any slow receipt moves the limit, also from a sound member, so a member that sits on a request excuses itself. | Excuse only a hold at the member that was struck, and only until its fault ends. |
+| `ResultCheck`: a dead source is excused for a span of windows | Unlikely. With each source excused once for each query, 235 small seeds from 23000000 passed. That is too few to make it the rule in CI: the [last such bug](bugs/known-k31-one-source-too-many-missing.md) took about 300 seeds to show once. | Run that form on some thousands of seeds, and keep it. |
+| `ResultCheck`: `missing_sources` has no lower bound | **Yes.** A window that lacks a dead probe's rows could say 0, and the console would call it exact. Only the lab's `ReceiptCheck` demands a least count. | Demand one in the span of each awaited source that died. |
+| `WaitCheck`: 10 s, not 1, at a site with several trios | **Yes**, of delay. It excuses a probe that sends straight to its own trio too. | Use the short limit when none of the probe's batches was forwarded. |
+| `SimulatedSource`: a naive source may be late in a brief cut | It lets late rows pass that the manual admits and the interface doesn't. It holds for any window near such a cut, whatever the real cause. | Count the excused receipts, and trace those whose cut was over 0.4 s. |
+| `SimulatedSource`: a dead probe is silent up to `open_from` | No. The site promised to wait there. | |
+| `Churn`: no death at a trio that has not begun | **Possibly.** A trio's first windows are never tried with a dead probe, and a new site has hung there before. | Allow the death while the steady sources run, as at other trios. |
+| `Churn`: no join during a release | Slightly. A release that gave up on a newcomer long afterwards would pass. | Let it join, and pardon it for that release alone. |
+| `NodeFaults` | See above. | |
+| `FoundBugsTest`: the source that is 14 s behind waits in a node's queue | It no longer covers a backlog on the source's own path. The manual excludes that, so it hides a limit, not a wrong row. | Run the old form, and read its receipts. |
+| The starved trio's mean, `BatchQueueTest`, `AvailabilityTest`, the lab's `ReceiptCheck` | No wrong answer. They are bounds on bytes or time, or right by one batch. | Bound the starved trio's worst seed too. |
+| `TestSite` retries an export where bits were flipped | Slightly. A machine stays excused for the whole run, so another cause of failure there is retried. An export that lacks rows still fails. | Retry only if the count of damaged records rose. |
+| `merge.yaml` | **Yes.** Four or more slices at the end pass for a merge. | Forbid `[${most}3-9]`. |
+| `overload.yaml`, `scan.yaml`, `surge.yaml` | Of delay only: they excuse most or all of the run. `overload.yaml` also checks only two windows' rows, and next to none of the exports, so **it would hardly notice a loss under overload**. | Run it once at a lower rate with every window checked. |
+| `full-relays`, `one-way`, `slice-faults`, `NarrowCableTest` | Of delay only. Each lost the case that had failed: a relay that must drop, a return soon after a cut, a surge near a restart, and untuned seeds. | Run the old forms, and fresh seeds. |
+| `witness.py` accepts 404 for a repeated drop | No. The first drop had taken effect. | |
