@@ -80,6 +80,10 @@ Where a decision was made again, the newest file comes first, and the earlier on
 | [cold-start](cold-start.md) | Starting under full load |
 | [scale](scale.md) | What held on separate machines, and what did not |
 
+## Bugs
+
+[bugs/](bugs) has a file for each bug that was found after 0.3: who found it, its cause, the fix, its test and its cost. [upgrade-gate](upgrade-gate.md) tells how the fixes wait for every node.
+
 ## How it was checked
 
 | File | Subject |

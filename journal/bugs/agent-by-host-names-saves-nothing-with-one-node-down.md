@@ -7,7 +7,7 @@ borrowed member had been replaced (`small-site-agent-refused-after-one-replaceme
 
 **Fix.** It keeps the site in its spool, with the addresses that it holds for.
 
-**What is left.** An agent's very first run can still meet that refusal. It saves nothing wrong, and its message says to name the site.
+**What is left.** The bug's script still shows it, since it starts a new source, which has a new spool. A source's first run can still meet that refusal. It saves nothing wrong, and its message says to name the site.
 
 **Test.** `SiteNameTest.aLaterRunWithTheSameAddressesKnowsItsSite`, written with the fix.
 

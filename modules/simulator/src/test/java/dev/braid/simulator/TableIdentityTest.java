@@ -66,6 +66,17 @@ class TableIdentityTest extends TableScenario {
     }
 
     @Test
+    void soIsTheSameTextOnceItWouldPickUpAnAddedColumn() {
+        String table = "LATEST(TABLE measurements, DESCRIPTOR(ts), DESCRIPTOR(target))";
+        start(table);
+        long keys = fill();
+        assertThat(send("POST sql", "ALTER STREAM measurements ADD COLUMN note VARCHAR"))
+                .isEqualTo(200);
+        send("POST queries", query("n", table));
+        assertThat(keysAfter(8)).isEqualTo(keys);
+    }
+
+    @Test
     void aTableWithOtherColumnsStartsEmpty() {
         start(TABLE);
         fill();

@@ -82,7 +82,7 @@ public final class TableSuccession {
     private Outcome to(QueryPlan plan, List<String> trios, long firstWindow, boolean canWait) {
         if (wouldEmptyATable(plan))
             return new Obstacle("a LATEST table of " + earlier.name()
-                    + " would start empty, since the new text changes which rows reach it, as a filter inside it or on its site or region does;"
+                    + " would start empty, since the new text gives it more columns, or changes which rows reach it, as a filter inside it or on its site or region does;"
                     + " keep the table as it was, or drop the query first and send its rows again");
         List<StageTable> carried = carried(plan);
         if (carried.isEmpty()) return new Start(plan, Query.OPEN, null);

@@ -49,15 +49,13 @@ public record StageTable(String id, String deleted, int stage, int operator, boo
 
     /** A table's columns and key, each as the formulas that fill it in the branches of any union. */
     public record Outline(List<Set<String>> columns, List<Set<String>> key) {
-        /** Whether users would take them for one table, with other rows reaching it or its columns in another order. */
-        public boolean resembles(Outline other) {
-            return match(columns, other.columns) && match(key, other.key);
+        /** Whether users would take it for the earlier table, with other rows reaching it, or more columns, or another order. */
+        public boolean resembles(Outline earlier) {
+            return key.size() == earlier.key.size() && areAmong(earlier.key, key) && areAmong(earlier.columns, columns);
         }
 
-        private static boolean match(List<Set<String>> some, List<Set<String>> others) {
-            return some.size() == others.size()
-                    && some.stream()
-                            .allMatch(one -> others.stream().anyMatch(other -> !Collections.disjoint(one, other)));
+        private static boolean areAmong(List<Set<String>> some, List<Set<String>> others) {
+            return some.stream().allMatch(one -> others.stream().anyMatch(other -> !Collections.disjoint(one, other)));
         }
     }
 

@@ -1,0 +1,64 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.Location;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trios;
+import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.simulator.cluster.RememberingPlanner;
+import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.world.Machine;
+import dev.braid.world.World;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A version that has ended can't be computed again, so its windows must be copied before their site lets go of them. */
+class MovedConsolesTest {
+    private static final String STREAM = "CREATE STREAM measurements (ts TIMESTAMP NOT NULL);";
+    private static final String QUERY = "CREATE OR REPLACE QUERY counts AS SELECT COUNT(*) AS %s FROM measurements;";
+    private static final String SWITCH = """
+            {"name": "%s", "region": "r", "consoles": %b, "streams": %s, "nodes": [{"name": "%1$s-1", "peer": "%1$s:7001", "http": "%1$s:8001"}]}""";
+
+    @Test
+    void theLastSiteWithOldWindowsKeepsItsConsolesUntilAnotherHasThem() {
+        var world = new World(1);
+        Site bare = site("s0", List.of("measurements"), false);
+        var topology = new Topology(List.of(
+                Trios.form(bare, List.of(List.of()), new Topology(List.of(bare))), site("s1", List.of(), true)));
+        var cluster = new SimulatedCluster(
+                world,
+                ClusterFile.of(topology, new byte[32], STREAM + QUERY.formatted("a")),
+                new RememberingPlanner(),
+                150);
+        var asked = new NodeId("s0-1");
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(20));
+        Requests.ok(cluster, asked, "POST queries", QUERY.formatted("b"));
+        world.runFor(Duration.ofSeconds(40));
+
+        Requests.ok(cluster, asked, "POST sites", SWITCH.formatted("s0", true, "[\"measurements\"]"));
+        String off = SWITCH.formatted("s1", false, "[]");
+        assertThat(Requests.send(cluster, asked, "POST sites", off).status()).isEqualTo(409);
+        world.runFor(Duration.ofSeconds(40));
+        Requests.ok(cluster, asked, "POST sites", off);
+    }
+
+    private static Site site(String name, List<String> streams, boolean consoles) {
+        return new Site(
+                name,
+                "r",
+                new Location(52, 5),
+                streams,
+                consoles,
+                IntStream.rangeClosed(1, 3)
+                        .mapToObj(number -> DrawnGeography.node(name, number))
+                        .toList(),
+                List.of());
+    }
+}
