@@ -28,6 +28,21 @@ class FallingBehindTest {
     }
 
     @Test
+    void aSourceThatIsBackAndAheadOfASiteWhichIsBehindIsAwaitedAgain() {
+        TestSite site = steady(1);
+        site.probes.forEach(probe -> probe.lanes = 1);
+        Probe back = oneAtATime(site);
+        site.run(3000).probes.getLast().fallSilent(3000);
+        site.run(2000).probes.forEach(probe -> probe.queueMillis = 500);
+        back.queueMillis = 200;
+        long window = site.run(10_000).windows().lastKey() + 1;
+        assertThat(back.lateWindows()).isNotEmpty();
+        site.probes.forEach(probe -> probe.queueMillis = 0);
+        back.queueMillis = 200;
+        assertThat(site.run(15_000).probes.getLast().lateWindows()).allMatch(late -> late < window);
+    }
+
+    @Test
     void aSourceThatCouldNotKeepUpWithAnySiteIsGivenUpOn() {
         for (long syncMillis : new long[] {1, SLOW_SYNC_MILLIS}) {
             TestSite site = steady(syncMillis);

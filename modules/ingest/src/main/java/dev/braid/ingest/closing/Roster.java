@@ -101,8 +101,9 @@ public final class Roster {
     public Label take(Label batch, long nowMillis) {
         Source source = source(batch.source());
         boolean isNew = source.newestUntil == 0 || batch.until() > source.stopsUntil;
-        boolean joins =
-                batch.until() >= nowMillis - source.stream.graceMillis() || (isNew && mayAnnounce(source, batch));
+        boolean joins = batch.until() >= nowMillis - source.stream.graceMillis()
+                || hasCaughtUpWithTheSite(source, batch, nowMillis)
+                || (isNew && mayAnnounce(source, batch));
         return hear(source, batch, SELF, joins, nowMillis);
     }
 
@@ -390,6 +391,17 @@ public final class Roster {
             if (seal == null || seal.missing().contains(source.id)) return false;
         }
         return true;
+    }
+
+    /**
+     * At a slow site, a source that is back can't reach the present any sooner than the others. Unless it is awaited with
+     * them, the windows overtake it as they catch up. A slow clock is no further behind than it has always been.
+     */
+    private boolean hasCaughtUpWithTheSite(Source source, Label batch, long nowMillis) {
+        return source.wasGivenUpOn
+                && batch.from() >= Math.max(source.newestUntil, openMillis())
+                && nowMillis - batch.until() - source.usualLagMillis
+                        > IdleTime.jitterMillis(source.stream.graceMillis());
     }
 
     /** An old first batch is a backfill, unless trouble here may have held it up. */
