@@ -9,9 +9,9 @@ But a member that has seen nothing of a source for `failover_grace`, saved or re
 The count stops while the member is down, while half of the sources are unseen, and after a refusal that names nobody. It doesn't apply to a source whose batches are forwarded.
 The evidence goes in the fields that 0.3 reads, so no message changed.
 
-**Test.** `RefusalsTest`, with `BodyPreviewTest` and two cases of `UnrulyClientsTest` for the gateway. The overload was not run again on real processes.
+**Test.** `RefusalsTest`, with `BodyPreviewTest` and two cases of `UnrulyClientsTest` for the gateway. With the new count switched off, the dead probe held its window for all 39 s of the test. The overload was not run again on real processes.
 
 **Cost.** Each refusal parses up to a kilobyte. The hold is still 10 s, since a refused probe may rightly be silent for 5 s at a time.
 
 **What is left.** A refusal that names nobody may have been any source's, so it still shields them all. That is so when a node is out of connections or accepts a burst of them, and when a JSON body has
-over a kilobyte before `source`, or has none.
+over a kilobyte before `source`, or has none. `RefusalsTest` has that case, marked as expected to fail.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While the gateways refuse requests, a source that keeps trying is waited for, and a dead one is not. */
 class RefusalsTest {
@@ -56,6 +57,18 @@ class RefusalsTest {
             refuse(500, "greedy");
         }
         assertThat(site.run(5000).probes.getFirst().lateWindows()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("A refusal that names nobody shields a dead probe too")
+    void aProbeThatDiesAmidRefusalsThatNameNobodyCostsTheFailoverGrace() {
+        long window = site.run(3000).window();
+        probes.getFirst().die();
+        for (int turn = 0; turn < 40; turn++) {
+            for (int node = 0; node < 2; node++) site.machine(node).run(site.ingest(node)::turnedAway);
+            site.run(500);
+        }
+        assertThat(site.worstDelayMillis(window)).isLessThan(10_500);
     }
 
     @Test
