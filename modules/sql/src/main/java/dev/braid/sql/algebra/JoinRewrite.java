@@ -7,6 +7,7 @@ import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.sql.algebra.Rel.Calc;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -33,6 +34,7 @@ final class JoinRewrite {
     Calc rewrite(List<Expr> filters, List<Expr> columns) {
         sort(filters);
         copyFiltersAcrossKeys();
+        copyFiltersOnPlaces();
         List<Expr> matching = Lists.concat(conditions, Exprs.within(join.calls()));
         var read = new TreeSet<>(Exprs.used(matching));
         for (int column : Exprs.used(Lists.concat(above, columns)))
@@ -91,6 +93,23 @@ final class JoinRewrite {
         List<Expr> fromLeft = onTwins(leftFilters, twins);
         if (needsMatch()) leftFilters.addAll(onTwins(rightFilters, twins));
         rightFilters.addAll(fromLeft);
+    }
+
+    /** The same for a filter or an equality that lies within a side, as in a chain of joins. */
+    private void copyFiltersOnPlaces() {
+        if (join.kind() == JoinKind.FULL) return;
+        TextFacts apart = optimizer.factsOfSides(join).and(Lists.concat(leftFilters, rightFilters));
+        var known = new HashSet<>(apart.conditions());
+        List<Expr> keys = Lists.filter(conditions, condition -> Exprs.used(List.of(condition)).size() == 2);
+        for (Expr implied : apart.and(keys).conditions()) {
+            if (known.contains(implied)) continue;
+            int column = Exprs.used(List.of(implied)).getFirst();
+            boolean onLeft = column < leftWidth;
+            boolean helps = onLeft
+                    ? needsMatch() && Optimizer.isPlace(join.left(), column)
+                    : Optimizer.isPlace(join.right(), column - leftWidth);
+            if (helps && optimizer.mayLeaveOutSites()) (onLeft ? leftFilters : rightFilters).add(implied);
+        }
     }
 
     private static List<Expr> onTwins(List<Expr> filters, Map<Integer, Expr> twins) {

@@ -5,6 +5,7 @@ import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Op;
+import dev.braid.operators.plan.Operator.JoinKind;
 import dev.braid.operators.plan.Operator.Ranking;
 import dev.braid.sql.algebra.Rel.Calc;
 import java.util.IdentityHashMap;
@@ -16,7 +17,9 @@ public final class Optimizer {
     private final AggregateRewrite aggregates = new AggregateRewrite(this);
 
     private final IdentityHashMap<Rel, Optimizer> ofTables = new IdentityHashMap<>();
+    private final IdentityHashMap<Rel, TextFacts> facts = new IdentityHashMap<>();
     private final boolean isolatesTables;
+    private boolean readsNeedlessSites;
 
     private Optimizer(boolean isolatesTables) {
         this.isolatesTables = isolatesTables;
@@ -26,11 +29,11 @@ public final class Optimizer {
         return new Optimizer(true).run(rel);
     }
 
-    /** As 0.3 did, whose stored tables depend on the query around them. Null if there is no table. */
+    /** As 0.3 did, whose stored tables depend on the query around them. Null if there is no table, and 0.3 read the same sites. */
     public static @Nullable Rel optimizeAsFormerly(Rel rel) {
         var optimizer = new Optimizer(false);
         Rel optimized = optimizer.run(rel);
-        return optimizer.ofTables.isEmpty() ? null : optimized;
+        return optimizer.ofTables.isEmpty() && !optimizer.readsNeedlessSites ? null : optimized;
     }
 
     private Rel run(Rel rel) {
@@ -43,7 +46,7 @@ public final class Optimizer {
     Calc rewrite(Rel rel, List<Expr> conditions, List<Expr> columns) {
         List<Expr> filters = Exprs.conjuncts(conditions);
         return switch (rel) {
-            case Rel.Scan scan -> scan(scan, filters, columns);
+            case Rel.Scan scan -> scan(scan, Exprs.conjuncts(Lists.map(filters, filter -> plainly(scan, filter))), columns);
             case Rel.Values _ -> new Calc(rel, filters, columns);
             case Calc calc ->
                 rewrite(
@@ -53,10 +56,51 @@ public final class Optimizer {
             case Rel.Union union -> union(union, filters, columns);
             case Rel.Span span -> span(span, filters, columns);
             case Rel.Aggregate aggregate -> aggregates.rewrite(aggregate, filters, columns);
-            case Rel.Join join -> new JoinRewrite(this, join).rewrite(filters, columns);
+            case Rel.Join join -> new JoinRewrite(this, asInner(join, filters)).rewrite(filters, columns);
             case Rel.Latest latest -> latest(latest, filters, columns);
             case Rel.TopN top -> topN(top, filters, columns);
         };
+    }
+
+    TextFacts factsOfSides(Rel.Join join) {
+        return TextFacts.ofSides(join, facts);
+    }
+
+    /** Asked before a rewrite that leaves out sites which 0.3 read. Its plans must still be recognized. */
+    boolean mayLeaveOutSites() {
+        readsNeedlessSites |= !isolatesTables;
+        return isolatesTables;
+    }
+
+    /** A site or region is never null, so {@code IS DISTINCT FROM} names one as {@code <>} does. */
+    private Expr plainly(Rel.Scan scan, Expr filter) {
+        List<Expr> args = Exprs.args(filter);
+        if (Exprs.is(filter, Op.NOT) || Exprs.is(filter, Op.AND) || Exprs.is(filter, Op.OR))
+            return new Expr.Call(((Expr.Call) filter).op(), Lists.map(args, arg -> plainly(scan, arg)), filter.type());
+        return Exprs.is(filter, Op.NOT_DISTINCT) && comparesPlace(scan, args, 0) && mayLeaveOutSites()
+                ? new Expr.Call(Op.EQUAL, args, filter.type())
+                : filter;
+    }
+
+    /** A filter that names the right side's sites or regions drops the left rows that have no match. */
+    private Rel.Join asInner(Rel.Join join, List<Expr> filters) {
+        if (join.kind() != JoinKind.LEFT || !join.givesRightColumns() || join.match().containment() != null) return join;
+        boolean needsMatch = filters.stream()
+                .anyMatch(filter -> (Exprs.is(filter, Op.EQUAL) || Exprs.is(filter, Op.NOT_EQUAL) || Exprs.is(filter, Op.IN))
+                        && comparesPlace(join, Exprs.args(filter), join.left().width()));
+        return needsMatch && mayLeaveOutSites()
+                ? new Rel.Join(JoinKind.INNER, join.left(), join.right(), join.match(), join.calls(), join.at())
+                : join;
+    }
+
+    /** Whether the terms are one site or region, in a column from {@code first} on, and constants that aren't null. */
+    private static boolean comparesPlace(Rel rel, List<Expr> terms, int first) {
+        List<Expr> others = Lists.filter(terms, term -> !(term instanceof Expr.Literal literal && literal.text() != null));
+        return others.size() == 1
+                && (terms.size() == 2 || others.getFirst().equals(terms.getFirst()))
+                && others.getFirst() instanceof Expr.Ref ref
+                && ref.column() >= first
+                && isPlace(rel, ref.column());
     }
 
     /** Only the {@code kept} columns of the rows that pass. */
@@ -116,7 +160,8 @@ public final class Optimizer {
     }
 
     /** Whether a column is a copy of some stream's site or region. */
-    private static boolean isPlace(Rel rel, int column) {
+    static boolean isPlace(Rel rel, int column) {
+        Budget.spend(1);
         return switch (rel) {
             case Rel.Scan scan -> column >= scan.siteColumn();
             case Calc calc -> calc.columns().get(column) instanceof Expr.Ref ref && isPlace(calc.input(), ref.column());
