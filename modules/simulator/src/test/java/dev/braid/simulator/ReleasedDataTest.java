@@ -105,6 +105,31 @@ class ReleasedDataTest {
     }
 
     @Test
+    void aQueryBegunDuringAnUpgradeHasAPlanThatOlderNodesRead() throws IOException {
+        Map<String, byte[]> files = unpack("f52223d5");
+        long last = JSON.readTree(
+                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
+                .get("window")
+                .asLong();
+        List<NodeId> nodes = boot(files, Windows.endMillis(last));
+        world.runFor(Duration.ofMillis(1500));
+        NodeId absent = cluster.catalog().members().getFirst();
+        NodeId asked = nodes.get(nodes.getFirst().equals(absent) ? 1 : 0);
+        cluster.machine(absent).kill();
+        world.runFor(Duration.ofSeconds(20));
+        String sql = "CREATE QUERY %s AS SELECT ts FROM measurements ORDER BY source";
+        request(asked, "POST", "queries", sql.formatted("during"));
+
+        cluster.machine(absent).start();
+        world.runUntil(() -> cluster.catalog().isUpgraded(), PATIENCE);
+        request(asked, "POST", "queries", sql.formatted("during") + ";" + sql.formatted("later"));
+        assertThat(cluster.catalog().queries())
+                .filteredOn(query -> List.of("during", "later").contains(query.name()))
+                .extracting(query -> query.name() + " " + query.plan().needsUpgrade())
+                .containsExactlyInAnyOrder("during false", "later true");
+    }
+
+    @Test
     void theUpgradeIsOverOnlyOnceEveryNodeHasReported() throws IOException {
         Map<String, byte[]> files = unpack("f52223d5");
         long last = JSON.readTree(

@@ -2,6 +2,7 @@ package dev.braid.sql;
 
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
+import dev.braid.frame.Type;
 import dev.braid.frame.StreamDefinition;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
@@ -125,7 +126,8 @@ final class Declarations {
                         formerBudget.statement(() -> Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel
                                 ? plan(query, rel, select, rankingMode).with(options)
                                 : plan);
-                return new Planner.DeclaredQuery(name, statement.sql(), plan, formerPlan, statement.replace());
+                boolean hidesText = query.rel().types().stream().skip(plan.output().size()).anyMatch(Type.VARCHAR::equals);
+                return new Planner.DeclaredQuery(name, statement.sql(), hidesText ? plan.weighingShownColumns() : plan, formerPlan, statement.replace());
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();

@@ -228,6 +228,7 @@ final class QueryChanges {
         QueryPlan plan = old != null && exists
                 ? new TableSuccession(context.view(), state, old).planOf(declared)
                 : declared.plan();
+        if (!state.catalog().isUpgraded() && plan.needsUpgrade()) plan = declared.formerPlan();
         if (old != null && old.isOpen()) {
             context.placer().handovers().replace(state, draft, old, declared.sql(), plan);
             return;

@@ -106,9 +106,11 @@ public sealed interface Operator {
      *
      * @param sliceKeys as in {@link Program}
      * @param resultOrder if these are a result's rows, its order, by which they are cut short; otherwise null
+     * @param shownColumns for a result's rows, as in {@link Program}
      */
     record Output(
-            int input, List<Integer> sliceKeys, @Nullable List<SortKey> resultOrder) {}
+            int input, List<Integer> sliceKeys, @Nullable List<SortKey> resultOrder,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns) {}
 
     /** As {@link Input}, for one section of a producer's bundles. */
     record Section(int edge, int index) implements Operator {}
@@ -137,7 +139,7 @@ public sealed interface Operator {
                 new Narrow(change.applyAsInt(input), calls, sources, presence);
             case Bundle(var sections) ->
                 new Bundle(sections.stream()
-                        .map(it -> new Output(change.applyAsInt(it.input()), it.sliceKeys(), it.resultOrder()))
+                        .map(it -> new Output(change.applyAsInt(it.input()), it.sliceKeys(), it.resultOrder(), it.shownColumns()))
                         .toList());
         };
     }

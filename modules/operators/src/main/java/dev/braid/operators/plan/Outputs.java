@@ -11,11 +11,15 @@ public final class Outputs {
     public static Operator.Output of(QueryPlan plan, int stage, IntFunction<Program> programs) {
         List<Stage.Edge> edges = plan.stages().getLast().inputs();
         List<SortKey> resultOrder = null;
+        int shownColumns = 0;
         if (edges.size() == 1 && edges.getFirst().from() == stage) {
             Program last = programs.apply(plan.stages().size() - 1);
-            if (last.operators().size() == 1) resultOrder = last.order();
+            if (last.operators().size() == 1) {
+resultOrder = last.order();
+shownColumns = last.shownColumns();
+}
         }
         Program program = programs.apply(stage);
-        return new Operator.Output(program.operators().size() - 1, program.sliceKeys(), resultOrder);
+        return new Operator.Output(program.operators().size() - 1, program.sliceKeys(), resultOrder, shownColumns);
     }
 }

@@ -1,6 +1,7 @@
 package dev.braid.operators.plan;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -20,8 +21,10 @@ import java.util.function.IntConsumer;
  * @param sliceKeys the output columns whose hash picks a row's slice of the consumer
  * @param order for the final stage, the order of the result, with ties broken as in {@link Operator.TopN}. Output
  *     columns past those of the query's schema are dropped after sorting.
+ * @param shownColumns if above 0, only so many first columns count towards the result's size. 0.3 can't read this.
  */
-public record Program(List<Operator> operators, List<Integer> sliceKeys, List<SortKey> order) {
+public record Program(List<Operator> operators, List<Integer> sliceKeys, List<SortKey> order,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns) {
     /** The {@link QueryPlan#encodingVersion()} of these programs, and of the frames and snapshots that they make. */
     public static final int ENCODING_VERSION = 1;
 
@@ -32,6 +35,10 @@ public record Program(List<Operator> operators, List<Integer> sliceKeys, List<So
     private static final int MAX_NESTING = 2 * MAX_LEVELS + 10;
 
     private static final ObjectMapper JSON = mapper();
+
+    public Program(List<Operator> operators, List<Integer> sliceKeys, List<SortKey> order) {
+        this(operators, sliceKeys, order, 0);
+    }
 
     public byte[] encode() {
         return encode(_ -> {});

@@ -1,6 +1,7 @@
 package dev.braid.operators.plan;
 
 import dev.braid.frame.Schema;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A query as stages, producers first. The last is the final stage. Jackson can write and read it. */
@@ -11,6 +12,23 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
 
     public QueryPlan with(QueryOptions changed) {
         return new QueryPlan(encodingVersion, output, stages, changed);
+    }
+
+    /** The same plan, except that columns which only the order uses don't count towards a result's size. */
+    public QueryPlan weighingShownColumns() {
+        Stage last = stages.getLast();
+        Program program = Program.decode(last.program());
+        var changed = new ArrayList<>(stages);
+        changed.set(
+                stages.size() - 1,
+                new Stage(last.scope(), last.stream(), last.reach(), last.inputs(), last.historyWindows(), last.splittable(),
+                        new Program(program.operators(), program.sliceKeys(), program.order(), output.size()).encode()));
+        return new QueryPlan(encodingVersion, output, List.copyOf(changed), options);
+    }
+
+    /** Whether a node of 0.3 could not read it. */
+    public boolean needsUpgrade() {
+        return Program.decode(stages.getLast().program()).shownColumns() > 0;
     }
 
     /** The plan of a regional feed: the same stages, over the rows of one region's sites. */

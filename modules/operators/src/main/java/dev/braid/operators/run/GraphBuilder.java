@@ -90,11 +90,11 @@ final class GraphBuilder {
     }
 
     /** Writes as many of an operator's rows as a result may have. Only the final stage leaves them in the result's order. */
-    FrameOutput result(int index, List<SortKey> order, boolean inFinalStage) {
+    FrameOutput result(int index, List<SortKey> order, int shownColumns, boolean inFinalStage) {
         Shape shape = shapes.get(index);
         if (shape.aggregation() != null && !inFinalStage) return output(index, List.of(), true, Coding.DENSE);
         OperatorNode rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
-        var limit = new ResultLimitNode();
+        var limit = new ResultLimitNode(shownColumns);
         rows.feed(chunk -> limit.count(chunk.size()));
         add(limit, add(TopNode.first(Limits.RESULT_ROWS, shape, order), rows));
         return new FrameOutput(

@@ -239,7 +239,7 @@ public final class InterpretedQuery implements CompiledQuery {
             output = output(
                     builder, Outputs.of(plan, stage, other -> prepare(other).program()));
         else if (coding == Coding.DENSE)
-            output = builder.result(index, it.program().order(), true);
+            output = builder.result(index, it.program().order(), it.program().shownColumns(), true);
         else output = builder.output(index, it.program().order(), true, coding);
         return new Pipeline(context, builder, List.of(output), false, coding);
     }
@@ -257,7 +257,7 @@ public final class InterpretedQuery implements CompiledQuery {
     private FrameOutput output(GraphBuilder builder, Operator.Output output) {
         boolean dense = coding == Coding.DENSE;
         return dense && output.resultOrder() != null
-                ? builder.result(output.input(), output.resultOrder(), false)
+                ? builder.result(output.input(), output.resultOrder(), output.shownColumns(), false)
                 : builder.output(output.input(), List.of(), dense, coding);
     }
 

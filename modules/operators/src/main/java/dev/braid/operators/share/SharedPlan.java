@@ -218,13 +218,13 @@ public final class SharedPlan {
 
         void sendToFinalStage() {
             Operator.Output output = member.output(stage);
-            sections.get(stage).add(new Operator.Output(own(output.input()), List.of(), output.resultOrder()));
+            sections.get(stage).add(new Operator.Output(own(output.input()), List.of(), output.resultOrder(), output.shownColumns()));
         }
 
         void sendOn() {
             Operator.Output output = member.output(stage);
             Value rows = trimmed(output.input(), output.sliceKeys());
-            var section = new Operator.Output(rows.index(), output.sliceKeys(), null);
+            var section = new Operator.Output(rows.index(), output.sliceKeys(), null, 0);
             List<Operator.Output> all = sections.get(stage);
             if (!all.contains(section)) all.add(section);
             sent.put(stage, rows.at(all.indexOf(section)));

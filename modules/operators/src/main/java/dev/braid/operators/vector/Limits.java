@@ -24,6 +24,9 @@ public final class Limits {
 
     public static final long RESULT_BYTES = 4L << 20;
 
+    /** With the texts that only its order uses, a result must still fit in a frame. */
+    public static final long SORTED_RESULT_BYTES = 12L << 20;
+
     private static final ScopedValue<Boolean> LIFTED = ScopedValue.newInstance();
 
     private Limits() {}
