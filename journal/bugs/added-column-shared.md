@@ -7,3 +7,4 @@
 - **Fix.** The fused aggregates read the widest of the members' scans, and their expressions are renumbered for it. A family's name is independent of the scan's width. Queries' own plans are unchanged, and a fused plan has nothing that 0.3 can't run.
 - **Test.** `SharedPlanTest.queriesShareWhicheverAddedColumnsTheyRead` failed with "not of one family", and `anyQueriesOverAddedColumnsAgreeWithUnsharedRuns`, over generated queries, with the tester's error.
 - **Cost.** The name of a family keyed by a column and `source`, `site` or `region` changes once, so its next job doesn't inherit the number of slices.
+- **Result.** The tester's script passes.

@@ -7,4 +7,5 @@
   The tester's other forms are mended too: a `LEFT JOIN` whose `WHERE` names the right side's region is an inner join, and `IS DISTINCT FROM` on a stream's site or region is `<>`.
   The plan that 0.3 made is still worked out, so a script that is applied again changes nothing, and a replacement keeps its tables.
 - **Test.** `PlaceFiltersTest` checks the sites read and compares the rows with DuckDB's. The chain failed before the fix.
+  The first fix failed its chain of two `LEFT JOIN`s, whose middle column is equal only unless it is null; the facts now hold that too.
 - **Cost.** A query that is running keeps its plan, and waits as before until it is replaced with another text. Nothing is learnt from a filter inside the branches of a `UNION`.

@@ -6,3 +6,4 @@
 - **Fix.** It first counts the rows that fit, keeping no text and stopping at the limit. It still halves, so that a gateway of 0.3 gives the same rows for a window.
 - **Test.** `LargeStateTest.rowsPastTheLimitOnJsonAreNotWritten`. Before the fix its result allocated 1.6 GB; it must stay under 64 MiB.
 - **Cost.** Each result's JSON is generated twice, once to measure it.
+- **Result.** The tester's script passes.

@@ -2,8 +2,8 @@ package dev.braid.sql;
 
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
-import dev.braid.frame.Type;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.frame.Type;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
@@ -126,8 +126,14 @@ final class Declarations {
                         formerBudget.statement(() -> Optimizer.optimizeAsFormerly(query.rel()) instanceof Rel rel
                                 ? plan(query, rel, select, rankingMode).with(options)
                                 : plan);
-                boolean hidesText = query.rel().types().stream().skip(plan.output().size()).anyMatch(Type.VARCHAR::equals);
-                return new Planner.DeclaredQuery(name, statement.sql(), hidesText ? plan.weighingShownColumns() : plan, formerPlan, statement.replace());
+                boolean hidesText =
+                        query.rel().types().stream().skip(plan.output().size()).anyMatch(Type.VARCHAR::equals);
+                return new Planner.DeclaredQuery(
+                        name,
+                        statement.sql(),
+                        hidesText ? plan.weighingShownColumns() : plan,
+                        formerPlan,
+                        statement.replace());
             }
             case Statement.View(var select) -> {
                 Relation view = bind(select).unordered();

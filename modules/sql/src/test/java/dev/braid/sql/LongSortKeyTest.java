@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 /** A text that only the order uses is no part of the result. */
 class LongSortKeyTest {
     private static final String COLUMNS = "ts TIMESTAMP NOT NULL, n BIGINT, answer VARCHAR";
-    private static final Planner.DeclaredQuery QUERY = Agreement.declare(
-            "CREATE STREAM s (" + COLUMNS + ")", "CREATE QUERY q AS SELECT n FROM s ORDER BY answer");
+    private static final Planner.DeclaredQuery QUERY =
+            Agreement.declare("CREATE STREAM s (" + COLUMNS + ")", "CREATE QUERY q AS SELECT n FROM s ORDER BY answer");
 
     @Test
     void itDoesNotCountTowardsTheResultsSize() {

@@ -55,6 +55,18 @@ class PlaceFiltersTest {
         }
     }
 
+    @Test
+    void everyChainOfTwoJoinsGivesTheSameRowsAsDuckDb() throws SQLException {
+        List<String> kinds = List.of("", "LEFT", "FULL");
+        try (var data = new TestData(2)) {
+            for (String first : kinds)
+                for (String second : kinds)
+                    for (String table : List.of("a", "b", "c"))
+                        for (String test : List.of("= 'europe'", "IS DISTINCT FROM 'asia'"))
+                            checked(data, CHAIN.formatted(first, second, table + ".region " + test));
+        }
+    }
+
     /** Otherwise its script, applied again, would be taken for a change. */
     @Test
     void thePlanThatAnEarlierReleaseMadeIsStillKnown() {
@@ -82,6 +94,7 @@ class PlaceFiltersTest {
 
     private static boolean readsOceania(QueryPlan plan) {
         return plan.stages().stream()
-                .anyMatch(stage -> stage.scope() == Stage.Scope.SITE && stage.reach().includes("oceania", "syd"));
+                .anyMatch(stage ->
+                        stage.scope() == Stage.Scope.SITE && stage.reach().includes("oceania", "syd"));
     }
 }

@@ -34,7 +34,9 @@ public final class ResultLimitNode extends OperatorNode {
     public void push(Chunk chunk) {
         Chunk shown = shownColumns == 0 ? chunk : chunk.range(0, shownColumns);
         int count = 0;
-        for (; count < chunk.size() && weight <= Limits.RESULT_BYTES && sortedBytes <= Limits.SORTED_RESULT_BYTES; count++) {
+        for (;
+                count < chunk.size() && weight <= Limits.RESULT_BYTES && sortedBytes <= Limits.SORTED_RESULT_BYTES;
+                count++) {
             weight += shown.weight(count, count + 1);
             if (shownColumns > 0) sortedBytes += bytes(chunk, count);
         }

@@ -109,7 +109,9 @@ public sealed interface Operator {
      * @param shownColumns for a result's rows, as in {@link Program}
      */
     record Output(
-            int input, List<Integer> sliceKeys, @Nullable List<SortKey> resultOrder,
+            int input,
+            List<Integer> sliceKeys,
+            @Nullable List<SortKey> resultOrder,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns) {}
 
     /** As {@link Input}, for one section of a producer's bundles. */
@@ -139,7 +141,8 @@ public sealed interface Operator {
                 new Narrow(change.applyAsInt(input), calls, sources, presence);
             case Bundle(var sections) ->
                 new Bundle(sections.stream()
-                        .map(it -> new Output(change.applyAsInt(it.input()), it.sliceKeys(), it.resultOrder(), it.shownColumns()))
+                        .map(it -> new Output(
+                                change.applyAsInt(it.input()), it.sliceKeys(), it.resultOrder(), it.shownColumns()))
                         .toList());
         };
     }

@@ -15,9 +15,9 @@ public final class Outputs {
         if (edges.size() == 1 && edges.getFirst().from() == stage) {
             Program last = programs.apply(plan.stages().size() - 1);
             if (last.operators().size() == 1) {
-resultOrder = last.order();
-shownColumns = last.shownColumns();
-}
+                resultOrder = last.order();
+                shownColumns = last.shownColumns();
+            }
         }
         Program program = programs.apply(stage);
         return new Operator.Output(program.operators().size() - 1, program.sliceKeys(), resultOrder, shownColumns);

@@ -23,7 +23,10 @@ import java.util.function.IntConsumer;
  *     columns past those of the query's schema are dropped after sorting.
  * @param shownColumns if above 0, only so many first columns count towards the result's size. 0.3 can't read this.
  */
-public record Program(List<Operator> operators, List<Integer> sliceKeys, List<SortKey> order,
+public record Program(
+        List<Operator> operators,
+        List<Integer> sliceKeys,
+        List<SortKey> order,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int shownColumns) {
     /** The {@link QueryPlan#encodingVersion()} of these programs, and of the frames and snapshots that they make. */
     public static final int ENCODING_VERSION = 1;

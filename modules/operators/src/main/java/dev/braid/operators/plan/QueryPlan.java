@@ -21,8 +21,15 @@ public record QueryPlan(int encodingVersion, Schema output, List<Stage> stages, 
         var changed = new ArrayList<>(stages);
         changed.set(
                 stages.size() - 1,
-                new Stage(last.scope(), last.stream(), last.reach(), last.inputs(), last.historyWindows(), last.splittable(),
-                        new Program(program.operators(), program.sliceKeys(), program.order(), output.size()).encode()));
+                new Stage(
+                        last.scope(),
+                        last.stream(),
+                        last.reach(),
+                        last.inputs(),
+                        last.historyWindows(),
+                        last.splittable(),
+                        new Program(program.operators(), program.sliceKeys(), program.order(), output.size())
+                                .encode()));
         return new QueryPlan(encodingVersion, output, List.copyOf(changed), options);
     }
 

@@ -218,7 +218,9 @@ public final class SharedPlan {
 
         void sendToFinalStage() {
             Operator.Output output = member.output(stage);
-            sections.get(stage).add(new Operator.Output(own(output.input()), List.of(), output.resultOrder(), output.shownColumns()));
+            sections.get(stage)
+                    .add(new Operator.Output(
+                            own(output.input()), List.of(), output.resultOrder(), output.shownColumns()));
         }
 
         void sendOn() {

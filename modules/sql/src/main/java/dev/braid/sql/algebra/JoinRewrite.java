@@ -100,7 +100,8 @@ final class JoinRewrite {
         if (join.kind() == JoinKind.FULL) return;
         TextFacts apart = optimizer.factsOfSides(join).and(Lists.concat(leftFilters, rightFilters));
         var known = new HashSet<>(apart.conditions());
-        List<Expr> keys = Lists.filter(conditions, condition -> Exprs.used(List.of(condition)).size() == 2);
+        List<Expr> keys = Lists.filter(
+                conditions, condition -> Exprs.used(List.of(condition)).size() == 2);
         for (Expr implied : apart.and(keys).conditions()) {
             if (known.contains(implied)) continue;
             int column = Exprs.used(List.of(implied)).getFirst();

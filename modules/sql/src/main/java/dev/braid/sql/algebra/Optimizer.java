@@ -46,7 +46,8 @@ public final class Optimizer {
     Calc rewrite(Rel rel, List<Expr> conditions, List<Expr> columns) {
         List<Expr> filters = Exprs.conjuncts(conditions);
         return switch (rel) {
-            case Rel.Scan scan -> scan(scan, Exprs.conjuncts(Lists.map(filters, filter -> plainly(scan, filter))), columns);
+            case Rel.Scan scan ->
+                scan(scan, Exprs.conjuncts(Lists.map(filters, filter -> plainly(scan, filter))), columns);
             case Rel.Values _ -> new Calc(rel, filters, columns);
             case Calc calc ->
                 rewrite(
@@ -84,10 +85,14 @@ public final class Optimizer {
 
     /** A filter that names the right side's sites or regions drops the left rows that have no match. */
     private Rel.Join asInner(Rel.Join join, List<Expr> filters) {
-        if (join.kind() != JoinKind.LEFT || !join.givesRightColumns() || join.match().containment() != null) return join;
+        if (join.kind() != JoinKind.LEFT
+                || !join.givesRightColumns()
+                || join.match().containment() != null) return join;
         boolean needsMatch = filters.stream()
-                .anyMatch(filter -> (Exprs.is(filter, Op.EQUAL) || Exprs.is(filter, Op.NOT_EQUAL) || Exprs.is(filter, Op.IN))
-                        && comparesPlace(join, Exprs.args(filter), join.left().width()));
+                .anyMatch(filter ->
+                        (Exprs.is(filter, Op.EQUAL) || Exprs.is(filter, Op.NOT_EQUAL) || Exprs.is(filter, Op.IN))
+                                && comparesPlace(
+                                        join, Exprs.args(filter), join.left().width()));
         return needsMatch && mayLeaveOutSites()
                 ? new Rel.Join(JoinKind.INNER, join.left(), join.right(), join.match(), join.calls(), join.at())
                 : join;
@@ -95,7 +100,8 @@ public final class Optimizer {
 
     /** Whether the terms are one site or region, in a column from {@code first} on, and constants that aren't null. */
     private static boolean comparesPlace(Rel rel, List<Expr> terms, int first) {
-        List<Expr> others = Lists.filter(terms, term -> !(term instanceof Expr.Literal literal && literal.text() != null));
+        List<Expr> others =
+                Lists.filter(terms, term -> !(term instanceof Expr.Literal literal && literal.text() != null));
         return others.size() == 1
                 && (terms.size() == 2 || others.getFirst().equals(terms.getFirst()))
                 && others.getFirst() instanceof Expr.Ref ref
