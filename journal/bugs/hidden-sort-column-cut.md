@@ -9,3 +9,4 @@
   but producers could then not cut at all, and a large result would stop its query.
 - **Test.** `LongSortKeyTest`, which got 4,109 of 5,000 rows before the fix, and `ReleasedDataTest.aQueryBegunDuringAnUpgradeHasAPlanThatOlderNodesRead`.
 - **Cost.** The texts must still travel, so a result is cut where they and its values pass 12 MiB of UTF-8, which a frame can hold. Numbers that only the order uses still count, at 8 bytes a row.
+- **Result.** The tester's script passes.

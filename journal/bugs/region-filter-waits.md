@@ -9,3 +9,4 @@
 - **Test.** `PlaceFiltersTest` checks the sites read and compares the rows with DuckDB's. The chain failed before the fix.
   The first fix failed its chain of two `LEFT JOIN`s, whose middle column is equal only unless it is null; the facts now hold that too.
 - **Cost.** A query that is running keeps its plan, and waits as before until it is replaced with another text. Nothing is learnt from a filter inside the branches of a `UNION`.
+- **Result.** The tester's script passes.

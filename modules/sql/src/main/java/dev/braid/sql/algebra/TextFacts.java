@@ -95,7 +95,7 @@ record TextFacts(List<Group> groups) {
     }
 
     private TextFacts projected(List<Expr> columns) {
-        Budget.spend(groups.size() * (1 + columns.size() / 8));
+        Budget.spend(groups.size() * (1L + columns.size() / 8));
         UnaryOperator<Set<Integer>> copies = sources -> Set.copyOf(Lists.filter(
                 Lists.upTo(columns.size()),
                 column -> columns.get(column) instanceof Expr.Ref ref && sources.contains(ref.column())));
@@ -112,7 +112,7 @@ record TextFacts(List<Group> groups) {
             Group group = each.next();
             if (Collections.disjoint(group.columns, added.columns)
                     && (!isNotNull || Collections.disjoint(group.unlessNull, added.columns))) continue;
-            Budget.spend(group.columns.size() + group.unlessNull.size() + group.conditions.size());
+            Budget.spend((long) group.columns.size() + group.unlessNull.size() + group.conditions.size());
             merged.columns.addAll(group.columns);
             merged.unlessNull.addAll(group.unlessNull);
             merged.conditions.addAll(group.conditions);
