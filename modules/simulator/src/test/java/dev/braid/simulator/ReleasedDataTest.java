@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Today's nodes start on the disks of earlier releases' nodes, which were killed under load. The world is virtual so
@@ -219,6 +220,23 @@ class ReleasedDataTest {
         next = feed(node, next, 15);
         for (String name : new TreeSet<>(entries.keySet()))
             assertThat(rows(node, name, next - 1)).as(name).isEqualTo("[{\"n\":%d}]", entries.get(name));
+    }
+
+    @Test
+    @ExpectedToFail("The stored plan runs on, and counts one second where its text asks for five minutes")
+    void anEarlierReleasesQueryWhoseBoundOnTimeCannotTakeEffectIsStoppedOrRight() throws IOException {
+        Map<String, byte[]> files = unpack("c73b1ab-time-bound");
+        long last = JSON.readTree(
+                        Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
+                .get("window")
+                .asLong();
+        NodeId node = start(files, Windows.endMillis(last)).getFirst();
+        long next = feed(node, last + 1, 10);
+        if (cluster.catalog().queries().stream().noneMatch(query -> query.name().equals("recent") && query.isOpen()))
+            return;
+        assertThat(JSON.readTree(rows(node, "recent", next - 1)).at("/0/n").asLong())
+                .as("the pings of five minutes, of which the last 10 s had 30")
+                .isGreaterThanOrEqualTo(30);
     }
 
     private JsonNode status(NodeId node) throws IOException {
