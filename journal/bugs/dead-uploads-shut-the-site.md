@@ -9,3 +9,5 @@
 **Test.** `UnrulyClientsTest.anUploadThatFallsSilentIsDroppedHoweverMuchOfItHasCome`.
 
 **Cost.** An upload that a cut interrupts for over 10 s starts again. Dead uploads can still hold large batches up for those 10 s.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -11,3 +11,5 @@ now reckoned from the schema.
 **Test.** `BatchesTest.exportsOfTheWidestBatchTakeTurnsAndComeInPieces`.
 
 **Cost.** A reader that stalls in a very large batch holds up other exports of large batches until it is reset, which takes 60 s.
+
+**Rerun.** Its script and `export-fills-heap` pass on real processes.

@@ -9,3 +9,5 @@
 **Test.** `BatchesTest.anExportEndsWhenItsTokenIsRevoked`.
 
 **Cost.** One lookup for each 256 KiB.
+
+**Rerun.** The script that showed it passes on real processes.

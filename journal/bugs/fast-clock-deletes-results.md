@@ -12,3 +12,5 @@ the point between them that every trio has sealed up to. It doesn't act while it
 **Test.** `WrongClockTest`: a fast and a slow clock, on the placer and beside it, with the placer or another node stopped. Six of its ten cases failed before.
 
 **Cost.** A cluster with half of its clocks wrong waits to form, and says why.
+
+**Rerun.** Its script and `fast-clock-and-one-stop-expire-results` pass on real processes.

@@ -9,3 +9,5 @@
 **Test.** `MembersTest.everyOtherMemberCanRestartAfterALoss` shrinks sets to even sizes. No test removes a site first.
 
 **Cost.** None of its own.
+
+**Rerun.** The script that showed it passes on real processes.

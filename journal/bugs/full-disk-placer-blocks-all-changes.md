@@ -11,3 +11,5 @@ now doesn't vote while a write is 5 s overdue.
 **Tests.** `StuckChangeTest.aPlacerWhoseDiskIsFullStepsDown` and `soDoesOneWhoseDiskHangs`.
 
 **Cost.** If most members' disks are full, a change that is too large for them holds up the others for 12 s.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -10,3 +10,5 @@ if that is from a later sink. A sink's first connection never looks, so a predec
 **Test.** `SinkTest.kafkaGetsEachWindowOnce` now ends with two real sinks on one topic.
 
 **Cost.** A header on each record. A sink of 0.3 doesn't yield, so stop it first.
+
+**Rerun.** The script that showed it passes on real processes.

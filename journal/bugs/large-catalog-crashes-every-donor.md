@@ -9,3 +9,5 @@
 **Tests.** `DefinitionsTest.theCatalogsLimitCountsBytes`, and `MessengerTest` for the message.
 
 **Cost.** A catalog that is over the limit in bytes takes no more SQL until some of it has gone.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -13,3 +13,5 @@ catalog for a node that fetches it, is not sent again while its last copy may be
 **Test.** `StuckChangeTest.largeViewsCrossNarrowLinks`, at 10 and 3 Mbit/s.
 
 **Cost.** A large change takes one more round trip. Other changes wait while it travels, and all definitions are still one section, so each new view sends them all. It takes effect once every node is upgraded.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -9,3 +9,5 @@
 **Test.** `EarlierScriptsTest.aQueryWithATableCountsOnceTowardsTheLimitOnPlans`. Its first form had a mistake of its own, and we didn't run the mended one on the old code.
 
 **Cost.** A script may take twice the work that the limit names.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -11,3 +11,5 @@ the next piece is loaded. An ordinary window is one piece, and is read as before
 **Test.** `LongBatchTest`: a window of a 24 MB backlog came with all 24 MB, and now comes with its own rows.
 
 **Cost.** Each window of such a backlog still decodes all of it, as it did before, and now also encodes its own rows again.
+
+**Rerun.** The script that showed it passes on real processes.

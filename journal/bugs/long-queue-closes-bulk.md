@@ -18,3 +18,5 @@ We read the other estimates that can hold a sender back. Catch-up sends a packet
 **Test.** `DeepBufferTest` failed in all six cases at the first spell. A third of the simulator's caps now have a buffer of 2 s.
 
 **Cost.** None seen: the overlay's tests of narrow links pass unchanged.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -27,3 +27,5 @@ drain or replace any, for want of nodes for five members. Three are now enough. 
 
 **Cost.** A cluster of three nodes that has gone down to two members needs both of them until the third has its seat back, some seconds after it returns. `ok-to-stop` says no
 meanwhile. A new cluster with five members needs four of them up to form, where it needed three of three.
+
+**Rerun.** Its script, `majority-up-no-placer`, `member-restart-no-placer` and `seats-herd-after-power-blip` pass on real processes. We did not run the first one's `--three-nodes` and `--site-lost`.

@@ -9,3 +9,5 @@
 **Test.** `FileWatchTest.aFileThatCouldNotBeReadIsTriedAgainThoughItHasNotChanged`.
 
 **Cost.** None.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -25,3 +25,5 @@ With 300 probes at one site that send every 125 ms, receipts had a p99 of 57 ms,
 machine, so it shows only that the cost is within the noise there. A disk with slow syncs will show it.
 
 **Rerun** of the case that showed it, once, on real processes: every acknowledged batch is still there.
+
+**Rerun.** A later tester (a model) showed the same loss on 0.3 with no disk touched, by giving a replaced member its seat back (`replaced-member-ousts-acknowledged`). That script passes too.

@@ -10,3 +10,5 @@ the token's full role for seven more days.
 **Test.** `AccessTest.aLoginEndsWithTheKeyOfTheTokenThatMadeIt`.
 
 **Cost.** Someone who signs in with an old token during the change has to sign in again after it, as the manual already said.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -10,3 +10,5 @@ when two files have different filters. The name is the one that `braid run` give
 **Test.** `ExportTest.aBacklogIsExportedOnceAndCountsOnlyIfLateRowsAreAskedFor` joins three overlapping files, and exports alike one-offs. We didn't run it on the old code; the two scripts show the failure there.
 
 **Cost.** `braid export` parses and sorts each batch, and a line is 45 bytes longer. Files written by 0.3 are read as before.
+
+**Rerun.** The script that showed it passes on real processes.

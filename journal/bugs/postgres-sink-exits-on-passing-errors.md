@@ -9,3 +9,5 @@
 **Test.** The end of `SinkTest.postgresGetsEachWindowOnce`, for the right and the lock. The race has no test.
 
 **Cost.** None.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -15,3 +15,5 @@ Members that miss the placer now also greet a random node each second, so news s
 **Test.** `MembersTest.recoveryBuildsOnTheNewestThatAnyNodeHolds`, once with the change in other nodes' catalogs and once with it only in a vote.
 
 **Cost.** A recovery is refused while a named member is down.
+
+**Rerun.** Its script and `recover-rolls-back` assumed three members, and said nothing. Mended copies pass, and another tester found them as strict: both still show the bug on 0.3.

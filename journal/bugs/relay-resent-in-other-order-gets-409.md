@@ -9,3 +9,5 @@
 **Test.** `ReorderedRelayTest`, written with the fix.
 
 **Cost.** None.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -12,3 +12,5 @@ A column that is named like a view may count as a mention, which only keeps a de
 **Test.** `DefinitionsTest` demands that each query's plan is that of its whole history as one script.
 
 **Cost.** None.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -11,3 +11,5 @@ names reach. The limit counts bytes. A query made by 0.3 keeps every text of the
 **Test.** `DefinitionsTest.aReplacedTableGoesWithTheLastQueryThatReadsIt`.
 
 **Cost.** The placer reads the tokens of all definitions for each script, on a worker.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -24,3 +24,5 @@ Our first version put the needed definitions at the very front, and an older tes
 **Cost.** A restore is refused until an upgrade from 0.3 has finished. A view of the cluster file that was replaced later now keeps the file's text for new queries; the answer says so.
 
 **Afterwards** a developer of the planner (a model) read the guess, and saw that it passed over a newest meaning which this release refuses, and called the one before it certain. A test showed that, and such a query is now named too.
+
+**Rerun.** Its script, `restore-other-view`, `restore-changes-query`, `restore-rolls-back-definition`, `backup-omits-stopped-query` and `restore-refused-for-retired-site` pass on real processes.

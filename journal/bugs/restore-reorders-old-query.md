@@ -12,3 +12,5 @@ We first refused that `ORDER BY` everywhere. Two tests that compare with DuckDB 
 **Tests.** `EarlierScriptsTest`, and `DefinitionsTest.aQueryWithAnOldCommentIsRestoredAndOneWhosePlanHasChangedIsNamed`.
 
 **Cost.** Such a query has to be edited before it is restored. Sending its text again as a script gives it the new meaning, as the changelog says.
+
+**Rerun.** `restore-refuses-old-comment` passes. The other script says nothing, since it waits for rows from a query that is now refused.

@@ -12,3 +12,5 @@ Applying the keys ends a node's TCP connections inside its site, which would now
 **Test.** `FileWatchTest`.
 
 **Cost.** One more read of two small files at each start.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -9,3 +9,5 @@
 **Test.** `DeliveryTest.aDeadNodeDoesNotKeepTheOthersRefusalFromBeingFinal`.
 
 **Cost.** If half of a reader's addresses are of nodes that never serve the query, it fails when the others are down for 10 s.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -9,3 +9,5 @@
 **Test.** `DeliveryTest.largeWindowsAreNotReadFarAheadOfAStalledDestination`. No test kills a thread.
 
 **Cost.** None.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -11,3 +11,5 @@
 **Test.** `BatchesTest.aSlowReaderOfAHugeBatchHoldsUpNoOrdinaryExport`, written with the fix.
 
 **Cost.** Exports may hold 16 MiB more.
+
+**Rerun.** The script that showed it passes on real processes.

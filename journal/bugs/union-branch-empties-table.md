@@ -10,3 +10,5 @@ begins would have been simpler, but the manual promises that a table with other 
 **Test.** `TableIdentityTest.anotherBranchOrAnotherOrderOfTheColumnsIsRefusedToo`. Its first form had a mistake of its own, and we didn't run the mended one on the old code.
 
 **Cost.** A change of only the time by which a table keeps the newest row is now refused too.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -10,3 +10,5 @@ again. So that the deaf can't keep the budget from everyone else, they are reset
 **Test.** `UnrulyClientsTest.receiptsThatNobodyReadsStayWithinABudget`.
 
 **Cost.** A client that pipelines dozens of wholly bad batches may get 503 for some, though it does read.
+
+**Rerun.** The script that showed it passes on real processes.

@@ -19,3 +19,5 @@ it hears of those before it reads the request; and a client that has hung up is 
 **Test.** `AbandonedChangeTest`, for the first three. All four of its cases failed before.
 
 **Cost.** A command that arrives within 2 s of a node's waking has to be repeated.
+
+**Rerun.** The script that showed it passes on real processes.
