@@ -9,3 +9,5 @@
 **Test.** The end of `SinkTest.kafkaGetsEachWindowOnce`, which provokes the same exception with a malformed address. It was written with the fix, so only the bug's script showed the failure before.
 
 **Cost.** None.
+
+**Rerun.** The script holds: the sink waited and went on, with no gap or repeat.

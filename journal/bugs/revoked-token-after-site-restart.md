@@ -9,3 +9,5 @@
 **Test.** `MembersTest.aFarSiteThatStartsSlowlyWaitsForTheOthersWord`.
 
 **Cost.** A site that restarts while it is cut off refuses tokens for up to about 2 s longer.
+
+**Rerun.** The mended copy of the script holds.

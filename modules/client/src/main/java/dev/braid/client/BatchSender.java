@@ -69,7 +69,8 @@ public final class BatchSender {
         Schema impossible = Schema.parse("? TIMESTAMP NOT NULL");
         try {
             new BatchSender(nodes, site, stream, impossible)
-                    .send(Batch.of(source, 0, 1, true, new Rows(impossible)), trouble);
+                    .queueOf(source)
+                    .ask(Batch.of(source, 0, 1, true, new Rows(impossible)), trouble);
         } catch (RefusedException refusal) {
             if (refusal.knownColumns().isEmpty()) throw refusal;
             return refusal.knownColumns();

@@ -30,8 +30,10 @@ final class SourceQueue {
     private final class Delivery {
         final Batch batch;
         final BooleanSupplier mayLeave;
+        final boolean onlyAsks;
         final Condition changed = lock.newCondition();
         final Map<URI, RefusedException> refusals = new HashMap<>();
+        final Set<URI> tried = new HashSet<>();
         final Set<URI> failing = new HashSet<>();
         final Queue<IOException> troubles = new ArrayDeque<>();
 
@@ -43,7 +45,8 @@ final class SourceQueue {
         @Nullable
         RefusedException refusal;
 
-        Delivery(Batch batch, BooleanSupplier mayLeave) {
+        Delivery(Batch batch, BooleanSupplier mayLeave, boolean onlyAsks) {
+            this.onlyAsks = onlyAsks;
             this.mayLeave = mayLeave;
             this.batch = batch;
         }
@@ -72,11 +75,20 @@ final class SourceQueue {
     @Nullable
     Answer send(Batch batch, BooleanSupplier mayLeave, Consumer<IOException> trouble)
             throws RefusedException, InterruptedException {
-        var delivery = new Delivery(batch, mayLeave);
+        return deliver(new Delivery(batch, mayLeave, false), trouble);
+    }
+
+    /** Sends a batch for the sake of its refusal. No rows are at stake, so nodes that can't answer aren't waited for. */
+    void ask(Batch batch, Consumer<IOException> trouble) throws RefusedException, InterruptedException {
+        deliver(new Delivery(batch, () -> true, true), trouble);
+    }
+
+    private @Nullable Answer deliver(Delivery delivery, Consumer<IOException> trouble)
+            throws RefusedException, InterruptedException {
         lock.lock();
         try {
             waiting.add(delivery);
-            schedule.add(delivery, batch.from(), batch.bytes().length);
+            schedule.add(delivery, delivery.batch.from(), delivery.batch.bytes().length);
             startWhatIsDue();
             while (true) {
                 if (delivery.troubles.poll() instanceof IOException cause) tellUnlocked(trouble, cause);
@@ -149,13 +161,12 @@ final class SourceQueue {
         Delivery delivery = offer.batch();
         List<URI> given = endpoint.nodes.addresses();
         schedule.failed(offer, nowMillis(), failed.overloaded(), failed.retryAfterMillis());
-        if (failed.cause() instanceof RefusedException refusal) {
-            delivery.refusals.put(offer.node(), refusal);
-            delivery.refusal = verdict(delivery.refusals, given);
-            if (delivery.refusal != null) {
-                schedule.remove(delivery);
-                return;
-            }
+        delivery.tried.add(offer.node());
+        if (failed.cause() instanceof RefusedException refusal) delivery.refusals.put(offer.node(), refusal);
+        delivery.refusal = verdict(delivery, given);
+        if (delivery.refusal != null) {
+            schedule.remove(delivery);
+            return;
         }
         // The next node will soon agree, or save it.
         if (!(failed.cause() instanceof RefusedException refusal && refusal.blamesContent()))
@@ -169,15 +180,18 @@ final class SourceQueue {
      * One node may have an old catalog or a wrong clock, so it takes most of them to condemn a batch, and all to refuse
      * anything else. Null until then.
      */
-    private @Nullable RefusedException verdict(Map<URI, RefusedException> refusals, List<URI> given) {
+    private @Nullable RefusedException verdict(Delivery delivery, List<URI> given) {
+        Map<URI, RefusedException> refusals = delivery.refusals;
         List<RefusedException> blaming = refusals.values().stream()
                 .filter(RefusedException::blamesContent)
                 .toList();
         // A node that takes none of the site's batches has no say.
         long outsiders =
                 refusals.values().stream().filter(each -> each.status() == 421).count();
+        boolean enough = 2L * blaming.size() > schedule.nodes().size() - outsiders
+                || (delivery.onlyAsks && delivery.tried.containsAll(given));
         // A stream only gains columns, so the node that knows of the most has the newest catalog.
-        if (!blaming.isEmpty() && 2L * blaming.size() > schedule.nodes().size() - outsiders)
+        if (!blaming.isEmpty() && enough)
             return Collections.max(
                     blaming, Comparator.comparingInt(each -> each.knownColumns().length()));
         if (!refusals.keySet().containsAll(given)) return null;

@@ -429,6 +429,16 @@ class ClientTest {
     }
 
     @Test
+    void oneOfTwoNodesTellsTheColumnsWhileTheOtherIsDown() throws Exception {
+        HttpHandler knowing = exchange -> reply(
+                exchange, 400, "{\"error\": \"Braid-Columns doesn't match the columns of m: ts TIMESTAMP NOT NULL\"}");
+        for (var nodes : List.of(
+                Nodes.of("t", node(knowing), node(HttpExchange::close)),
+                Nodes.of("t", node(HttpExchange::close), node(knowing))))
+            assertThat(BatchSender.columnsOf(nodes, null, "m", "p", _ -> {})).isEqualTo("ts TIMESTAMP NOT NULL");
+    }
+
+    @Test
     void nodesOutsideTheTrioHaveNoSayOnABatch() throws Exception {
         HttpHandler overlap = exchange -> reply(exchange, 409, "{}");
         HttpHandler outsider = exchange -> reply(exchange, 421, "{}");
