@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""A query made by 0.3 has `ORDER BY ABS(v)`, where `v` is both a selected name and an input column. The cluster is upgraded and backed
+up, and the query is dropped and restored. It must give the rows that it gave, or the restore must name it in `problems`.
+--control selects the column by another name. Needs a built 0.3 in $RELEASE_0_3 (default ../release-0.3)."""
+import os, sys, time
+sys.dont_write_bytecode = True
+from rig import *
+
+NAME = "d" if CONTROL else "v"
+SQL = f"""CREATE STREAM m (ts TIMESTAMP NOT NULL, k BIGINT NOT NULL, v BIGINT);
+CREATE QUERY worst AS SELECT k, v - 100 AS {NAME} FROM m ORDER BY ABS({NAME}) DESC LIMIT 1;"""
+c = Cluster({"ams": ("europe", 3, ["m"], True)}, SQL, port=25100)
+new, c.home = c.home, os.path.abspath(os.environ.get("RELEASE_0_3", "../release-0.3"))
+
+
+def rows():
+    console = c.watch("ams-1", "worst", window() + 2)
+    need(console.reaches(window() + 5), f"no windows: {console.end or console.status}")
+    console.closed = True
+    return need([event["rows"] for event in list(console.windows.values()) if event["rows"]], "no rows")[-1]
+
+
+def test():
+    c.probe("ams", "m", lambda: [{"k": 1, "v": 10}, {"k": 2, "v": 120}])
+    before = rows()
+    backups = {"0.3's backup": c.must("catalog")}
+    c.home = new
+    for node in c.ports:
+        c.kill(node)
+        c.start(node)
+        need(c.ready(node), "a node did not come back")
+    need(eventually(lambda: not c.must("status")["problems"]), "the upgrade did not end")
+    need(rows() == before, "the upgrade itself changed the rows")
+    backups["this release's backup"] = c.must("catalog")
+    wrong = []
+    for which, backup in backups.items():
+        c.must("queries/worst", method="DELETE")
+        answer = c.must("catalog/restore", backup)
+        after = rows()
+        say(which, backup["queries"][0].get("plan"), c.must("catalog")["queries"][0]["plan"], answer, before, "->", after)
+        if after != before and not any("worst" in problem for problem in answer["problems"]):
+            wrong.append(f"{which} is restored with no problem named, and `worst` gives {after} where it gave {before}")
+    return "; ".join(wrong)
+
+
+main(c, test)
