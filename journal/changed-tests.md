@@ -17,7 +17,7 @@ A reviewer (a model) read each change against release 0.3, and asked what the ol
 
 After the restoring, all of `TableTest` passed.
 
-The testers' scripts are not in this repository. These were mended:
+These scripts of the testers were mended. The copies are in `experiments/findings`.
 
 | Script | Change | Judgement |
 | --- | --- | --- |

@@ -11,3 +11,5 @@ We left the rule for real batches as it is. With two addresses and one down, a 4
 **Test.** `ClientTest.oneOfTwoNodesTellsTheColumnsWhileTheOtherIsDown` timed out before the fix.
 
 **Cost.** None.
+
+**Rerun.** The script holds: all 37 route changes were saved.

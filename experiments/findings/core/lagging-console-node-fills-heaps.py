@@ -35,12 +35,6 @@ def scenario(c):
     worst = max((w["got"] - 1000 * w["window"] - 1000 for w in c.seen["lon-2", "recent"] if w["window"] >= woke), default=None)
     words = f"exited: {dead(c)}; out of memory: {full}; ended: {c.ends}; behind: {c.behind()}; the healthy node's worst delay: {worst} ms"
     say(words)
-    for node in dead(c):
-        c.start(node)
-    if full:
-        c.ready(c.nodes, 40)
-        time.sleep(10)
-        say("after their restart:", dead(c), [(q["name"], q["state"], q.get("stopped_because")) for q in c.call("lon-2", "/v1/queries")[1]["queries"]])
     raise Verdict(1 if full or dead(c) or c.ends or c.behind() else 0, words)
 
 

@@ -107,8 +107,8 @@ def test(c):
         fill("a-1"); fill("a-2"); wait(20); say(c.braid("status").stdout); say(c.braid("why-stale", "q").stdout)
         say(c.braid("site", "release", "a")); wait(3); free("a-1"); free("a-2")
     if s == "eioall":
-        wait(60); say([(p[len(c.work):], os.path.getsize(p)) for p in files("a-1")])
-        c.kill("a-1"); flag("a-1", "eio"); restart("a-1", 15); unflag("a-1", "eio"); say([(p[len(c.work):], os.path.getsize(p)) for p in files("a-1")]); restart("a-1")
+        wait(25); say([(p[len(c.work):], os.path.getsize(p)) for p in files("a-1")])
+        flag("a-1", "eio"); restart("a-1", 15); unflag("a-1", "eio"); say([(p[len(c.work):], os.path.getsize(p)) for p in files("a-1")]); restart("a-1")
     if s == "freeze":
         for n in N: flag(n, "freeze"); wait(12); unflag(n, "freeze"); wait(4)
         for n in N: flag(n, "freeze")
