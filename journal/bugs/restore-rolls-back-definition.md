@@ -6,3 +6,5 @@
 
 **Fix, test and cost** are those of [the restore of queries](restore-changes-queries.md): what a restore adds goes before the cluster's own definitions. See
 `DefinitionsTest.aRestoreLeavesTheClustersOwnDefinitionStanding`, and the drawn histories beside it.
+
+**Rerun.** The script holds.
