@@ -32,7 +32,8 @@ Then we ran `island` cut to 45 s, with its first two faults and 8% of probes dro
 All 20 were from probes that had dropped out earlier. Those that we saw were up to 4.9 s behind, and were late for the end of one window after another. That pointed to the first cause.
 We infer that 0.3 passed because it never gave up on those probes while half of the site was behind.
 
-**Not yet seen on real processes:** the first fix came after those runs, and `island` has not been run with it.
+**Rerun, with both fixes.** One valid run of the unchanged `island` on 707046e4 (seed 62007741, 32 cores) broke S3 in none of 4,483,854 checks, and had no wrong, missing or lost window. It still fails T1 and R7, as 0.3 did: no window was on time, even before
+the first fault, the median delay was 36 s and the worst 74 s. The host withheld some CPU. We have no run of 0.3 with that seed, so we don't know how much of the delay comes from awaiting slow probes that used to be given up on.
 
 **What is left.** A probe that is back, but has yet to reach the oldest open window, is not awaited: that would hold every window for its whole backlog. The checker excuses such a probe for
 only 3 s after its backlog is saved, so it may still report one.
