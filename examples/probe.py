@@ -33,6 +33,13 @@ def now_ms():
     return time.time_ns() // 1_000_000
 
 
+def resolve(url):
+    try:
+        return [entry[4] for entry in socket.getaddrinfo(url.hostname, url.port or (443 if url.scheme == "https" else 80))]
+    except OSError:
+        return []
+
+
 class Node:
     def __init__(self, url):
         self.url = urllib.parse.urlsplit(url)
@@ -56,13 +63,12 @@ class Node:
             response = connection.getresponse()
             pause = float(response.getheader("Retry-After", pause))
             status, reply = response.status, json.load(response)
-            if status == 200:
-                reply["site"] = response.getheader("Braid-Site")
+            reply["headers"] = response.headers
             self.idle.put(connection)
         except (OSError, ValueError, TypeError, http.client.HTTPException) as error:
             connection.close()
             self.idle = queue.SimpleQueue()  # the others may be dead too, and each would cost a timeout
-            status, reply = 408 if connected and isinstance(error, socket.timeout) else 0, {"error": str(error)}
+            status, reply = 408 if connected and isinstance(error, socket.timeout) else 0, {"error": str(error), "headers": {}}
         if status != 200:
             self.not_before = time.monotonic() + pause + random.uniform(0, 0.1)
         return status, reply
@@ -145,7 +151,7 @@ class Probe:
         Returns None if the body may need more patience.
         """
         replies, asked, failing, hedge_at = queue.SimpleQueue(), {}, set(), 0.0
-        refusing, blaming = set(), set()
+        tried, refusing, blaming, verdict = set(), set(), set(), None
         began = time.monotonic()
         while True:
             now = time.monotonic()
@@ -158,15 +164,22 @@ class Probe:
                 node, status, reply = replies.get(timeout=0.02)
             except queue.Empty:
                 continue
-            took = time.monotonic() - asked.pop(node)
+            took, headers = time.monotonic() - asked.pop(node), reply.pop("headers")
+            tried.add(node)
             if status == 200:
                 self.receipt_seconds += (took - self.receipt_seconds) / 4
                 self.nodes = sorted(self.nodes, key=lambda other: other is not node)
-                self.site = self.site or reply["site"]
+                self.site = self.site or headers.get("Braid-Site")
                 if reply.get("ingest") and now >= self.trio_check_at:
                     self.trio_check_at = now + TRIO_CHECK_SECONDS
                     threading.Thread(target=self.move_to, args=(reply["ingest"], node.url.scheme), daemon=True).start()
                 return status, reply
+            if "Braid-Nodes" in headers:
+                self.respell(headers["Braid-Nodes"].split(","))
+            if status in (409, 422) and "Braid-Batch-Format" in headers:  # the whole trio's word
+                verdict = status, reply
+            if verdict and tried.issuperset(self.given):
+                return verdict
             if 400 <= status < 500 and status not in (408, 429):
                 refusing.add(node)
                 if status in (400, 409, 413, 422):
@@ -184,6 +197,12 @@ class Probe:
             if status == 408 and patience < len(body) / SLOWEST_BYTES_PER_SECOND:
                 self.nodes = sorted(self.nodes, key=lambda other: other is node)
                 return None
+
+    def respell(self, known):
+        """A node that can't tell the site lists the addresses that it knows, among which ours may be under other names."""
+        spelt = {each: address for address in known for each in resolve(urllib.parse.urlsplit("//" + address))}
+        self.headers["Braid-Nodes"] = ",".join(
+            next((spelt[each] for each in resolve(node.url) if each in spelt), node.url.netloc) for node in self.given)
 
     def move_to(self, urls, scheme):
         """Moves to the source's own trio if that can be reached from here, which it may not be from behind a proxy."""

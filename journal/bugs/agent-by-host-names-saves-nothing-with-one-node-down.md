@@ -7,8 +7,10 @@ borrowed member had been replaced (`small-site-agent-refused-after-one-replaceme
 
 **Fix.** It keeps the site in its spool, with the addresses that it holds for.
 
-**What is left.** The bug's script still shows it, since it starts a new source, which has a new spool. A source's first run can still meet that refusal. It saves nothing wrong, and its message says to name the site.
+That left a source's first run, which has a new spool, so the bug's script still showed it. The report proposed that the sender ask each address for its node's name. The node that is down can't answer, and the two lent ones fit both sites.
+So a node that can't tell the site now lists the ingest nodes as the catalog spells them. The sender resolves those and its own, and lists its addresses in the catalog's spelling. `probe.py` does the same.
+If the dead node's name doesn't resolve either, nothing can tell the two sites apart, and the refusal stands.
 
-**Test.** `SiteNameTest.aLaterRunWithTheSameAddressesKnowsItsSite`, written with the fix.
+**Test.** `ClientTest.aSenderSpellsItsAddressesAsTheNodesDo`, which failed before, with cases in `SendersTest` and `PythonProbeTest`. `SiteNameTest.aLaterRunWithTheSameAddressesKnowsItsSite` was written with the first fix.
 
 **Cost.** One small file.

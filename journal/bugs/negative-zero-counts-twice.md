@@ -1,9 +1,12 @@
-# A batch with a `-0.0` counts twice when two kinds of export are mixed (open)
+# A batch with a `-0.0` counted twice when two kinds of export were mixed
 
-**Found by** an independent tester of this round's fixes (a model). `braid run` counted it twice when given both a node's own export and that of `braid export`.
+**Found by** an independent tester of this round's fixes (a model), by sending 43 odd values through both kinds of export. `braid run` counted the batch twice when given a node's own export and that of `braid export`.
 
-**Cause.** `SiteExport` reads numbers as `BigDecimal`, which has no negative zero, and names the batch from that.
+**Cause.** `SiteExport` read numbers as `BigDecimal`, which has no negative zero, and named the batch from that.
 
-**Fix.** None has been tried yet.
+**Fix.** It reads that one number as a double, so the file has the node's own value. The report proposed to treat both zeros alike in the batch's name. That would not have been enough:
+`braid run` compares rows by their text, so the row with the zero would still have counted twice.
 
-**Test.** `experiments/findings/disks/negative-zero-counts-twice.py`, expected to fail.
+**Test.** `ExportCommandTest.aNegativeZeroStaysOneSoThatTheBatchIsKnownAgain`, which failed before.
+
+**Cost.** None.

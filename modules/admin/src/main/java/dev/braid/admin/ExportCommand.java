@@ -79,7 +79,8 @@ public final class ExportCommand implements Tool {
         JsonNode definition = cluster.get("streams/" + Connection.escape(stream));
         var filter = new ExportFilter(definition, only);
         List<SiteExport> sites = sites(filter);
-        Path partial = Files.createTempFile(file.toAbsolutePath().getParent(), file.getFileName() + ".", ".partial");
+        // Hidden, since `braid run` reads all other files of a directory.
+        Path partial = Files.createTempFile(file.toAbsolutePath().getParent(), "." + file.getFileName(), ".partial");
         partial.toFile().deleteOnExit();
         var progress = new Progress("Exported", sites.size() * (last - first + 1));
         long rows;
@@ -89,6 +90,7 @@ public final class ExportCommand implements Tool {
                     new SiteExport.Job(
                             stream,
                             schemaOf(definition),
+                            definition.path("left_out"),
                             first,
                             last,
                             file.toString().endsWith(".gz"),
@@ -131,6 +133,9 @@ public final class ExportCommand implements Tool {
 
     private List<SiteExport> sites(ExportFilter filter) throws IOException {
         JsonNode all = cluster.get("catalog").path("sites");
+        for (String name : withoutSites)
+            if (all.valueStream().noneMatch(site -> site.path("name").asText().equals(name)))
+                throw new MalformedException("--without-site: no site is named " + name);
         var exports = new ArrayList<SiteExport>();
         for (JsonNode site : all)
             if (texts(site.path("streams")).contains(stream)

@@ -34,8 +34,13 @@ final class ExportFilter {
     }
 
     private static Predicate<JsonNode> test(String type, String text) {
-        if (type.equals("VARCHAR") || type.equals("BOOLEAN"))
+        if (type.equals("VARCHAR"))
             return value -> !value.isNull() && value.asText().equals(text);
+        if (type.equals("BOOLEAN")) {
+            if (!text.matches("(?i)true|false"))
+                throw new MalformedException("--only: " + text + " is neither true nor false");
+            return value -> value.asText().equalsIgnoreCase(text);
+        }
         if (type.equals("INET") || type.equals("CIDR")) {
             Net prefix = net(text);
             return value -> value.isTextual() && prefix.contains(net(value.asText()));

@@ -1,5 +1,8 @@
 package dev.braid.admin;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -24,12 +27,15 @@ import java.util.zip.GZIPOutputStream;
 final class SiteExport {
     private static final int PIECE_WINDOWS = 30;
 
-    private static final ObjectMapper JSON = ExactJson.mapper().build();
+    private static final ObjectMapper JSON = ExactJson.mapper()
+            .disable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .build();
 
     /** All sites write to the one output, a whole piece at a time. */
     record Job(
             String stream,
             Schema schema,
+            JsonNode leftOut,
             long first,
             long last,
             boolean compressed,
@@ -72,7 +78,7 @@ final class SiteExport {
                 OutputStream file = Files.newOutputStream(piece);
                 // Compressed pieces, one after the other, are one gzip file.
                 try (var out = new BufferedOutputStream(job.compressed() ? new GZIPOutputStream(file) : file)) {
-                    return write(job.schema(), batches, Windows.startMillis(first), Windows.endMillis(last), out);
+                    return write(job, batches, Windows.startMillis(first), Windows.endMillis(last), out);
                 }
             });
         } catch (IOException | MalformedException e) {
@@ -83,11 +89,13 @@ final class SiteExport {
         }
     }
 
-    private long write(Schema schema, InputStream batches, long from, long until, OutputStream out) throws IOException {
+    private long write(Job job, InputStream batches, long from, long until, OutputStream out) throws IOException {
+        Schema schema = job.schema();
+        ArrayNode leftOut = spansLeftOut(job);
         var parser = new BatchParser(schema);
         long rows = 0;
         try (MappingIterator<ObjectNode> lines =
-                JSON.readerFor(ObjectNode.class).readValues(batches)) {
+                JSON.readerFor(ObjectNode.class).readValues(exactly(batches))) {
             while (lines.hasNextValue()) {
                 ObjectNode batch = lines.nextValue();
                 if (batch.has("error"))
@@ -101,12 +109,38 @@ final class SiteExport {
                         RowOrder.identity(
                                         parser.json(whole, 0, whole.length, -1).batch(), schema)
                                 .toString());
+                if (rows == 0 && !leftOut.isEmpty()) batch.set("left_out", leftOut);
                 out.write(JSON.writeValueAsBytes(batch.put("site", name).put("region", region)));
                 out.write('\n');
                 rows += kept;
             }
         }
         return rows;
+    }
+
+    /** The job's windows that each query gave without this site. */
+    private ArrayNode spansLeftOut(Job job) {
+        ArrayNode spans = JSON.createArrayNode();
+        for (JsonNode version : job.leftOut()) {
+            long from = Math.max(job.first(), version.path("first_window").asLong());
+            long to = Math.min(job.last(), version.path("end_window").asLong(Long.MAX_VALUE) - 1);
+            if (from <= to && version.path("sites").valueStream().anyMatch(site -> name.equals(site.asText())))
+                spans.addObject()
+                        .put("query", version.path("query").asText())
+                        .put("from", from)
+                        .put("to", to);
+        }
+        return spans;
+    }
+
+    /** Numbers become decimals, which keep every digit, except for the negative zero, which only a double has. */
+    private static JsonParser exactly(InputStream json) throws IOException {
+        return new JsonParserDelegate(JSON.createParser(json)) {
+            @Override
+            public NumberTypeFP getNumberTypeFP() throws IOException {
+                return getText().equals("-0.0") ? NumberTypeFP.DOUBLE64 : NumberTypeFP.BIG_DECIMAL;
+            }
+        };
     }
 
     /** Cuts a batch down to this piece's time, so that no row is in two pieces. Returns how many rows stay. */

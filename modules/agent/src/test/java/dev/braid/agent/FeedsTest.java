@@ -296,6 +296,26 @@ class FeedsTest {
     }
 
     @Test
+    void norThoseOfAHostThatAnswersHoweverFarApartItsPingsAre() throws Exception {
+        String text = "";
+        for (int sent = 1; sent <= 5; sent++)
+            text +=
+                    ("[10:53:57]~::1 : xmt/rcv/%%loss = %d/0/100%%~::2 : xmt/rcv/%%loss = %<d/%<d/0%%, min/avg/max = 1.0/1.0/1.0~")
+                            .formatted(sent)
+                            .repeat(60);
+        Run run = print("fping", text);
+        assertThat(run.rows()).hasSize(2);
+        assertThat(run.log()).contains("cumulative");
+    }
+
+    @Test
+    void aRunThatPrintsEveryTimeEndsItsIntervals() throws Exception {
+        Run run = print("fping", "[10:53:57]~::1 : xmt/rcv/%loss = 1/0/100%~".repeat(3) + "::1 : - - - -~");
+        assertThat(run.rows()).hasSize(4);
+        assertThat(run.status()).as(run.log()).isZero();
+    }
+
+    @Test
     void aDeadHostsLossesAreNotHeldBackForLong() throws Exception {
         assertThat(print("fping", "[10:53:57]~::1 : xmt/rcv/%loss = 1/0/100%~".repeat(12))
                         .rows())

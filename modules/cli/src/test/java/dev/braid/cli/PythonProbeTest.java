@@ -83,6 +83,33 @@ class PythonProbeTest {
     }
 
     @Test
+    void itSpellsItsAddressesAsTheNodesDo() throws Exception {
+        var catalog = new CopyOnWriteArrayList<String>();
+        HttpHandler lent = exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            String listed = exchange.getRequestHeaders().getFirst("Braid-Nodes");
+            exchange.getResponseHeaders().add("Braid-Nodes", String.join(",", catalog));
+            if (List.of(listed.split(",")).containsAll(catalog)) reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+            else refuse(exchange, 421);
+        };
+        catalog.addAll(List.of(node(lent), node(lent)));
+        start(catalog.stream()
+                .map(node -> node.replace("127.0.0.1", "localhost"))
+                .toArray(String[]::new));
+        sendOneRow();
+    }
+
+    @Test
+    void theTriosVerdictIsFinalWhileTheOnlyOtherAddressIsDown() throws Exception {
+        start(node(HttpExchange::close), node(exchange -> {
+            exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
+            refuse(exchange, 409);
+        }));
+        probe.outputWriter().close();
+        assertThat(probe.waitFor()).isOne();
+    }
+
+    @Test
     void aLineThatJsonCannotCarryCostsOnlyItself() throws Exception {
         start(node(exchange -> {
             requests.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
@@ -114,9 +141,7 @@ class PythonProbeTest {
             else reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
         };
         start(node(waiting), node(waiting), node(exchange -> {
-            exchange.sendResponseHeaders(422, 0);
-            exchange.getResponseBody().write("{}".getBytes(StandardCharsets.UTF_8));
-            exchange.close();
+            refuse(exchange, 422);
             refusal.countDown();
         }));
         sendOneRow();
@@ -144,6 +169,12 @@ class PythonProbeTest {
         server.start();
         servers.add(server);
         return "127.0.0.1:" + server.getAddress().getPort();
+    }
+
+    private static void refuse(HttpExchange exchange, int status) throws IOException {
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write("{}".getBytes(StandardCharsets.UTF_8));
+        exchange.close();
     }
 
     private static void reply(HttpExchange exchange, String body) throws IOException {

@@ -24,6 +24,9 @@ final class IngestEndpoint {
 
         record Failed(IOException cause, boolean overloaded, long retryAfterMillis) implements Outcome {}
 
+        /** The trio has refused the batch, and every member would say so. */
+        record Condemned(RefusedException refusal) implements Outcome {}
+
         /** The node was reached, and the request took too long. */
         record TimedOut(IOException cause) implements Outcome {}
 
@@ -94,9 +97,11 @@ final class IngestEndpoint {
             retryAfterMillis = RetryAfter.millis(connection.getHeaderField("Retry-After"));
             try (InputStream body = Replies.bodyOf(connection)) {
                 site.learnFrom(connection);
-                return saved(Replies.JSON.readTree(body), connection.getHeaderFieldInt("Braid-Batch-Format", 1) >= 3);
+                return saved(Replies.JSON.readTree(body), isUpgraded(connection));
             }
         } catch (RefusedException refusal) {
+            site.respellFrom(connection);
+            if (isUpgraded(connection) && (status == 409 || status == 422)) return new Outcome.Condemned(refusal);
             return new Outcome.Failed(refusal.givenColumns(columns), false, retryAfterMillis);
         } catch (IOException failure) {
             if (deadline.hasPassed())
@@ -105,6 +110,11 @@ final class IngestEndpoint {
             if (status == HttpURLConnection.HTTP_CLIENT_TIMEOUT) return new Outcome.TimedOut(failure);
             return new Outcome.Failed(failure, status == 429, retryAfterMillis);
         }
+    }
+
+    /** Nodes of 0.3 take no relay's batch, and each goes by its own clock. */
+    private static boolean isUpgraded(HttpURLConnection connection) {
+        return connection.getHeaderFieldInt("Braid-Batch-Format", 1) >= 3;
     }
 
     /** Tells a failed node from a link that the upload itself fills, over which every node is slow. */

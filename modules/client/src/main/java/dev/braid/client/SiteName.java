@@ -2,11 +2,19 @@ package dev.braid.client;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +27,7 @@ final class SiteName {
     private static final int MOST_LISTED_NODES = 24;
 
     private final Nodes nodes;
+    private final Map<URI, String> spellings = new ConcurrentHashMap<>();
     private volatile @Nullable String name;
     private volatile @Nullable Path file;
 
@@ -36,7 +45,7 @@ final class SiteName {
                     "Braid-Nodes",
                     nodes.addresses().stream()
                             .limit(MOST_LISTED_NODES)
-                            .map(URI::getAuthority)
+                            .map(address -> spellings.getOrDefault(address, address.getAuthority()))
                             .collect(Collectors.joining(",")));
         return connection;
     }
@@ -45,6 +54,29 @@ final class SiteName {
         if (name != null || !(saved.getHeaderField("Braid-Site") instanceof String named)) return;
         name = named;
         if (file instanceof Path kept) Files.writeString(kept, record(named));
+    }
+
+    /** A node that can't tell the site lists the addresses that it knows, among which ours may be under other names. */
+    void respellFrom(HttpURLConnection refused) {
+        if (!(refused.getHeaderField("Braid-Nodes") instanceof String known)) return;
+        var spelt = new HashMap<InetSocketAddress, String>();
+        for (String address : known.split(",", -1))
+            for (InetSocketAddress socket : resolve(URI.create("http://" + address))) spelt.put(socket, address);
+        for (URI own : nodes.addresses())
+            for (InetSocketAddress socket : resolve(own))
+                if (spelt.get(socket) instanceof String address) spellings.put(own, address);
+    }
+
+    private static List<InetSocketAddress> resolve(URI node) {
+        if (node.getHost() == null) return List.of();
+        int port = node.getPort() >= 0 ? node.getPort() : node.getScheme().equals("https") ? 443 : 80;
+        try {
+            return Arrays.stream(InetAddress.getAllByName(node.getHost()))
+                    .map(host -> new InetSocketAddress(host, port))
+                    .toList();
+        } catch (UnknownHostException _) {
+            return List.of();
+        }
     }
 
     /** Remembers the site for later runs with the same addresses, which may not show it while a node is down or replaced. */

@@ -38,6 +38,7 @@ final class SourceQueue {
         final Queue<IOException> troubles = new ArrayDeque<>();
 
         boolean withheld;
+        boolean condemned;
 
         @Nullable
         Answer answer;
@@ -144,6 +145,10 @@ final class SourceQueue {
                     }
                 }
                 case Outcome.Failed failed -> failed(offer, failed);
+                case Outcome.Condemned(RefusedException refusal) -> {
+                    delivery.condemned = true;
+                    failed(offer, new Outcome.Failed(refusal, false, 0));
+                }
                 case Outcome.TimedOut(IOException cause) -> {
                     schedule.tookTooLong(offer);
                     failed(offer, new Outcome.Failed(cause, false, 0));
@@ -178,7 +183,7 @@ final class SourceQueue {
 
     /**
      * One node may have an old catalog or a wrong clock, so it takes most of them to condemn a batch, and all to refuse
-     * anything else. Null until then.
+     * anything else. A trio's own verdict needs only that the others were tried. Null until then.
      */
     private @Nullable RefusedException verdict(Delivery delivery, List<URI> given) {
         Map<URI, RefusedException> refusals = delivery.refusals;
@@ -189,7 +194,7 @@ final class SourceQueue {
         long outsiders =
                 refusals.values().stream().filter(each -> each.status() == 421).count();
         boolean enough = 2L * blaming.size() > schedule.nodes().size() - outsiders
-                || (delivery.onlyAsks && delivery.tried.containsAll(given));
+                || ((delivery.onlyAsks || delivery.condemned) && delivery.tried.containsAll(given));
         // A stream only gains columns, so the node that knows of the most has the newest catalog.
         if (!blaming.isEmpty() && enough)
             return Collections.max(

@@ -428,6 +428,41 @@ class ClientTest {
         assertThatThrownBy(() -> sender.send(empty(0), _ -> {})).hasMessageContaining("409");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {409, 422})
+    void theTriosVerdictIsFinalWhileTheOnlyOtherAddressIsDown(int status) throws Exception {
+        HttpHandler upgraded = exchange -> {
+            exchange.getResponseHeaders().add("Braid-Batch-Format", "3");
+            reply(exchange, status, "{}");
+        };
+        var sender = new BatchSender(Nodes.of("t", node(upgraded), node(HttpExchange::close)), null, "m", SCHEMA);
+        var tries = new AtomicLong();
+        assertThatThrownBy(() -> sender.send(
+                        empty(0), _ -> assertThat(tries.incrementAndGet()).isLessThan(5)))
+                .isInstanceOf(RefusedException.class);
+    }
+
+    @Test
+    void aSenderSpellsItsAddressesAsTheNodesDo() throws Exception {
+        var catalog = new CopyOnWriteArrayList<String>();
+        HttpHandler lent = exchange -> {
+            List<String> listed =
+                    List.of(exchange.getRequestHeaders().getFirst("Braid-Nodes").split(","));
+            exchange.getResponseHeaders().add("Braid-Nodes", "127.0.0.2:1," + String.join(",", catalog));
+            if (listed.containsAll(catalog)) save(exchange);
+            else reply(exchange, 421, "{}");
+        };
+        String[] given = {node(lent), node(lent), node(HttpExchange::close)};
+        for (int i = 0; i < given.length; i++) {
+            catalog.add(given[i].substring("http://".length()));
+            given[i] = given[i].replace("127.0.0.1", "localhost");
+        }
+        var tries = new AtomicLong();
+        new BatchSender(Nodes.of("t", given), null, "m", SCHEMA)
+                .send(empty(0), _ -> assertThat(tries.incrementAndGet()).isLessThan(20));
+        assertThat(saved).hasSize(1);
+    }
+
     @Test
     void oneOfTwoNodesTellsTheColumnsWhileTheOtherIsDown() throws Exception {
         HttpHandler knowing = exchange -> reply(

@@ -223,6 +223,9 @@ class OperationsTest {
         rig.run(60);
         assertThat(rig.query("anomalies").id()).isEqualTo(id);
         assertThat(rig.get("status").findValuesAsText("state")).containsOnly("live");
+        assertThat(rig.get("streams/pings").path("left_out").toString())
+                .contains("{\"query\":\"anomalies\",\"first_window\":%d,\"end_window\":null,\"sites\":[\"oceania2\"]}"
+                        .formatted(rig.query("anomalies").firstWindow()));
     }
 
     @Test

@@ -240,7 +240,7 @@ final class BatchIntake {
                         parsed.batch().source(),
                         named != null,
                         exchange.secure());
-                if (binary && backend.catalog().isUpgraded()) exchange.header("braid-batch-format", "3");
+                if (backend.catalog().isUpgraded()) exchange.header("braid-batch-format", "3");
                 else if (parsed.batch().isRelay())
                     throw new Refusal(503, "a relay's batch is taken once every node has been upgraded");
                 saveParts(target, parsed, failoverMillis, answerer(exchange, parsed, ownTrio, startNanos));
@@ -253,6 +253,11 @@ final class BatchIntake {
             String addresses = exchange.request().header("braid-nodes");
             if (addresses == null) return null;
             String site = IngestTarget.siteOfNodes(backend, pass, stream, addresses);
+            if (site == null) {
+                exchange.header("braid-nodes", IngestTarget.addressesNearby(backend));
+                throw backend.onceReady(new Refusal(
+                        421, "the sender's addresses don't show which site it is at; name the site, as with --site"));
+            }
             exchange.header("braid-site", site);
             return site;
         }

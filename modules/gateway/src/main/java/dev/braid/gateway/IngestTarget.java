@@ -12,10 +12,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A stream at a site whose batches this node takes. */
 record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
+    /** Keeps a reply's headers within what proxies take. */
+    private static final int MOST_NAMED_NODES = 48;
+
     static StreamDefinition findStream(Backend backend, String name) {
         StreamDefinition stream = backend.catalog().findStream(name);
         if (stream == null) throw backend.onceReady(new Refusal(404, "there is no stream named " + name));
@@ -43,9 +47,10 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
 
     /**
      * The site of a sender that names none, from the addresses that it was given. A node that sits in a neighbour's trio
-     * can't take it for its own, and refuses unless only one site fits. So no two nodes choose different sites.
+     * can't take it for its own, and gives null unless only one site fits. So no two nodes choose different sites.
      */
-    static String siteOfNodes(Backend backend, Doorkeeper.Pass pass, StreamDefinition stream, String addresses) {
+    static @Nullable String siteOfNodes(
+            Backend backend, Doorkeeper.Pass pass, StreamDefinition stream, String addresses) {
         Topology topology = backend.catalog().topology();
         Set<String> given =
                 Set.copyOf(Arrays.asList(addresses.toLowerCase(Locale.ROOT).split(" *, *", -1)));
@@ -65,9 +70,20 @@ record IngestTarget(String site, List<Trio> trios, StreamDefinition stream) {
                     .filter(site -> site.streams().contains(stream.name())
                             || site.gainedStreams().containsKey(stream.name()))
                     .toList();
-        if (fitting.size() == 1) return fitting.getFirst().name();
-        throw backend.onceReady(new Refusal(
-                421, "the sender's addresses don't show which site it is at; name the site, as with --site"));
+        return fitting.size() == 1 ? fitting.getFirst().name() : null;
+    }
+
+    /** The ingest nodes of the sites that this node serves, for a sender that knows them by other names. */
+    static String addressesNearby(Backend backend) {
+        Topology topology = backend.catalog().topology();
+        return topology.sites().stream()
+                .filter(site -> serves(topology, backend.self(), site))
+                .flatMap(site -> site.trios().stream())
+                .flatMap(trio -> trio.members().stream())
+                .distinct()
+                .limit(MOST_NAMED_NODES)
+                .map(node -> topology.node(node).http())
+                .collect(Collectors.joining(","));
     }
 
     private static boolean serves(Topology topology, NodeId node, Site site) {

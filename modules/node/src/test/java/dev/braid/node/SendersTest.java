@@ -54,7 +54,9 @@ class SendersTest {
     @ParameterizedTest
     @ValueSource(strings = {"127.0.0.1:2,alias:80", "127.0.0.1:5", "127.0.0.1:3,127.0.0.1:4"})
     void addressesThatFitTwoSitesOrNoneAreRefused(String others) throws IOException {
-        assertThat(postWithNodes(others).status()).isEqualTo(421);
+        var reply = postWithNodes(others);
+        assertThat(reply.status()).isEqualTo(421);
+        assertThat(reply.headers().get("braid-nodes").split(",")).contains("127.0.0.1:3", "127.0.0.1:4");
         assertThat(node.member.saved).isEmpty();
     }
 

@@ -100,7 +100,10 @@ final class InputReader {
         Records.lines(text, line -> {
             byte[] bytes = line.getBytes(StandardCharsets.UTF_8);
             // There is no present here to give a row without a time, so it gets one that is refused.
-            add(batches.json(bytes, 0, bytes.length, -1));
+            ParsedBatch parsed = batches.json(bytes, 0, bytes.length, -1);
+            add(parsed);
+            timeline.leftOut.noteFrom(
+                    line, file.feed(parsed.region(), parsed.site()).site());
         });
     }
 

@@ -32,6 +32,8 @@ public final class RunCommand implements Tool {
     /** Input that spans more than a month is more likely to hold a wrong timestamp than to be meant. */
     private static final long MOST_WINDOWS_UNASKED = 31 * 24 * 3600;
 
+    private record Variant(String query, List<String> without) {}
+
     @Spec
     CommandSpec spec;
 
@@ -62,7 +64,10 @@ public final class RunCommand implements Tool {
     @Option(names = "--cluster-limits", description = "Cut a large result short, as a cluster does.")
     boolean clusterLimits;
 
-    @Option(names = "--count-late", description = "Count the rows that reached the cluster too late for their windows.")
+    @Option(
+            names = "--count-late",
+            description =
+                    "Count the rows that reached the cluster too late for their windows, or that it left out with their site.")
     boolean countLate;
 
     @Option(names = "--explain", description = "Print the stages of each query instead of running it.")
@@ -114,27 +119,38 @@ public final class RunCommand implements Tool {
         if ((from == null || to == null) && last - first > MOST_WINDOWS_UNASKED)
             throw new MalformedException("the input runs from window " + first + " to " + last
                     + ", over 31 days; if no timestamp is wrong, give both --from and --to");
-        var runs = new LinkedHashMap<String, ReferenceRun>();
-        plans.forEach((name, plan) -> runs.put(
-                name,
-                clusterLimits
-                        ? ReferenceRun.asInCluster(plan, timeline.regions(), first)
-                        : new ReferenceRun(plan, timeline.regions(), first)));
+        LeftOutSites leftOut = countLate ? new LeftOutSites() : timeline.leftOut;
+        // A window that leaves a site out has none of its history either, and later ones have all of it again.
+        var runs = new LinkedHashMap<Variant, ReferenceRun>();
+        plans.forEach((name, plan) -> {
+            for (List<String> sites : leftOut.within(name, first, last))
+                runs.put(
+                        new Variant(name, sites),
+                        clusterLimits
+                                ? ReferenceRun.asInCluster(plan, timeline.regions(), first)
+                                : new ReferenceRun(plan, timeline.regions(), first));
+        });
         var progress = new Progress("Computed", last - first + 1);
         for (long window = first; window <= last && !out.checkError(); window++) {
             List<ReferenceRun.Input> inputs = timeline.inputs(window);
-            runs.forEach((name, run) -> printNext(name, run, inputs, out));
+            runs.forEach((variant, run) -> printNext(variant, run, inputs, leftOut, out));
             progress.add(1);
         }
     }
 
-    private void printNext(String name, ReferenceRun run, List<ReferenceRun.Input> inputs, PrintWriter out) {
+    private void printNext(
+            Variant variant, ReferenceRun run, List<ReferenceRun.Input> all, LeftOutSites leftOut, PrintWriter out) {
+        String name = variant.query();
+        List<String> without = variant.without();
+        List<ReferenceRun.Input> inputs =
+                all.stream().filter(input -> !without.contains(input.site())).toList();
         long window = run.window();
         try {
             Result result = clusterLimits ? run.nextDelivered(inputs) : new Result(JsonRows.array(run.next(inputs)), 0);
             String rows = new String(result.rowsJson(), StandardCharsets.UTF_8);
-            if (skipEmpty && rows.equals("[]")) return;
+            if (!without.equals(leftOut.of(name, window)) || (skipEmpty && rows.equals("[]"))) return;
             out.print("{\"query\":\"" + name + "\",\"window\":" + window + ",\"late\":false,\"missing_sources\":0"
+                    + (without.isEmpty() ? "" : ",\"left_out_sites\":" + LeftOutSites.json(without))
                     + (result.moreRows() > 0 ? ",\"more_rows\":" + result.moreRows() : "") + ",\"rows\":" + rows
                     + "}\n");
         } catch (QueryLimitException e) {

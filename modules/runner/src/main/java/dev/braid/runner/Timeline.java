@@ -34,6 +34,8 @@ final class Timeline {
     /** What the lists and maps around a batch take, roughly. */
     private static final int OVERHEAD_BYTES = 300;
 
+    final LeftOutSites leftOut = new LeftOutSites();
+
     private final NavigableMap<Long, Map<Feed, List<Batch>>> byWindow = new TreeMap<>();
     private final Map<Seen, List<Batch>> parts = new HashMap<>();
     private final Map<String, String> regionBySite = new HashMap<>();

@@ -59,6 +59,28 @@ class RunCommandTest {
     }
 
     @Test
+    void aSiteCountsInNoWindowThatTheClusterGaveWithoutItButInLaterOnesHistory() throws IOException {
+        file("q.sql", """
+                CREATE STREAM s (ts TIMESTAMP, n BIGINT);
+                CREATE QUERY q AS SELECT SUM(n) AS total
+                FROM TABLE(HOP(TABLE s, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '3' SECOND)) GROUP BY window_end
+                """);
+        String batch = """
+                {"source":"a","from":1800000000000,"until":1800000003000,"site":"%s",%s\
+                "rows":[{"ts":1800000000000,"n":%d},{"ts":1800000001000,"n":%<d},{"ts":1800000002000,"n":%<d}]}
+                """;
+        String span = "{\"query\":\"%s\",\"from\":%d,\"to\":1800000001}";
+        String leftOut = "\"left_out\":[" + span.formatted("q", 1800000001) + "," + span.formatted("other", 0) + "],";
+        String input = "s=" + file("s.jsonl", batch.formatted("ams", "", 1) + batch.formatted("fra", leftOut, 10));
+        assertThat(run("--input", input).lines().map(line -> line.replaceFirst(".*sources\":0,", "")))
+                .containsExactly(
+                        "\"rows\":[{\"total\":11}]}",
+                        "\"left_out_sites\":[\"fra\"],\"rows\":[{\"total\":2}]}",
+                        "\"rows\":[{\"total\":33}]}");
+        assertThat(run("--input", input, "--count-late")).contains("22").doesNotContain("left_out");
+    }
+
+    @Test
     void anExportCountsEachBatchOnceAndNotInItsLateWindows() throws IOException {
         String export = """
                 {"source":"a","from":1800000000500,"until":1800000001500,\

@@ -162,6 +162,8 @@ public final class Fping implements Format {
     }
 
     private void readEveryTime(Net target, String[] times, Sink sink) throws IOException {
+        // This line has the pings of the intervals that were held back.
+        intervals = new FpingIntervals();
         Counted before = countedOf(target);
         for (int i = accountFor(before, times.length); i < times.length; i++)
             sink.row(Measurements.row(

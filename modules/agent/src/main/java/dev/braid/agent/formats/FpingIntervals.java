@@ -22,6 +22,9 @@ final class FpingIntervals {
     private int growths;
     private int standstills;
 
+    /** Then the times of an ordinary interval will soon differ, so there is no need to guess. */
+    private boolean answered;
+
     /** Whether some count has grown by more than one, which it can't in an interval shorter than the time between pings. */
     private boolean leaps;
 
@@ -39,8 +42,9 @@ final class FpingIntervals {
         if (!ordinary && before.sent() == 0) return List.of(now);
         held.add(now);
         leaps |= now.sent() > before.sent() + 1 || (growths == 0 && before.sent() > 1);
+        answered |= now.received() > 0;
         if (firstTarget) standstills = now.sent() == before.sent() ? standstills + 1 : 0;
-        boolean repeats = now.sent() == before.sent() && (leaps || standstills > MOST_STANDSTILLS);
+        boolean repeats = now.sent() == before.sent() && (leaps || (!answered && standstills > MOST_STANDSTILLS));
         return ordinary || repeats ? release() : List.of();
     }
 

@@ -41,7 +41,23 @@ final class CatalogPages {
     void stream(Call call) {
         StreamDefinition stream = context.state().catalog().findStream(call.name());
         if (stream == null) throw new Refusal(404, "no stream is named " + call.name());
-        call.answer(describe(stream));
+        ObjectNode page = describe(stream);
+        ArrayNode spans = page.putArray("left_out");
+        for (Query query : context.state().catalog().queries()) {
+            if (query.isRegionalFeed()
+                    || query.leftOutSites().isEmpty()
+                    || query.plan().stages().stream()
+                            .noneMatch(stage -> stream.name().equals(stage.stream()))) continue;
+            ObjectNode span = spans.addObject().put("query", query.name()).put("first_window", query.firstWindow());
+            putEnd(span, query);
+            ApiJson.putTexts(span, "sites", query.leftOutSites());
+        }
+        call.answer(page);
+    }
+
+    private static void putEnd(ObjectNode page, Query query) {
+        ApiJson.putOptional(
+                page, "end_window", query.isOpen() ? OptionalLong.empty() : OptionalLong.of(query.endWindow()));
     }
 
     void queries(Call call) {
@@ -107,8 +123,7 @@ final class CatalogPages {
         ObjectNode page = ApiJson.object().put("name", query.name()).put("id", query.id());
         page.put("state", query.isOpen() ? "running" : query.stoppedBecause() == null ? "dropped" : "stopped");
         page.put("stopped_because", query.stoppedBecause()).put("first_window", query.firstWindow());
-        ApiJson.putOptional(
-                page, "end_window", query.isOpen() ? OptionalLong.empty() : OptionalLong.of(query.endWindow()));
+        putEnd(page, query);
         page.put("input_from_window", query.inputFromWindow());
         page.put("priority", query.priority().label()).put("paused_because", query.pausedBecause());
         LatestTable.of(query.plan()).stream()
