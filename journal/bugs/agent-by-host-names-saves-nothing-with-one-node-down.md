@@ -14,3 +14,5 @@ If the dead node's name doesn't resolve either, nothing can tell the two sites a
 **Test.** `ClientTest.aSenderSpellsItsAddressesAsTheNodesDo`, which failed before, with cases in `SendersTest` and `PythonProbeTest`. `SiteNameTest.aLaterRunWithTheSameAddressesKnowsItsSite` was written with the first fix.
 
 **Cost.** One small file.
+
+**Rerun.** The script holds.

@@ -11,3 +11,5 @@ So `braid run` runs a query once for each set of sites, and prints each window f
 **Test.** `RunCommandTest.aSiteCountsInNoWindowThatTheClusterGaveWithoutItButInLaterOnesHistory` and `ExportCommandTest.theFileSaysWhichQueriesLeftTheSiteOut` failed before. `OperationsTest` checks the page.
 
 **Cost.** Over a span with a suspension, `braid run` does its work twice.
+
+**Rerun.** The script holds.

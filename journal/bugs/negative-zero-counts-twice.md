@@ -10,3 +10,5 @@
 **Test.** `ExportCommandTest.aNegativeZeroStaysOneSoThatTheBatchIsKnownAgain`, which failed before.
 
 **Cost.** None.
+
+**Rerun.** The script holds.

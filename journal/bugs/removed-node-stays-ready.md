@@ -15,6 +15,8 @@ The report proposed to push the removing version to the node, which misses one t
 **Cost.** A new kind of datagram, sent to each silent peer every two seconds. Nodes of 0.3 count it as malformed.
 
 **Left.** The node serves for a few seconds until it is told, and for as long as it is also cut off. The dismissal is not stored, so two removed nodes that restart together can vouch for each other until they are told again.
-A swapped machine that still receives the version which moves its name, as from its socket after a pause, gives the new address as its own, and is not told. It gets no session, but stays ready.
+
+**A second fix.** A swapped machine that still received the version which moved its name, as from its socket after a pause, gave the new address as its own, was not told, and stayed ready. An inquiry now has the address that the process started with.
+An answer with the node's own version dismisses it for 10 s. It is not for good, since the new address may be another name for the same machine. `IdentityTest.soIsOneThatStoodStillAndThenReadsTheChangeFromItsSocket` is the paused form of the test, and failed before.
 
 **Reruns** of the case that showed it, on real processes. The first never reached the removal: with all four nodes seated in the catalog, `nodes replace` was refused, a separate fault. With that mended, the removed node gave no old answers.

@@ -14,6 +14,6 @@ Both reports proposed never to go back to an earlier life of a peer. That was dr
 
 **Cost.** The connection's protocol is now 2. During an upgrade, a node of 0.3 and a newer one talk over the overlay, at a higher cost in CPU.
 
-**Left.** The old machine is [told](removed-node-stays-ready.md) only if it missed the change of address. Otherwise it answers batches with 503, but `/ready` with 200.
+The old machine is [told](removed-node-stays-ready.md).
 
 **Rerun** of the case that showed it, once, on real processes: all 5,352 rows with an on-time receipt counted.

@@ -4,13 +4,24 @@ import dev.braid.catalog.Catalog;
 import dev.braid.platform.Warning;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's view of the catalog, and its door to the cluster's operations. */
 public interface Control {
-    /** An operator's request. The path is what follows {@code /v1/}, split at slashes; the body is JSON or SQL. */
-    record Request(String method, List<String> path, Map<String, String> parameters, byte[] body) {}
+    /**
+     * An operator's request. The path is what follows {@code /v1/}, split at slashes; the body is JSON or SQL.
+     *
+     * @param allowed whether its token is still good, by this node's newest catalog
+     */
+    record Request(
+            String method, List<String> path, Map<String, String> parameters, byte[] body, BooleanSupplier allowed) {
+        /** From a node, which needs no token. */
+        public Request(String method, List<String> path, Map<String, String> parameters, byte[] body) {
+            this(method, path, parameters, body, () -> true);
+        }
+    }
 
     /** The answer, with an HTTP status and a JSON body. */
     record Response(int status, byte[] json) {}

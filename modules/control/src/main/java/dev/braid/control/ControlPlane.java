@@ -86,7 +86,7 @@ public final class ControlPlane implements Control {
         this.self = self;
         this.file = file;
         store = new CatalogStore(platform);
-        dismissal = new Dismissal(self, store);
+        dismissal = new Dismissal(loop, self, store);
         var channel = new ControlChannel(self, messenger, store);
         var distributor = new CatalogDistributor(loop, channel, store);
         view = new ClusterView(loop, channel, store);

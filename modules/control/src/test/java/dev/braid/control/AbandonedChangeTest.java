@@ -3,6 +3,7 @@ package dev.braid.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,6 +62,27 @@ class AbandonedChangeTest {
         rig.ok("DELETE", "revocations/probes", "");
         rig.ok("POST", "revocations", "{\"token\": \"probes\"}");
         assertStillRevoked();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 2, 10})
+    void aRevokedTokenUndoesNothingThroughANodeThatHasYetToHear(double cutSeconds) {
+        Runnable heal = rig.isolate(gateway.name());
+        rig.ok("POST", "revocations", "{\"token\": \"leaked\"}");
+        Control control = rig.peers.get(gateway.name()).control;
+        var request = new Control.Request(
+                UNDO.method(),
+                UNDO.path(),
+                Map.of(),
+                UNDO.body(),
+                () -> !control.catalog().revokedTokens().contains("leaked"));
+        var statuses = new ArrayList<Integer>();
+        rig.machine(gateway).run(() -> control.handle(request, response -> statuses.add(response.status())));
+        rig.run(cutSeconds);
+        heal.run();
+        rig.run(40);
+        assertThat(rig.catalog().revokedTokens()).containsExactly("leaked", "probes");
+        assertThat(statuses).containsExactly(401);
     }
 
     private void ask(NodeId node) {

@@ -116,11 +116,14 @@ public final class Gateway implements HttpServer.Handler {
         else if (!subject.equals("streams")) pass.require(Role.READ).requireAllSites();
         Map<String, String> parameters = exchange.request().parameters();
         exchange.header(HttpHeaderNames.CACHE_CONTROL, "no-store").readBody(Control.mostBodyBytes(path), body -> {
-            var request = new Control.Request(method, List.copyOf(path), parameters, body.take());
+            var request = new Control.Request(
+                    method, List.copyOf(path), parameters, body.take(), () -> doorkeeper.stillAdmits(pass));
             backend.loop().defer(() -> {
                 // After a pause this may be a change that its caller has since reversed.
                 if (exchange.abandoned())
                     exchange.refuse(new Refusal(503, "the client left before its request was served"));
+                else if (!request.allowed().getAsBoolean())
+                    exchange.refuse(new Refusal(401, "the token is no longer good"));
                 else
                     backend.control()
                             .handle(

@@ -196,6 +196,17 @@ class AccessTest {
     }
 
     @Test
+    void aTokenThatIsRevokedWhileItsBodyComesChangesNothing() throws IOException {
+        String admin = token(Token.create("leaked", Role.ADMIN, List.of(), Token.NEVER));
+        try (var wire = new Wire(node.port)) {
+            wire.send(Wire.head("POST", "/v1/sql", admin, "Content-Length: 1", "Expect: 100-continue"));
+            assertThat(wire.replyHead().status()).isEqualTo(100);
+            node.onLoop(() -> node.member.revoke("leaked"));
+            assertThat(wire.send(";").reply().status()).isEqualTo(401);
+        }
+    }
+
+    @Test
     void aPageGetsATokenThatOnlyReadsForItsSecondGateway() throws IOException {
         var session = node.call(
                         "POST", "/v1/session", token(Token.create("ana", Role.ANALYST, List.of(), Token.NEVER)), "")

@@ -98,6 +98,20 @@ class IdentityTest {
     }
 
     @Test
+    void soIsOneThatStoodStillAndThenReadsTheChangeFromItsSocket() {
+        growToFive();
+        machine(4).pause();
+        assertThat(status(1, "POST", "nodes", """
+                {"name": "ams-4", "site": "ams", "peer": "elsewhere:1", "http": "elsewhere:2"}""")).isEqualTo(200);
+        run(5);
+        machine(4).resume();
+        run(10);
+        assertDismissed(4);
+        add(4);
+        awaitReady(4);
+    }
+
+    @Test
     void newNodesThatOutnumberTheRunningOnesWaitToBeAdded() {
         install(3, 1, 2, 3);
         awaitReady(1, 2, 3);

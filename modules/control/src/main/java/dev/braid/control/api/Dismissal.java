@@ -3,18 +3,26 @@ package dev.braid.control.api;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.Control;
 import dev.braid.control.catalog.CatalogStore;
+import dev.braid.control.messaging.Seconds;
+import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Whether the cluster has gone on without this node. Its own catalog then stays old, so it must answer nothing from it. */
 public final class Dismissal {
+    /** Inquiries are answered every two seconds while the node is not listed. */
+    private static final long DISPLACED_NANOS = Seconds.nanos(10);
+
+    private final Loop loop;
     private final NodeId self;
     private final CatalogStore store;
     private final List<Consumer<Control.Response>> ownRemovals = new ArrayList<>();
     private long unlistedInVersion;
+    private long displacedUntilNanos = Long.MIN_VALUE;
 
-    public Dismissal(NodeId self, CatalogStore store) {
+    public Dismissal(Loop loop, NodeId self, CatalogStore store) {
+        this.loop = loop;
         this.self = self;
         this.store = store;
     }
@@ -23,7 +31,13 @@ public final class Dismissal {
     public boolean holds() {
         return store.encoded() != null
                 && (unlistedInVersion > store.version()
+                        || (unlistedInVersion == store.version() && isDisplaced())
                         || !store.state().topology().contains(self));
+    }
+
+    /** The new address may be another name for this machine. Its peers then aren't silent for long, and the answers end. */
+    private boolean isDisplaced() {
+        return loop.nanos() < displacedUntilNanos;
     }
 
     public String problem() {
@@ -32,6 +46,7 @@ public final class Dismissal {
 
     public void unlistedIn(long version) {
         unlistedInVersion = Math.max(unlistedInVersion, version);
+        displacedUntilNanos = loop.nanos() + DISPLACED_NANOS;
         if (!holds()) return;
         for (Consumer<Control.Response> reply : List.copyOf(ownRemovals))
             reply.accept(ApiJson.response(200, ApiJson.object().put("result", NodeChanges.removed(self))));

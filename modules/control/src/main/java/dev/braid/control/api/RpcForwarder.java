@@ -66,7 +66,14 @@ final class RpcForwarder {
                 seconds,
                 RESEND_NANOS,
                 id -> {
-                    if (loop.nanos() - deadlineNanos < 0) channel.send(to.get(), encode(id, request));
+                    // The placer takes no change from a node that has missed a revocation, so this is the check that
+                    // counts.
+                    if (!request.allowed().getAsBoolean()) {
+                        open.finish(id);
+                        reply.accept(ApiJson.response(
+                                401,
+                                ApiJson.object().put("error", "the token is no longer good; the outcome is open")));
+                    } else if (loop.nanos() - deadlineNanos < 0) channel.send(to.get(), encode(id, request));
                 },
                 unanswered);
     }

@@ -5,10 +5,11 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.platform.StallClock;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Tells when a request may have waited for longer than its caller, in a socket or a queue. A change that was given up
- * could undo the ones that were made since.
+ * could undo the ones that were made since. So could one whose token has been revoked since.
  */
 final class Staleness {
     private static final long STALL_NANOS = Seconds.nanos(5);
@@ -21,10 +22,19 @@ final class Staleness {
     private final CatalogStore store;
     private final StallClock stalls;
     private final ArrayDeque<Long> versions = new ArrayDeque<>();
+    private List<String> revoked = List.of();
+    private long revokedInVersion;
 
     Staleness(Loop loop, CatalogStore store) {
         this.store = store;
         stalls = new StallClock(loop, STALL_NANOS);
+        store.watch(this::noteRevocations);
+    }
+
+    private void noteRevocations() {
+        List<String> now = store.state().catalog().revokedTokens();
+        if (!now.equals(revoked)) revokedInVersion = store.version();
+        revoked = now;
     }
 
     /** Call every second. */
@@ -40,6 +50,8 @@ final class Staleness {
 
     /** For a request from a node that had this version. One that still waits asks again, with its newest. */
     boolean mayBeStale(long sendersVersion) {
-        return hasJustWoken() || (!versions.isEmpty() && sendersVersion < versions.getFirst());
+        return hasJustWoken()
+                || sendersVersion < revokedInVersion
+                || (!versions.isEmpty() && sendersVersion < versions.getFirst());
     }
 }

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /** The topology as one node sees it, with guesses at delays that have not been measured. */
 public final class Geography {
     private final NodeId selfId;
+    private final String startAddress;
     private Topology topology;
     private Node self;
 
@@ -21,6 +22,12 @@ public final class Geography {
         this.selfId = selfId;
         this.topology = topology;
         self = topology.node(selfId);
+        startAddress = self.peer();
+    }
+
+    /** Where this process listens, even if its name has since gone to another machine. */
+    public String startAddress() {
+        return startAddress;
     }
 
     /** A node that the new topology leaves out keeps its own place, so that it can go on until it is stopped. */

@@ -67,9 +67,7 @@ final class Membership {
         if (listener == null || (++ticks % TICKS_PER_INQUIRY != 0 && !forming)) return;
         for (Peer peer : links.peers())
             if (peer.isSilent(forming ? Links.TICK_NANOS / 2 : Nanos.SECOND))
-                links.transmit(
-                        peer.inquiry(),
-                        links.body.clear().text(links.geography.self().peer()));
+                links.transmit(peer.inquiry(), links.body.clear().text(links.geography.startAddress()));
     }
 
     /** Takes an authentic inquiry, which echoes nothing, or the answer to one. */
