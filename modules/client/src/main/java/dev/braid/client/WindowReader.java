@@ -35,6 +35,9 @@ public final class WindowReader implements AutoCloseable {
 
     private static final Duration RECONNECT_PAUSE = Duration.ofMillis(200);
 
+    /** A node sends a status each second, and a window too unless it is held up. */
+    private static final int MOST_STATUSES_IN_A_ROW = 5;
+
     /** One window. The event is all of its JSON, and the rows are an array of objects. */
     public record Window(long window, boolean late, JsonNode rows, JsonNode event) {}
 
@@ -86,7 +89,7 @@ public final class WindowReader implements AutoCloseable {
         try {
             for (int node = nodeOf[connection]; !threads.isShutdown(); node = moveOn(connection)) {
                 try {
-                    listen(node);
+                    listen(node, connection == 1 && nodes.count() > 2);
                 } catch (IOException e) {
                     failed(node, e);
                 } finally {
@@ -101,16 +104,20 @@ public final class WindowReader implements AutoCloseable {
         }
     }
 
-    private void listen(int node) throws IOException, InterruptedException {
+    /** @param scouts whether to leave a node that stays stale, since its site may be the one that is cut off */
+    private void listen(int node, boolean scouts) throws IOException, InterruptedException {
         HttpURLConnection connection = nodes.open(nodes.addresses().get(node), pathFromNext());
         try {
             var lines = new BufferedReader(new InputStreamReader(Replies.bodyOf(connection), StandardCharsets.UTF_8));
             accepted(node);
             String kind = "";
+            int statuses = 0;
             for (String line = lines.readLine(); line != null; line = lines.readLine())
-                if (line.startsWith("event:"))
+                if (line.startsWith("event:")) {
                     kind = line.substring("event:".length()).strip();
-                else if (line.startsWith("data:")
+                    statuses = kind.equals("status") ? statuses + 1 : 0;
+                    if (scouts && statuses > MOST_STATUSES_IN_A_ROW) return;
+                } else if (line.startsWith("data:")
                         && kind.equals("window")
                         && !offer(Replies.JSON.readTree(line.substring("data:".length())), line.length())) return;
         } finally {

@@ -28,6 +28,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -568,6 +569,25 @@ class ClientTest {
         assertThatThrownBy(() -> Nodes.of("secret\nmore", "http://127.0.0.1:1"))
                 .hasMessageContaining("one line")
                 .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void aReaderLeavesNodesThatAnswerButStayStale() throws Exception {
+        HttpHandler cutOff = exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            for (int status = 0; status < 4000; status++) {
+                exchange.getResponseBody()
+                        .write("event: status\ndata: {\"stale\": true}\n\n".getBytes(StandardCharsets.UTF_8));
+                exchange.getResponseBody().flush();
+                LockSupport.parkNanos(20_000_000);
+            }
+        };
+        Nodes nodes = Nodes.of("t", node(cutOff), node(cutOff), node(cutOff), node(cutOff), node(windows(100, 1)));
+        // Each reader begins at two neighbours, drawn at random.
+        for (int readers = 0; readers < 8; readers++)
+            try (var reader = new WindowReader(nodes, "q", 100)) {
+                assertThat(reader.take().window()).isEqualTo(100);
+            }
     }
 
     @Test

@@ -429,6 +429,12 @@ class OperationsTest {
     }
 
     @Test
+    void aBackupRestoresWhateverRetentionItsClusterFileGave() {
+        rig.ok("POST", "catalog/restore", "{\"format\": 1, \"retention_s\": 3153600000}");
+        assertThat(rig.catalog().keepWindows()).isEqualTo(3650L * 24 * 3600);
+    }
+
+    @Test
     void aBackupRestoresToANewCluster() {
         rig.ok("POST", "sql", "stream:more view:v light:extra");
         rig.ok("PUT", "priorities/extra", "{\"priority\": \"low\"}");

@@ -11,7 +11,7 @@ import java.util.List;
 final class CatalogChanges {
     private static final int MOST_REVOKED = 10_000;
 
-    private static final long LONGEST_KEEP_WINDOWS = 3650L * 24 * 3600;
+    static final long LONGEST_KEEP_WINDOWS = 3650L * 24 * 3600;
 
     private final ApiContext context;
 
@@ -63,7 +63,7 @@ final class CatalogChanges {
                     422, "over " + MOST_REVOKED + " tokens would be revoked; change the cluster's secret instead");
     }
 
-    static long retention(JsonNode body) {
+    private static long retention(JsonNode body) {
         long seconds = body.path("retention_s").asLong();
         if (seconds < ClusterFile.LEAST_KEEP_WINDOWS || seconds > LONGEST_KEEP_WINDOWS)
             throw new Refusal(400, "`retention_s` must be from a minute to ten years");

@@ -38,7 +38,8 @@ final class Restore {
         // A placer of 0.3 would read a stream that is declared twice with the columns of the first.
         if (!state.catalog().isUpgraded()) throw new Refusal(409, "finish the upgrade first; see `braid status`");
         List<String> revoked = TokenNames.idsAndNames(ApiJson.texts(backup, "revoked"));
-        long keepWindows = CatalogChanges.retention(backup);
+        // A cluster file may give a longer retention than the API takes.
+        long keepWindows = Math.min(backup.path("retention_s").asLong(), CatalogChanges.LONGEST_KEEP_WINDOWS);
         var outliner = new Outliner(context.planner());
         scripts.run(
                 call,

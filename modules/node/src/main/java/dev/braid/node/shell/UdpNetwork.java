@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,11 @@ public final class UdpNetwork implements Network {
     private final DatagramChannel channel;
     private final Map<String, Destination> destinations = new HashMap<>();
     private final List<Destination> unflushed = new ArrayList<>();
-    private final WorkerPool resolver = new WorkerPool("dns", 1);
+
+    /** A cut may take a site's name servers, and each lookup there then blocks for many seconds. */
+    private final WorkerPool resolver = new WorkerPool("dns", 16);
+
+    private final Function<String, InetSocketAddress> lookUp;
     private final TcpConnections connections;
     private final Metrics.Counter dropped;
     private Receiver receiver = (_, _, _) -> {};
@@ -72,6 +77,11 @@ public final class UdpNetwork implements Network {
     }
 
     public UdpNetwork(NettyLoop loop, Metrics metrics) {
+        this(loop, metrics, HostPort::resolve);
+    }
+
+    UdpNetwork(NettyLoop loop, Metrics metrics, Function<String, InetSocketAddress> lookUp) {
+        this.lookUp = lookUp;
         this.loop = loop;
         connections = new TcpConnections(loop, resolver);
         dropped = metrics.counter("braid_udp_unsent_total", "Sends that the socket refused or had no room for");
@@ -165,7 +175,7 @@ public final class UdpNetwork implements Network {
     private void resolveIfDue(String address, Destination to) {
         if (to.resolving || loop.nanos() - to.resolveAtNanos < 0) return;
         to.resolving = true;
-        loop.offload(resolver, () -> HostPort.resolve(address), found -> {
+        loop.offload(resolver, () -> lookUp.apply(address), found -> {
             to.resolving = false;
             to.resolveAtNanos = loop.nanos() + RESOLVE_AGAIN_NANOS;
             if (!found.isUnresolved()) to.address = found;

@@ -146,6 +146,27 @@ class ShellTest {
     }
 
     @Test
+    void aSiteWhoseNamesGetNoAnswerHoldsUpNoOtherName() throws Exception {
+        var own = new InetSocketAddress("127.0.0.1", FreePorts.one());
+        var serversReturn = new CompletableFuture<InetSocketAddress>();
+        var heard = new CompletableFuture<Void>();
+        var network = new UdpNetwork(loop, Metrics.NONE, name -> name.startsWith("near") ? own : serversReturn.join());
+        network.listen((_, _, _) -> heard.complete(null));
+        CompletableFuture.supplyAsync(() -> network.bind(own), loop::execute)
+                .join()
+                .sync();
+        for (int tries = 0; tries < 2000 && !heard.isDone(); tries++) {
+            loop.execute(() -> {
+                for (int far = 0; far < 9; far++) network.send("far-" + far + ":1", new byte[1], 0, 1);
+                network.send("near:1", new byte[1], 0, 1);
+            });
+            Thread.sleep(10);
+        }
+        assertThat(heard).isDone();
+        serversReturn.complete(own);
+    }
+
+    @Test
     void syncsAnswerInOrderThroughARenameAndAClose() throws Exception {
         byte[] content = new byte[1_000_000];
         new Random(1).nextBytes(content);
