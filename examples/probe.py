@@ -27,6 +27,7 @@ TRIO_CHECK_SECONDS = 60
 COMPLAINT_SECONDS = 5
 TIMEOUT_SECONDS = 3
 SLOWEST_BYTES_PER_SECOND = 4000
+REFUSALS_IN_A_ROW = 20  # a proxy has several nodes behind one address
 
 
 def now_ms():
@@ -78,6 +79,8 @@ class Probe:
     def __init__(self, source, stream, urls, token, site=None):
         self.source, self.site, self.path = source, site, f"/v1/streams/{urllib.parse.quote(stream)}/batches"
         self.given = self.nodes = [Node(url) for url in random.sample(urls, len(urls))]  # the preferred one first
+        if len(urls) == 1:  # It may be a proxy, which takes a second request to another node.
+            self.given.append(Node(urls[0]))
         self.headers = {"Authorization": f"Bearer {token}"}
         if len(urls) > 1:
             self.headers["Braid-Failover-Ms"] = str(FAILOVER_MS)
@@ -85,7 +88,7 @@ class Probe:
             self.headers["Braid-Nodes"] = ",".join(node.url.netloc for node in self.given)
         self.trio_check_at = self.complain_at = 0.0
         self.receipt_seconds = FAILOVER_MS / 1000
-        self.failures = 0
+        self.failures = self.refusals_in_a_row = 0
         self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
         self.slow_upload = threading.Lock()
         self.rows, self.start, self.newest = [], now_ms() - 1, 0
@@ -167,6 +170,7 @@ class Probe:
             took, headers = time.monotonic() - asked.pop(node), reply.pop("headers")
             tried.add(node)
             if status == 200:
+                self.refusals_in_a_row = 0
                 self.receipt_seconds += (took - self.receipt_seconds) / 4
                 self.nodes = sorted(self.nodes, key=lambda other: other is not node)
                 self.site = self.site or headers.get("Braid-Site")
@@ -182,10 +186,11 @@ class Probe:
                 return verdict
             if 400 <= status < 500 and status not in (408, 429):
                 refusing.add(node)
+                self.refusals_in_a_row += 1
                 if status in (400, 409, 413, 422):
                     blaming.add(node)
                 # One node may have an old catalog or a wrong clock.
-                if 2 * len(blaming) > len(self.nodes) or refusing.issuperset(self.given):
+                if 2 * len(blaming) > len(self.nodes) or (refusing.issuperset(self.given) and self.refusals_in_a_row >= REFUSALS_IN_A_ROW):
                     return status, reply
             if status not in (429, 503):
                 failing.add(node)

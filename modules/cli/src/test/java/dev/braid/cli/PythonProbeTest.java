@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,6 +108,20 @@ class PythonProbeTest {
         }));
         probe.outputWriter().close();
         assertThat(probe.waitFor()).isOne();
+    }
+
+    @Test
+    void aProxyWithASilentNodeAndARefusingOneCostsNoRow() throws Exception {
+        var turn = new AtomicInteger();
+        start(node(exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            switch (turn.getAndIncrement() % 3) {
+                case 0 -> refuse(exchange, 421);
+                case 1 -> reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+                default -> {}
+            }
+        }));
+        sendOneRow();
     }
 
     @Test

@@ -23,6 +23,9 @@ public record Nodes(
     /** After this long a silent node is left for another: well within the 5 s that a site allows a source for that. */
     static final int TIMEOUT_MILLIS = 3000;
 
+    /** An address may be a proxy's, with several nodes behind it. So it takes this many refusals in a row to speak for all. */
+    static final int REFUSALS_IN_A_ROW = 20;
+
     public Nodes {
         if (addresses.isEmpty()) throw new IllegalArgumentException("name at least one node");
         for (URI address : addresses)

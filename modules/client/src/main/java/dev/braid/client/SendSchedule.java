@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The oldest batch goes first. A batch whose receipt is slower than recent ones is hedged, which means offered to a
  * second node too. Early hedges have a budget, and the one that keeps the declared {@link FailoverTime} needs none.
  * While the whole site is slow, a source spreads its batches over the nodes, so that each takes what it can. After a
- * timeout, the {@link Uplink} limits the bytes in flight, hedges included.
+ * timeout, the {@link Uplink} limits the bytes in flight, hedges included. A single address gets the hedge too, since it
+ * may be a proxy that picks another node.
  *
  * @param <N> a node
  * @param <B> a batch
@@ -199,8 +200,9 @@ public final class SendSchedule<N, B> {
      * @param retryAfterMillis what the reply asked for, or zero
      */
     public void failed(Offer<N, B> offer, long nowMillis, boolean overloaded, long retryAfterMillis) {
-        close(offer);
+        boolean savedMeanwhile = close(offer) == null;
         if (overloaded) inFlightLimit = 1;
+        else if (savedMeanwhile && targets.size() == 1) return;
         if (!(targetOf(offer) instanceof Target target)) return;
         long backoff = Math.min(MOST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(target.failures++, 8));
         // The random part keeps sources that were refused together from coming back together.
@@ -240,7 +242,7 @@ public final class SendSchedule<N, B> {
         int first = targets.indexOf(preferred);
         for (int i = 0; i < targets.size(); i++) {
             Target target = targets.get((first + i) % targets.size());
-            if (isAsked(batch, target)) continue;
+            if (isAsked(batch, target) && targets.size() > 1) continue;
             int sooner = best == null
                     ? -1
                     : Long.compare(

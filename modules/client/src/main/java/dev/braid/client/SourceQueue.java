@@ -61,6 +61,7 @@ final class SourceQueue {
     private final Queue<Delivery> waiting = new ArrayDeque<>();
 
     private long nextTrioCheckMillis = Long.MIN_VALUE;
+    private long refusalsInARow;
 
     SourceQueue(IngestEndpoint endpoint, int mostInFlight) {
         this.endpoint = endpoint;
@@ -138,6 +139,7 @@ final class SourceQueue {
             switch (outcome) {
                 case Outcome.Saved(Answer answer, List<String> trio) -> {
                     schedule.saved(offer, nowMillis());
+                    refusalsInARow = 0;
                     if (delivery.answer == null) delivery.answer = answer;
                     if (!endpoint.oneOffs && !trio.isEmpty() && nowMillis() >= nextTrioCheckMillis) {
                         nextTrioCheckMillis = nowMillis() + TRIO_CHECK_MILLIS;
@@ -167,7 +169,10 @@ final class SourceQueue {
         List<URI> given = endpoint.nodes.addresses();
         schedule.failed(offer, nowMillis(), failed.overloaded(), failed.retryAfterMillis());
         delivery.tried.add(offer.node());
-        if (failed.cause() instanceof RefusedException refusal) delivery.refusals.put(offer.node(), refusal);
+        if (failed.cause() instanceof RefusedException refusal) {
+            delivery.refusals.put(offer.node(), refusal);
+            refusalsInARow++;
+        }
         delivery.refusal = verdict(delivery, given);
         if (delivery.refusal != null) {
             schedule.remove(delivery);
@@ -199,7 +204,7 @@ final class SourceQueue {
         if (!blaming.isEmpty() && enough)
             return Collections.max(
                     blaming, Comparator.comparingInt(each -> each.knownColumns().length()));
-        if (!refusals.keySet().containsAll(given)) return null;
+        if (!refusals.keySet().containsAll(given) || refusalsInARow < Nodes.REFUSALS_IN_A_ROW) return null;
         return refusals.values().stream()
                 .filter(each -> !each.blamesContent())
                 .findFirst()

@@ -51,6 +51,7 @@ public final class WindowReader implements AutoCloseable {
     private final Set<Integer> refusing = new HashSet<>();
     private final Set<Integer> listening = new HashSet<>();
     private long refusedSinceNanos;
+    private long refusalsInARow;
     private long bufferedChars;
     private long next;
     private @Nullable IOException failure;
@@ -150,12 +151,14 @@ public final class WindowReader implements AutoCloseable {
         // A node that is down, or was retired long ago, never refuses.
         boolean lasts = refusing.size() * 2 >= nodes.count()
                 && System.nanoTime() - refusedSinceNanos > LASTING_REFUSAL.toNanos();
-        if ((refusing.size() == nodes.count() || lasts) && failure == null) failure = cause;
+        boolean all = ++refusalsInARow >= Nodes.REFUSALS_IN_A_ROW && refusing.size() == nodes.count();
+        if ((all || lasts) && failure == null) failure = cause;
         notifyAll();
     }
 
     private synchronized void accepted(int node) {
         refusing.remove(node);
+        refusalsInARow = 0;
         listening.add(node);
     }
 

@@ -572,6 +572,34 @@ class ClientTest {
     }
 
     @Test
+    void aSilentNodeBehindAProxyHoldsNoBatchUntilItsTimeout() throws Exception {
+        var requests = new AtomicLong();
+        String proxy = node(exchange -> {
+            if (requests.getAndIncrement() % 3 != 0) save(exchange);
+        });
+        var sender = new BatchSender(Nodes.of("t", proxy), null, "m", SCHEMA);
+        var troubles = new ArrayList<IOException>();
+        sender.send(empty(0), troubles::add);
+        assertThat(troubles).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {421, 401, 404})
+    void oneNodesRefusalBehindAProxyEndsNeitherAWriterNorAReader(int status) throws Exception {
+        var requests = new AtomicLong();
+        Nodes proxy = Nodes.of("t", node(exchange -> {
+            if (requests.getAndIncrement() % 3 != 2) reply(exchange, status, "{}");
+            else if (exchange.getRequestMethod().equals("POST")) save(exchange);
+            else windows(100, 1).handle(exchange);
+        }));
+        new BatchSender(proxy, null, "m", SCHEMA).send(empty(0), _ -> {});
+        assertThat(saved).hasSize(1);
+        try (var reader = new WindowReader(proxy, "q", 100)) {
+            assertThat(reader.take().window()).isEqualTo(100);
+        }
+    }
+
+    @Test
     void aReaderLeavesNodesThatAnswerButStayStale() throws Exception {
         HttpHandler cutOff = exchange -> {
             exchange.sendResponseHeaders(200, 0);

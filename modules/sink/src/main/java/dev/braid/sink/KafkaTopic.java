@@ -53,6 +53,7 @@ final class KafkaTopic implements Destination {
     private final String query;
     private final boolean mayHaveExpired;
     private final KafkaProducer<String, String> producer;
+    private long leastOffset;
 
     /** @param mayHaveExpired whether the user has said where to begin if the topic's records have all expired */
     KafkaTopic(Properties settings, String topic, String query, boolean mayHaveExpired, Tenure tenure)
@@ -98,9 +99,16 @@ final class KafkaTopic implements Destination {
                     partition.topic(), partition.partition(), query + "/" + window.window(), value);
             record.headers()
                     .add(OWNER_HEADER, Long.toString(tenure.startedMillis).getBytes(StandardCharsets.US_ASCII));
-            producer.send(record);
+            long offset = producer.send(record).get().offset();
+            // The producer rides out a broker's restart by itself, even if that has lost records.
+            if (offset < leastOffset) throw new IOException("Kafka: the topic has lost its newest records");
             producer.commitTransaction();
-        } catch (KafkaException e) {
+            // The commit's marker takes an offset too.
+            leastOffset = offset + 2;
+        } catch (KafkaException | ExecutionException e) {
+            throw failure(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
             throw failure(e);
         }
     }
@@ -152,6 +160,7 @@ final class KafkaTopic implements Destination {
             long start = all.beginningOffsets(only).getOrDefault(partition, 0L);
             // The committed end may still lie before the earlier sink's last transaction, whose marker is on its way.
             long end = all.endOffsets(only).getOrDefault(partition, 0L);
+            leastOffset = end;
             reader.assign(only);
             for (long back = FIRST_LOOK_BACK; ; back *= 4) {
                 reader.seek(partition, Math.max(start, end - back));

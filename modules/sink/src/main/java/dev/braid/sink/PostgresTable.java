@@ -30,6 +30,7 @@ final class PostgresTable implements Destination {
     private final Connection connection;
     private final String table;
     private final String query;
+    private OptionalLong last = OptionalLong.empty();
 
     PostgresTable(String url, @Nullable String password, String table, String query) throws IOException {
         if (!url.startsWith("jdbc:postgresql:"))
@@ -56,7 +57,8 @@ final class PostgresTable implements Destination {
             if (!exists()) create();
             newest.setString(1, query);
             try (ResultSet found = newest.executeQuery()) {
-                return found.next() ? OptionalLong.of(found.getLong(1)) : OptionalLong.empty();
+                last = found.next() ? OptionalLong.of(found.getLong(1)) : OptionalLong.empty();
+                return last;
             }
         } catch (SQLException e) {
             throw failure(e);
@@ -82,11 +84,13 @@ final class PostgresTable implements Destination {
         }
     }
 
+    /** Only while the last window is still there, since a restore may take it and leave the connection open. */
     @Override
     public void write(WindowReader.Window window) throws IOException {
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table
                 + " (query, window_number, window_start, missing_sources, left_out_sites, more_rows, rows)"
-                + " VALUES (?, ?, to_timestamp(?), ?, ?::json, ?, ?::json) ON CONFLICT DO NOTHING")) {
+                + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json WHERE ? OR EXISTS (SELECT FROM " + table
+                + " WHERE query = ? AND window_number = ?) ON CONFLICT DO NOTHING")) {
             insert.setString(1, query);
             insert.setLong(2, window.window());
             insert.setLong(3, window.window());
@@ -94,7 +98,13 @@ final class PostgresTable implements Destination {
             insert.setString(5, Objects.toString(window.event().get("left_out_sites"), null));
             insert.setLong(6, window.event().path("more_rows").asLong());
             insert.setString(7, window.rows().toString());
-            insert.executeUpdate();
+            insert.setBoolean(8, last.isEmpty());
+            insert.setString(9, query);
+            insert.setLong(10, last.orElse(0));
+            if (insert.executeUpdate() > 0) last = OptionalLong.of(window.window());
+            // Otherwise another sink may have been first.
+            else if (resume().orElse(Long.MIN_VALUE) < window.window())
+                throw new IOException("PostgreSQL: the table has lost its newest windows");
         } catch (SQLException e) {
             throw failure(e);
         }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.braid.client.WindowReader;
 import dev.braid.platform.FreePorts;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -95,6 +97,14 @@ class SinkTest {
                 assertThat(table.resume())
                         .as("with no right to make tables")
                         .hasValue(ScriptedNode.FIRST + WINDOWS - 1);
+                long next = ScriptedNode.FIRST + WINDOWS;
+                table.write(window(next));
+                table.write(window(next + 1));
+                statement.execute("DELETE FROM braid_windows WHERE window_number > " + next);
+                assertThatThrownBy(() -> table.write(window(next + 2)))
+                        .as("after a restore that ended no connection")
+                        .isInstanceOf(IOException.class);
+                assertThat(table.resume()).hasValue(next);
                 admin.setAutoCommit(false);
                 statement.execute("LOCK braid_windows");
                 assertThatThrownBy(table::resume).as("a reason to wait").isInstanceOf(IOException.class);
@@ -151,12 +161,39 @@ class SinkTest {
                     "results");
             assertANewSinkShutsTheOldOneOut(broker);
             assertAnAddressThatIsLostLaterIsAReasonToWait(broker);
+            assertALostTailLeavesNoGap(broker);
         }
         assertThat(values)
                 .isEqualTo(windows()
                         .mapToObj(window -> "{\"query\":\"q\",\"window\":%d,\"missing_sources\":0,\"rows\":%s}"
                                 .formatted(window, ScriptedNode.rows(window)))
                         .toList());
+    }
+
+    /** Kafka syncs nothing, so a broker that loses power is back with older logs. The coordinator may be elsewhere, and lose nothing. */
+    private void assertALostTailLeavesNoGap(String broker) throws Exception {
+        var tenure = new KafkaTopic.Tenure();
+        var settings = new Properties();
+        settings.setProperty("bootstrap.servers", broker);
+        try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
+            topic.resume();
+            topic.write(window(1));
+            start(List.of(), "cp", "-a", "data/rolled-back-0", "older").waitFor();
+            for (long window = 2; window < 5; window++) topic.write(window(window));
+            stopAll();
+            Files.move(directory.resolve("data/rolled-back-0"), directory.resolve("newer"));
+            Files.move(directory.resolve("older"), directory.resolve("data/rolled-back-0"));
+            java("kafka.Kafka", "broker.properties");
+            assertThatThrownBy(() -> topic.write(window(5))).isInstanceOf(IOException.class);
+        }
+        try (var topic = new KafkaTopic(settings, "rolled-back", "q", false, tenure)) {
+            assertThat(topic.resume()).hasValue(1);
+        }
+    }
+
+    private static WindowReader.Window window(long number) {
+        return new WindowReader.Window(
+                number, false, JsonNodeFactory.instance.arrayNode(), JsonNodeFactory.instance.objectNode());
     }
 
     /** An address with no port fails as a name that doesn't resolve does, and asks no name server. */

@@ -1,0 +1,13 @@
+# Behind a proxy, one silent machine made all of an agent's rows late
+
+**Found by** an independent tester of the clients (a model), with the manual's nginx and one frozen node. After 60 s, 155 of 680 rows counted.
+
+**Cause.** nginx dealt every third request to the silent node, and never marked it down, since the client gave up first. With one address there was no hedge, so each such request held one of four places for 3 s.
+The agent saved 2.7 batches a second and made 4.
+
+**Fix.** A single address gets the hedge too. The timeout of a request whose batch was saved meanwhile doesn't count against that address: it would have made the site look busy, and so put off the next hedges. `probe.py` hedges likewise.
+We left the manual's nginx block alone. Passing a request on after a short timeout would count a one-off twice, and cut exports.
+
+**Test.** `ClientTest.aSilentNodeBehindAProxyHoldsNoBatchUntilItsTimeout` and `PythonProbeTest.aProxyWithASilentNodeAndARefusingOneCostsNoRow`, which failed before.
+
+**Cost.** A slow node that is a sender's only address gets some batches twice. Where other clients' requests come between, both tries can reach the silent node, and that batch still takes 3 s.
