@@ -27,6 +27,7 @@ final class ResultsContext {
     final FrameStreams streams;
     final StatusPoller poller;
     final WorkMeter meter;
+final AnswerBudget answers = new AnswerBudget();
 
     private final Messenger messenger;
     private final Gate gate;
@@ -85,7 +86,11 @@ final class ResultsContext {
         messenger.send(to, Messenger.Channel.RESULTS, priority, message.encode());
     }
 
-    boolean jammed(NodeId peer) {
+    void send(NodeId to, Messenger.Priority priority, PeerMessage message, Runnable released) {
+messenger.send(to, Messenger.Channel.RESULTS, priority, message.encode(), released);
+}
+
+boolean jammed(NodeId peer) {
         return messenger.jammed(peer);
     }
 

@@ -294,9 +294,12 @@ final class VersionFeed implements FrameReceiver.Listener {
         long from = fetch.from();
         Messenger.Priority priority =
                 fetch.urgent() && !context.jammed(to) ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
-        results.readStored(from, Math.min(next, from + fetch.most()), windows -> {
+        long end = Math.min(next, from + fetch.most());
+Runnable release = context.answers.take(to, priority, results.storedBytes(from, end));
+if (release == null) return;
+results.readStored(from, end, windows -> {
             long lacksBefore = windows.isEmpty() ? results.stretchEnd(false, from, next) : from;
-            context.send(to, priority, new PeerMessage.Found(query.id(), from, windows, lacksBefore, next));
+            context.send(to, priority, new PeerMessage.Found(query.id(), from, windows, lacksBefore, next), release);
         });
     }
 

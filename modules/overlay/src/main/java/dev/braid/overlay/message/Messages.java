@@ -70,12 +70,21 @@ public final class Messages implements Messenger {
 
     @Override
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
+return queue(to, channel, priority, message, () -> {});
+}
+
+@Override
+public void send(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
+if (!queue(to, channel, priority, message, () -> loop.defer(released))) released.run();
+}
+
+private boolean queue(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
         if (message.length > MAX_MESSAGE_BYTES) {
             oversized.add(1);
             return false;
         }
         if (to.code() == geography.self().id().code()) {
-            loop.defer(() -> deliver(to, channel, message));
+            loop.defer(() -> deliver(to, channel, message)); released.run();
             return true;
         }
         Peer peer = links.peer(to.code());
@@ -85,7 +94,7 @@ public final class Messages implements Messenger {
             refused.add(1);
             return false;
         }
-        queue.add(channel, priority, message, loop.nanos()).post(peer);
+        queue.add(channel, priority, message, loop.nanos()).post(peer, released);
         return true;
     }
 
@@ -137,9 +146,10 @@ public final class Messages implements Messenger {
 
     /** A message that had left may have been delivered in the old session, and must not be again in the new one. */
     private void restarted(NodeId id) {
-        Correspondence old = links.existing(id.code()) == null ? peers.remove(id.code()) : peers.get(id.code());
+        boolean forgotten = links.existing(id.code()) == null;
+Correspondence old = forgotten ? peers.remove(id.code()) : peers.get(id.code());
         if (old == null) return;
-        drop(old, OutgoingMessage::started);
+        drop(old, outgoing -> forgotten || outgoing.started());
         Arrays.setAll(old.incoming, _ -> new Incoming());
     }
 

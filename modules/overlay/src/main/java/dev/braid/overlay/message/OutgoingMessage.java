@@ -20,7 +20,8 @@ final class OutgoingMessage {
     private final Channel channel;
     private final Priority priority;
     private byte @Nullable [] bytes;
-    private int undelivered;
+    private Runnable released = () -> {};
+private int undelivered;
     private boolean started;
 
     OutgoingMessage(Outgoing queue, long id, Channel channel, Priority priority, byte[] bytes, long now) {
@@ -41,7 +42,7 @@ final class OutgoingMessage {
         return Math.min(FRAGMENT_BYTES, length - index * FRAGMENT_BYTES);
     }
 
-    void post(Link link) {
+    void post(Link link, Runnable whenReleased) { released = whenReleased;
         undelivered = fragments(length);
         for (int index = 0; index < undelivered; index++) link.send(new Fragment(index));
     }
@@ -57,7 +58,7 @@ final class OutgoingMessage {
     void finish() {
         if (finished()) return;
         bytes = null;
-        queue.finished(this);
+        queue.finished(this); released.run();
     }
 
     private final class Fragment extends PacketChunk {

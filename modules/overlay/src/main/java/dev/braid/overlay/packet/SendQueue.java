@@ -8,22 +8,26 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** The chunks that wait for one peer. Their owners bound them: messages by bytes, and frames by the subscriber's limit. */
+/** The chunks that wait for one peer. Their owners bound the bytes of those that are still needed. */
 public final class SendQueue {
     public static final Comparator<PacketChunk> BY_PRIORITY = (a, b) -> a.queuedIn != b.queuedIn
             ? a.queuedIn.compareTo(b.queuedIn)
             : a.rank() != b.rank() ? Long.compare(a.rank(), b.rank()) : Long.compare(a.order, b.order);
 
-    private final Queue<PacketChunk> urgent = new ArrayDeque<>();
+    private static final int LEAST_SWEPT_CHUNKS = 1024;
+
+private final Queue<PacketChunk> urgent = new ArrayDeque<>();
     private final Queue<PacketChunk> paced = new PriorityQueue<>(BY_PRIORITY);
     private final long[] bytes = new long[Lane.values().length];
     private long newestWindow = Long.MIN_VALUE;
 
     private int pressing;
     private long nextOrder;
+private int sweepAt = LEAST_SWEPT_CHUNKS;
 
     public void add(PacketChunk chunk) {
-        chunk.order = nextOrder++;
+        if (paced.size() >= sweepAt) sweep();
+chunk.order = nextOrder++;
         enqueue(chunk);
         if (chunk.queuedIn == Lane.BULK) newestWindow = Math.max(newestWindow, chunk.window());
     }
@@ -81,7 +85,19 @@ public final class SendQueue {
         all.forEach(this::enqueue);
     }
 
-    private @Nullable PacketChunk head(Queue<PacketChunk> queue) {
+    /** Obsolete chunks leave at the head, which those of a starved lane never reach. */
+private void sweep() {
+    var kept = new ArrayList<PacketChunk>();
+    for (PacketChunk chunk : paced) {
+        if (chunk.pending()) kept.add(chunk);
+        else { chunk.queued = false; count(chunk, -1); }
+    }
+    paced.clear();
+    paced.addAll(kept);
+    sweepAt = Math.max(LEAST_SWEPT_CHUNKS, 2 * kept.size());
+}
+
+private @Nullable PacketChunk head(Queue<PacketChunk> queue) {
         while (!queue.isEmpty() && !queue.element().pending()) remove(queue);
         return queue.peek();
     }

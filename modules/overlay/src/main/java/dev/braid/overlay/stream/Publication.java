@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One stream at a sender. It wants from the source what any subscriber wants, and keeps each answer until none does. */
+/**
+ * One stream at a sender. It wants from the source what any subscriber wants and the budget has room for, and keeps each
+ * answer until no subscriber wants it.
+ */
 final class Publication {
     private static final class Wanted {
         @Nullable
@@ -19,14 +22,15 @@ final class Publication {
     }
 
     final StreamKey key;
-    private final Runnable withdrawn;
+    private final SendBudget budget;
+private final Runnable withdrawn;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final TreeMap<Long, Wanted> wanted = new TreeMap<>();
     private @Nullable Source source;
     private @Nullable Outlet outlet;
+private long heldBytes;
 
-    Publication(StreamKey key, Runnable withdrawn) {
-        this.key = key;
+    Publication(StreamKey key, SendBudget budget, Runnable withdrawn) { this.key = key; this.budget = budget;
         this.withdrawn = withdrawn;
     }
 
@@ -63,8 +67,7 @@ final class Publication {
         dropUnwanted();
         for (long window = subscriber.firstWanted(); source != null && subscriber.wants(window); window++) {
             Wanted entry = wanted.get(window);
-            if (entry == null) {
-                wanted.put(window, new Wanted());
+            if (entry == null) { if (!mayAskFor(window)) continue; wanted.put(window, new Wanted());
                 source.want(window);
             } else if (entry.frame != null) subscriber.offer(entry.frame);
             else if (entry.gone) subscriber.gone(window);
@@ -72,9 +75,26 @@ final class Publication {
     }
 
     private void dropUnwanted() {
-        for (Long window : new ArrayList<>(wanted.keySet()))
-            if (!anyoneWants(window) && wanted.remove(window) != null && source != null) source.unwant(window);
-    }
+        for (Long window : new ArrayList<>(wanted.keySet())) {
+    Wanted entry = wanted.get(window);
+    if (entry == null || (anyoneWants(window) && (entry.frame != null || entry.gone || mayAskFor(window)))) continue;
+    wanted.remove(window);
+    if (entry.frame != null) hold(-entry.frame.bytes().length);
+    if (source != null) source.unwant(window);
+}
+}
+
+/** What has no room now is asked for when a subscriber next moves on, or repeats its demand. */
+private boolean mayAskFor(long window) {
+    if (budget.hasRoom(heldBytes)) return true;
+    for (Subscriber subscriber : subscribers) if (subscriber.wantsNext(window)) return true;
+    return false;
+}
+
+private void hold(long bytes) {
+    heldBytes += bytes;
+    budget.add(bytes);
+}
 
     private boolean anyoneWants(long window) {
         for (Subscriber subscriber : subscribers) if (subscriber.wants(window)) return true;
@@ -87,11 +107,11 @@ final class Publication {
             Wanted entry = unanswered(window);
             if (entry == null) return;
             OfferedFrame frame = OfferedFrame.of(window, bytes);
-            entry.frame = frame;
+            entry.frame = frame; hold(bytes.length);
             for (Subscriber subscriber : subscribers) {
                 if (entry.gone) subscriber.forgetGone();
-                subscriber.offer(frame);
-            }
+                subscriber.offer(frame); }
+if (!budget.hasRoom(heldBytes)) dropUnwanted();
         }
 
         @Override
@@ -114,7 +134,7 @@ final class Publication {
             if (!equals(outlet)) return;
             outlet = null;
             source = null;
-            wanted.clear();
+            wanted.clear(); hold(-heldBytes);
             subscribers.forEach(Subscriber::forgetGone);
             withdrawn.run();
         }

@@ -34,7 +34,8 @@ public final class Publications {
     /** By the subscriber's node code and feed number. */
     private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
-    private final Alarm reopen;
+    private final SendBudget budget = new SendBudget();
+private final Alarm reopen;
 
     private Publisher publisher = (_, _) -> null;
 
@@ -68,7 +69,7 @@ public final class Publications {
         else {
             Publication publication = byKey.computeIfAbsent(
                     demand.key().name(),
-                    _ -> new Publication(demand.key(), () -> reopen.noLaterThan(loop.nanos() + Nanos.MILLI)));
+                    _ -> new Publication(demand.key(), budget, () -> reopen.noLaterThan(loop.nanos() + Nanos.MILLI)));
             subscriber = new Subscriber(links, from.id(), publication, demand, loop.nanos());
             subscribers.put(index, subscriber);
             meterRegionOf(from.id());

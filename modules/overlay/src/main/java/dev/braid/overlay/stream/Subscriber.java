@@ -50,7 +50,12 @@ final class Subscriber {
         return window >= firstWanted && window < demand.terms().limit();
     }
 
-    void update(Demand newer, Link link, long now) {
+    /** Whether it is one of the first few that it wants. */
+boolean wantsNext(long window) {
+return wants(window) && window < demand.terms().cursor() + SendBudget.ASSURED_WINDOWS;
+}
+
+void update(Demand newer, Link link, long now) {
         if (newer.version() <= demand.version()) return;
         Demand.Terms last = demand.terms(), next = newer.terms();
         demand = newer;

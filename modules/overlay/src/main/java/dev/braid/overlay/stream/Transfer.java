@@ -1,5 +1,8 @@
 package dev.braid.overlay.stream;
 
+import dev.braid.wire.Digest;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.coding.ReedSolomon;
 import dev.braid.overlay.link.Link;
@@ -18,12 +21,13 @@ final class Transfer {
     private static final double NEGLIGIBLE_LOSS = 0.002;
 
     private final Subscriber subscriber;
-    private final OfferedFrame frame;
+    private final long window; private final Digest digest; private final Layout layout; private final boolean small;
     private final Block[] blocks;
 
     private final boolean isProtected;
     private boolean announced;
-    private boolean cancelled;
+    /** Null once it is cancelled, since its symbols may stay in a queue for long. */
+private @Nullable OfferedFrame frame;
 
     private static final class Block {
         long sentSources;
@@ -34,9 +38,9 @@ final class Transfer {
 
     Transfer(Subscriber subscriber, OfferedFrame frame) {
         this.subscriber = subscriber;
-        this.frame = frame;
+        this.frame = frame; window = frame.window(); digest = frame.digest(); layout = frame.layout(); small = frame.small();
         isProtected = subscriber.demand().terms().isProtected();
-        blocks = new Block[frame.layout().blocks()];
+        blocks = new Block[layout.blocks()];
         for (int i = 0; i < blocks.length; i++) blocks[i] = new Block();
     }
 
@@ -44,10 +48,10 @@ final class Transfer {
     void send(Link link) {
         Demand demand = subscriber.demand();
         Demand.Terms terms = demand.terms();
-        Share share = frame.small() || terms.hedged() ? Share.WHOLE : terms.share();
-        if (frame.window() < terms.cursor()) share = Share.NONE;
+        Share share = small || terms.hedged() ? Share.WHOLE : terms.share();
+        if (window < terms.cursor()) share = Share.NONE;
         // Symbols may wait in a queue, and the subscriber needs to know early that this sender has the frame.
-        if (!announced && (share == Share.NONE || !frame.small()))
+        if (!announced && (share == Share.NONE || !small))
             subscriber.tell(link, heading(Note.begin(PacketChunk.Type.DIGEST)));
         announced = true;
         if (share != Share.NONE)
@@ -56,7 +60,7 @@ final class Transfer {
 
     private void send(Link link, int blockIndex, Share share, int strand) {
         Block block = blocks[blockIndex];
-        int sources = frame.layout().sources(blockIndex);
+        int sources = layout.sources(blockIndex);
         boolean fromFront = strand % 2 == 0;
         int count = share.sources(sources, fromFront);
         int added = 0;
@@ -67,7 +71,7 @@ final class Transfer {
             link.send(new Symbol(blockIndex, index));
             added++;
         }
-        if (added == 0 || frame.small() || !needed()) return;
+        if (added == 0 || small || !needed()) return;
         for (int left = repairsFor(added, link); left > 0; left--) {
             int index = sources + strand + Demand.STRANDS * block.sentRepairs;
             if (index >= ReedSolomon.MAX_SYMBOLS) return;
@@ -87,21 +91,21 @@ final class Transfer {
     }
 
     private int symbolBytes() {
-        return SYMBOL_HEADER_BYTES + frame.layout().symbolBytes();
+        return SYMBOL_HEADER_BYTES + layout.symbolBytes();
     }
 
     void cancel() {
-        cancelled = true;
+        frame = null;
     }
 
     private boolean needed() {
-        return subscriber.awaits(frame.window());
+        return subscriber.awaits(window);
     }
 
     private WireWriter heading(WireWriter out) {
         return out.varint(subscriber.demand().feed())
-                .signedVarint(frame.window())
-                .digest(frame.digest());
+                .signedVarint(window)
+                .digest(digest);
     }
 
     private final class Symbol extends PacketChunk {
@@ -121,21 +125,21 @@ final class Transfer {
         @Override
         public void write(WireWriter out) {
             heading(out.u8(Type.SYMBOL.ordinal()))
-                    .varint(frame.bytes().length)
+                    .varint(layout.frameBytes())
                     .varint(block)
                     .u8(index);
-            frame.writeSymbol(out, block, index);
+            Objects.requireNonNull(frame).writeSymbol(out, block, index);
         }
 
         @Override
         protected Lane lane() {
             if (!needed()) return Lane.CATCH_UP;
-            return frame.small() ? Lane.URGENT : inShare() ? Lane.BULK : Lane.SPARE;
+            return small ? Lane.URGENT : inShare() ? Lane.BULK : Lane.SPARE;
         }
 
         private boolean inShare() {
             Share share = subscriber.demand().terms().share();
-            int sources = frame.layout().sources(block);
+            int sources = layout.sources(block);
             if (index >= sources) return share != Share.NONE;
             boolean fromFront = subscriber.demand().strand() % 2 == 0;
             return (fromFront ? index : sources - 1 - index) < share.sources(sources, fromFront);
@@ -150,14 +154,14 @@ final class Transfer {
         @Override
         protected long rank() {
             return (isProtected ? Long.MIN_VALUE / 2 : 0)
-                    + frame.window() * 32
+                    + window * 32
                     + 32
-                    - Integer.numberOfLeadingZeros(frame.bytes().length);
+                    - Integer.numberOfLeadingZeros(layout.frameBytes());
         }
 
         @Override
         protected long window() {
-            return frame.window();
+            return Transfer.this.window;
         }
 
         /** Of two far senders, one copy on a detour is enough. */
@@ -173,7 +177,7 @@ final class Transfer {
 
         @Override
         protected boolean obsolete() {
-            return cancelled;
+            return frame == null;
         }
 
         @Override

@@ -81,15 +81,7 @@ public final class WindowStore {
 
     /** Replies later with up to {@code most} consecutive values, or with none if the first is not held after all. */
     public void read(long from, int most, Consumer<List<byte[]>> reply) {
-        flush();
-        var slots = new ArrayList<WindowSegment.Slot>();
-        long bytes = 0;
-        for (long window = from; slots.size() < most && bytes < READ_BYTES; window++) {
-            WindowSegment.Slot slot = numberOf(window) == numberOf(from) ? slot(window) : null;
-            if (slot == null) break;
-            slots.add(slot);
-            bytes += slot.length();
-        }
+        List<WindowSegment.Slot> slots = slotsToRead(from, most);
         if (slots.isEmpty()) {
             loop.defer(() -> reply.accept(List.of()));
             return;
@@ -104,7 +96,21 @@ public final class WindowStore {
         });
     }
 
-    /** Calls back once all that is held now is durable. */
+    /** How much {@link #read} would read now. */
+public long bytesToRead(long from, int most) {
+return slotsToRead(from, most).stream().mapToLong(WindowSegment.Slot::length).sum();
+}
+
+private List<WindowSegment.Slot> slotsToRead(long from, int most) {flush(); var slots = new ArrayList<WindowSegment.Slot>();
+long bytes = 0;
+for (long window = from; slots.size() < most && bytes < READ_BYTES; window++) {
+WindowSegment.Slot slot = numberOf(window) == numberOf(from) ? slot(window) : null;
+if (slot == null) break;
+slots.add(slot);
+bytes += slot.length();
+} return slots; }
+
+/** Calls back once all that is held now is durable. */
     public void sync(Runnable done) {
         flush();
         syncEach(new ArrayDeque<>(unsynced), done);
