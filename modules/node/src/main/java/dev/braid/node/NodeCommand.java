@@ -37,6 +37,7 @@ public final class NodeCommand implements Tool {
         Runtime.getRuntime().addShutdownHook(new Thread(lastWords::exiting));
         try (var node =
                 new RunningNode(cluster, self, data, RunningNode.Shell.ofThisProcess(lastWords::halt), platform -> {
+                    lastWords.readLastDeath();
                     Member member = Member.start(
                             platform,
                             cluster,

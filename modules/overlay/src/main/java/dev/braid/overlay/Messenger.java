@@ -38,12 +38,12 @@ public interface Messenger {
     boolean send(NodeId to, Channel channel, Priority priority, byte[] message);
 
     /** The same, and tells when the message no longer takes memory: it has arrived, or was refused or given up. */
-default void send(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
-    send(to, channel, priority, message);
-    released.run();
-}
+    default void send(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
+        send(to, channel, priority, message);
+        released.run();
+    }
 
-/** The measured round trip, or a guess for a peer that has not answered yet. */
+    /** The measured round trip, or a guess for a peer that has not answered yet. */
     long roundTripNanos(NodeId peer);
 
     /** Whether the way to a peer is so full that questions about a delay would add to it. */

@@ -96,11 +96,13 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
 
     @Override
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
-        return messages.send(to, channel, priority, message); }
+        return messages.send(to, channel, priority, message);
+    }
 
-@Override
-public void send(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
-messages.send(to, channel, priority, message, released); }
+    @Override
+    public void send(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
+        messages.send(to, channel, priority, message, released);
+    }
 
     @Override
     public boolean jammed(NodeId peer) {

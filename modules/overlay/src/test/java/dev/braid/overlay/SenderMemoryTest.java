@@ -65,20 +65,22 @@ class SenderMemoryTest {
     }
 
     private void serve(int frameBytes) {
-        globe.on("nyc-1", overlay -> overlay.serve((_, outlet) -> new FrameStreams.Source() {
-            @Override
-            public void want(long window) {
-                byte[] frame = new byte[frameBytes];
-                offered.add(new WeakReference<>(frame));
-                outlet.offer(window, frame);
-            }
+        globe.on(
+                "nyc-1",
+                overlay -> overlay.serve((_, outlet) -> new FrameStreams.Source() {
+                    @Override
+                    public void want(long window) {
+                        byte[] frame = new byte[frameBytes];
+                        offered.add(new WeakReference<>(frame));
+                        outlet.offer(window, frame);
+                    }
 
-            @Override
-            public void unwant(long window) {}
+                    @Override
+                    public void unwant(long window) {}
 
-            @Override
-            public void close() {}
-        }));
+                    @Override
+                    public void close() {}
+                }));
     }
 
     private FrameStreams.Subscription subscribe(String stream, String node, int windows) {

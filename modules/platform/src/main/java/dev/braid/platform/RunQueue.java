@@ -26,6 +26,9 @@ public final class RunQueue<T> {
     /** Threads for each core and priority, when tasks outlast their quantum. */
     private static final int MOST_OVERLAP = 2;
 
+    /** Long work gives a sign of life every few milliseconds. A task that gives none for this long may never end. */
+    private static final long HUNG_NANOS = 3_000_000_000L;
+
     private static final long MOST_DEBT_NANOS = 500_000_000;
 
     /** A task that holds a core. */
@@ -33,11 +36,21 @@ public final class RunQueue<T> {
         private final T task;
         private final Priority priority;
         private final long sinceNanos;
+        private long aliveNanos;
 
         private Running(T task, Priority priority, long sinceNanos) {
             this.task = task;
             this.priority = priority;
-            this.sinceNanos = sinceNanos;
+            this.sinceNanos = aliveNanos = sinceNanos;
+        }
+
+        /** A sign of life, by which it keeps its core. */
+        public void alive(long nowNanos) {
+            aliveNanos = nowNanos;
+        }
+
+        private boolean holdsCore(long nowNanos) {
+            return nowNanos - aliveNanos < HUNG_NANOS;
         }
 
         public T task() {
@@ -106,9 +119,10 @@ public final class RunQueue<T> {
     }
 
     /** Whether more urgent work is using every core, so that a task of this priority should step aside. */
-    public boolean isOutranked(Priority priority) {
+    public boolean isOutranked(Priority priority, long nowNanos) {
         int moreUrgent = 0;
-        for (Running<T> task : running) if (task.priority.compareTo(priority) < 0) moreUrgent++;
+        for (Running<T> task : running)
+            if (task.priority.compareTo(priority) < 0 && task.holdsCore(nowNanos)) moreUrgent++;
         return moreUrgent >= cores;
     }
 
@@ -126,6 +140,7 @@ public final class RunQueue<T> {
         int holding = 0;
         int alike = 0;
         for (Running<T> task : running) {
+            if (!task.holdsCore(nowNanos)) continue;
             if (task.priority == priority) alike++;
             boolean inQuantum = nowNanos - task.sinceNanos < QUANTUM_NANOS;
             if (task.priority.compareTo(priority) < 0 || (task.priority == priority && inQuantum)) holding++;

@@ -50,6 +50,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -223,6 +224,19 @@ public final class ReplicaHost implements Replicas {
         return CrashNote.ofExit(context.meter().underWay());
     }
 
+    @Override
+    public void tellOfCalls(Consumer<List<String>> versions) {
+        context.meter().functions.tell(versions);
+    }
+
+    /** The work that failed may be of a run or a replica that has gone since, and another try would cost another thread. */
+    private void stop(QueryCode culprit, String reason) {
+        Query query = culprit.query();
+        if (!running(query.id())) return;
+        failures.add(query, query.finalPartition(), Failure.broken(reason), 0);
+        follow(Objects.requireNonNull(dataflow));
+    }
+
     /** The note stays for as long as its version runs, so that no later start runs that either. */
     private void heedCrashNote() {
         if (crashNote == null) return;
@@ -294,6 +308,7 @@ public final class ReplicaHost implements Replicas {
     /** One wake-up a second serves all the replicas that are on time. */
     private void beat() {
         context.shelf().tidy();
+        context.meter().functions.review(this::stop);
         boolean changed =
                 failures.retry(context.memory().limitBytes() - context.memory().heldBytes());
         if (shedder.review(context.meter().takeSample(), ingest.readLagNanos(), runningCode)) {

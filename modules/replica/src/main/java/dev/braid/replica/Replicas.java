@@ -6,6 +6,7 @@ import dev.braid.wire.Digest;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The stage replicas that this node runs. */
@@ -69,6 +70,9 @@ public interface Replicas {
     default @Nullable CrashNote blameForExit() {
         return null;
     }
+
+    /** Has workers say which versions are inside Java functions, whenever that changes. They are named as in a {@link CrashNote}. */
+    default void tellOfCalls(Consumer<List<String>> versions) {}
 
     /** About how many more site stages, each with the later stages of its query, this node has the time for. */
     default int roomForSiteStages() {

@@ -28,7 +28,8 @@ final class AnswerBudget {
     Runnable take(NodeId peer, Messenger.Priority priority, long bytes) {
         if (bytes == 0) return () -> {};
         var share = new Share(new Lane(priority, bytes <= SMALL_BYTES), peer);
-        if (lanes.getOrDefault(share.lane(), 0L) >= LANE_BYTES || shares.getOrDefault(share, 0L) >= PEER_BYTES) return null;
+        if (lanes.getOrDefault(share.lane(), 0L) >= LANE_BYTES || shares.getOrDefault(share, 0L) >= PEER_BYTES)
+            return null;
         add(share, bytes);
         return () -> add(share, -bytes);
     }

@@ -78,11 +78,11 @@ final class ResultStore {
     }
 
     /** How much {@link #readStored} would read now. */
-long storedBytes(long from, long end) {
-return store.bytesToRead(from, Math.clamp(end - from, 0, READ_WINDOWS));
-}
+    long storedBytes(long from, long end) {
+        return store.bytesToRead(from, Math.clamp(end - from, 0, READ_WINDOWS));
+    }
 
-List<ResultWindow> decode(long from, List<byte[]> stored) {
+    List<ResultWindow> decode(long from, List<byte[]> stored) {
         var results = new ArrayList<ResultWindow>();
         for (byte[] bytes : stored) results.add(result(from + results.size(), bytes));
         return results;

@@ -27,7 +27,7 @@ final class ResultsContext {
     final FrameStreams streams;
     final StatusPoller poller;
     final WorkMeter meter;
-final AnswerBudget answers = new AnswerBudget();
+    final AnswerBudget answers = new AnswerBudget();
 
     private final Messenger messenger;
     private final Gate gate;
@@ -87,10 +87,10 @@ final AnswerBudget answers = new AnswerBudget();
     }
 
     void send(NodeId to, Messenger.Priority priority, PeerMessage message, Runnable released) {
-messenger.send(to, Messenger.Channel.RESULTS, priority, message.encode(), released);
-}
+        messenger.send(to, Messenger.Channel.RESULTS, priority, message.encode(), released);
+    }
 
-boolean jammed(NodeId peer) {
+    boolean jammed(NodeId peer) {
         return messenger.jammed(peer);
     }
 

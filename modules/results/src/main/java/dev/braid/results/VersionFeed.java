@@ -295,9 +295,9 @@ final class VersionFeed implements FrameReceiver.Listener {
         Messenger.Priority priority =
                 fetch.urgent() && !context.jammed(to) ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
         long end = Math.min(next, from + fetch.most());
-Runnable release = context.answers.take(to, priority, results.storedBytes(from, end));
-if (release == null) return;
-results.readStored(from, end, windows -> {
+        Runnable release = context.answers.take(to, priority, results.storedBytes(from, end));
+        if (release == null) return;
+        results.readStored(from, end, windows -> {
             long lacksBefore = windows.isEmpty() ? results.stretchEnd(false, from, next) : from;
             context.send(to, priority, new PeerMessage.Found(query.id(), from, windows, lacksBefore, next), release);
         });

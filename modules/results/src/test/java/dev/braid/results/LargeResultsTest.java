@@ -1,18 +1,18 @@
 package dev.braid.results;
 
-import dev.braid.world.Machine;
-import dev.braid.overlay.Messenger;
-import dev.braid.overlay.Overlay;
-import java.util.ArrayList;
-import java.time.Duration;
-import dev.braid.world.CappedLink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
 import dev.braid.overlay.FrameStreams;
+import dev.braid.overlay.Messenger;
+import dev.braid.overlay.Overlay;
 import dev.braid.overlay.StreamKey;
+import dev.braid.world.CappedLink;
+import dev.braid.world.Machine;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
@@ -62,30 +62,37 @@ class LargeResultsTest {
     }
 
     @Test
-void aPeerThatKeepsAskingOverANarrowLinkIsAnsweredOnlyAsFastAsThatTakes() {
-    var rig = new Rig(1); rig.create("q", ToyQuery.plan(0, 0), Rig.FIRST); rig.consoles.clear(); rig.world.machines().forEach(Machine::start); rig.run(5); rig.knobs.get("a1-3").extraResultRows = 9000; long large = rig.now() + 1;
-    rig.run(3);
-    
-    var cable = new CappedLink(20, Duration.ofMillis(20));
-    rig.world.network().change(_ -> true, Rig.in("a2-3"), path -> path.bottleneck = cable);
+    void aPeerThatKeepsAskingOverANarrowLinkIsAnsweredOnlyAsFastAsThatTakes() {
+        var rig = new Rig(1);
+        rig.create("q", ToyQuery.plan(0, 0), Rig.FIRST);
+        rig.consoles.clear();
+        rig.world.machines().forEach(Machine::start);
+        rig.run(5);
+        rig.knobs.get("a1-3").extraResultRows = 9000;
+        long large = rig.now() + 1;
+        rig.run(3);
 
-    var answers = new ArrayList<byte[]>();
-    Overlay asker = rig.on("a2-3").overlay();
-    asker.listen(Messenger.Channel.RESULTS, (_, answer) -> answers.add(answer));
-    byte[] fetch = new PeerMessage.Fetch(1, large, 1, true).encode();
-    Runnable ask = () -> asker.send(new NodeId("a1-3"), Messenger.Channel.RESULTS, Messenger.Priority.CONTROL, fetch);
-    for (int i = 0; i < 60; i++) rig.world.machine("a2-3").run(ask);
-    rig.run(10);
-    assertThat(answers).allMatch(answer -> answer.length > 250_000);
-assertThat(answers.size()).isBetween(1, 9);
+        var cable = new CappedLink(20, Duration.ofMillis(20));
+        rig.world.network().change(_ -> true, Rig.in("a2-3"), path -> path.bottleneck = cable);
 
-    answers.clear();
-    rig.world.machine("a2-3").run(ask);
-    rig.run(2);
-    assertThat(answers).hasSize(1);
-}
+        var answers = new ArrayList<byte[]>();
+        Overlay asker = rig.on("a2-3").overlay();
+        asker.listen(Messenger.Channel.RESULTS, (_, answer) -> answers.add(answer));
+        byte[] fetch = new PeerMessage.Fetch(1, large, 1, true).encode();
+        Runnable ask =
+                () -> asker.send(new NodeId("a1-3"), Messenger.Channel.RESULTS, Messenger.Priority.CONTROL, fetch);
+        for (int i = 0; i < 60; i++) rig.world.machine("a2-3").run(ask);
+        rig.run(10);
+        assertThat(answers).allMatch(answer -> answer.length > 250_000);
+        assertThat(answers.size()).isBetween(1, 9);
 
-/** Shows the listener the first argument of each call of one method. */
+        answers.clear();
+        rig.world.machine("a2-3").run(ask);
+        rig.run(2);
+        assertThat(answers).hasSize(1);
+    }
+
+    /** Shows the listener the first argument of each call of one method. */
     private static <T> T watch(Class<T> type, T target, String method, LongConsumer listener) {
         InvocationHandler handler = (_, called, arguments) -> {
             if (called.getName().equals(method)) listener.accept((Long) arguments[0]);

@@ -44,7 +44,7 @@ final class ToyQuery implements CompiledQuery {
         int frameBytes = 300;
         int extraSiteBytes;
         int extraFinalBytes;
-int extraResultRows;
+        int extraResultRows;
         int stateBytes = 2000;
         int brokenSalt = -1;
         int limitedSalt = -1;
@@ -166,7 +166,7 @@ int extraResultRows;
     public Rows resultRows(byte[] frame) {
         var rows = new Rows(OUTPUT);
         rows.longs(0).add(LongStream.of(decode(frame)).sum());
-for (int i = 0; i < knobs.extraResultRows; i++) rows.longs(0).add(Long.MAX_VALUE);
+        for (int i = 0; i < knobs.extraResultRows; i++) rows.longs(0).add(Long.MAX_VALUE);
         return rows;
     }
 

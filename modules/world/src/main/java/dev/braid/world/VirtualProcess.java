@@ -142,6 +142,7 @@ final class VirtualProcess implements Loop, Network, Connections {
     /** Offloaded work takes turns on the core with the loop's events. */
     private void slice(RunQueue.Running<Work> turn, long leftNanos) {
         schedule(0, () -> {
+            turn.alive(world.nanos());
             charge(Math.min(leftNanos, SLICE_NANOS));
             if (leftNanos > SLICE_NANOS) slice(turn, leftNanos - SLICE_NANOS);
             else

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class RunQueueTest {
     private static final long MILLI = 1_000_000;
+    private static final long HOUR_NANOS = 3_600_000_000_000L;
 
     private final RunQueue<String> queue = new RunQueue<>(1, 0);
 
@@ -31,10 +32,10 @@ class RunQueueTest {
     void aTaskNeverWaitsForALessUrgentOneWhichStepsAside() {
         queue.add(Priority.QUERY, "costly");
         queue.next(0);
-        assertThat(queue.isOutranked(Priority.QUERY)).isFalse();
+        assertThat(queue.isOutranked(Priority.QUERY, 0)).isFalse();
         queue.add(Priority.PROTECTED_QUERY, "anomalies");
         assertThat(queue.next(0).task()).isEqualTo("anomalies");
-        assertThat(queue.isOutranked(Priority.QUERY)).isTrue();
+        assertThat(queue.isOutranked(Priority.QUERY, 0)).isTrue();
     }
 
     @Test
@@ -44,6 +45,24 @@ class RunQueueTest {
         queue.next(0);
         assertThat(queue.next(RunQueue.QUANTUM_NANOS - 1)).isNull();
         assertThat(queue.next(RunQueue.QUANTUM_NANOS).task()).isEqualTo("cheap");
+    }
+
+    @Test
+    void functionsThatNeverReturnDoNotStopTheNodesOtherQueries() {
+        for (int hour = 0; hour < 2; hour++) {
+            queue.add(Priority.QUERY, "a call that never returns");
+            assertThat(queue.next(hour * HOUR_NANOS)).isNotNull();
+        }
+        queue.add(Priority.QUERY, "a sound query");
+        assertThat(queue.next(2 * HOUR_NANOS)).as("the sound query's turn").isNotNull();
+    }
+
+    @Test
+    void longWorkOutranksOthersOnlyWhileItShowsLife() {
+        queue.add(Priority.PROTECTED_QUERY, "long");
+        queue.next(0).alive(HOUR_NANOS);
+        assertThat(queue.isOutranked(Priority.QUERY, HOUR_NANOS)).isTrue();
+        assertThat(queue.isOutranked(Priority.QUERY, 2 * HOUR_NANOS)).isFalse();
     }
 
     @Test

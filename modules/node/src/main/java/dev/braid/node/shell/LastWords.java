@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +23,9 @@ public final class LastWords {
     /** Time for other queries' calls to return. */
     private static final long SETTLING_NANOS = 300_000_000;
 
+    private final Path data;
     private final Path file;
+    private volatile @Nullable CallMarks marks;
     private volatile @Nullable Replicas replicas;
 
     @SuppressWarnings("UnusedVariable") // It only holds memory.
@@ -30,11 +33,20 @@ public final class LastWords {
             new byte[(int) Math.min(16 << 20, Runtime.getRuntime().maxMemory() / RESERVE_SHARE)];
 
     public LastWords(Path data) {
+        this.data = data;
         file = data.resolve(CrashNote.FILE);
+    }
+
+    /** Call once the data directory is this process's, and before any replica starts. */
+    public void readLastDeath() {
+        var left = new CallMarks(data);
+        write(left.blame());
+        marks = left;
     }
 
     public void watch(Replicas running) {
         replicas = running;
+        running.tellOfCalls(Objects.requireNonNull(marks)::mark);
     }
 
     /** In place of {@link Fatal#halt}. */
@@ -43,6 +55,7 @@ public final class LastWords {
             reserve = null;
             if (cause instanceof OutOfMemoryError && replicas instanceof Replicas running)
                 write(running.blameForFullHeap());
+            if (marks instanceof CallMarks open) open.close();
         } finally {
             Fatal.halt(cause);
         }
@@ -50,6 +63,7 @@ public final class LastWords {
 
     /** A shutdown hook. */
     public void exiting() {
+        if (marks instanceof CallMarks open) open.close();
         if (!isExitFromAQuery() || !(replicas instanceof Replicas running)) return;
         LockSupport.parkNanos(SETTLING_NANOS);
         write(running.blameForExit());

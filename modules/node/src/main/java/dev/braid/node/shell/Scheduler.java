@@ -43,7 +43,7 @@ final class Scheduler {
             new ThreadPoolExecutor.DiscardPolicy());
 
     @SuppressWarnings("ThreadLocalUsage") // A node has one scheduler.
-    private final ThreadLocal<Priority> current = new ThreadLocal<>();
+    private final ThreadLocal<Running<Runnable>> current = new ThreadLocal<>();
 
     private final RunQueue<Runnable> queue;
     private volatile boolean closed;
@@ -92,8 +92,8 @@ final class Scheduler {
     }
 
     void yieldCpu() {
-        Priority priority = current.get();
-        while (priority != null && !closed && isOutranked(priority)) LockSupport.parkNanos(YIELD_NANOS);
+        Running<Runnable> turn = current.get();
+        while (turn != null && !closed && isOutranked(turn)) LockSupport.parkNanos(YIELD_NANOS);
     }
 
     /** Interrupts nothing, since an interrupt closes the file that a thread is using. */
@@ -104,11 +104,13 @@ final class Scheduler {
         dispatcher.shutdown();
     }
 
-    private synchronized boolean isOutranked(Priority priority) {
-        return queue.isOutranked(priority)
-                || (priority != Priority.INGEST
+    private synchronized boolean isOutranked(Running<Runnable> turn) {
+        long now = System.nanoTime();
+        turn.alive(now);
+        return queue.isOutranked(turn.priority(), now)
+                || (turn.priority() != Priority.INGEST
                         && queue.fillsEveryCore()
-                        && System.nanoTime() - loopDueNanos > LOOP_BEHIND_NANOS);
+                        && now - loopDueNanos > LOOP_BEHIND_NANOS);
     }
 
     private void work(Running<Runnable> first) {
@@ -136,7 +138,7 @@ final class Scheduler {
     }
 
     private void run(Running<Runnable> turn) {
-        current.set(turn.priority());
+        current.set(turn);
         yieldCpu();
         turn.task().run();
     }

@@ -11,7 +11,7 @@ abstract class RowKernel implements Kernel {
     abstract @Nullable Object compute(Object[] args, Type result);
 
     @Override
-    public final void apply(Vector[] args, Vector out, int count) {
+    public void apply(Vector[] args, Vector out, int count) {
         var values = new Object[args.length];
         for (int row = 0; row < count; row++) {
             if (out.isNull(row)) continue;

@@ -2,9 +2,11 @@ package dev.braid.operators.expr;
 
 import dev.braid.frame.Net;
 import dev.braid.frame.Type;
+import dev.braid.operators.CallWatcher;
 import dev.braid.operators.QueryLimitException;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.UserFunction;
+import dev.braid.operators.vector.Vector;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -51,6 +53,21 @@ final class UserMethod extends RowKernel {
     }
 
     @Override
+    public void apply(Vector[] args, Vector out, int count) {
+        CallWatcher watcher = watcher();
+        watcher.enter(method.getName());
+        try {
+            super.apply(args, out, count);
+        } finally {
+            watcher.leave();
+        }
+    }
+
+    private static CallWatcher watcher() {
+        return CallWatcher.CURRENT.orElse(CallWatcher.NOBODY);
+    }
+
+    @Override
     @Nullable
     Object compute(Object[] args, Type result) {
         try {
@@ -75,6 +92,8 @@ final class UserMethod extends RowKernel {
             return null;
         } catch (IllegalAccessException | LinkageError e) {
             throw new QueryLimitException(method.getName() + " can't be called: " + e);
+        } finally {
+            watcher().returned();
         }
     }
 }

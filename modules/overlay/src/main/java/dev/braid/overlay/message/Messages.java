@@ -70,21 +70,22 @@ public final class Messages implements Messenger {
 
     @Override
     public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
-return queue(to, channel, priority, message, () -> {});
-}
+        return queue(to, channel, priority, message, () -> {});
+    }
 
-@Override
-public void send(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
-if (!queue(to, channel, priority, message, () -> loop.defer(released))) released.run();
-}
+    @Override
+    public void send(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
+        if (!queue(to, channel, priority, message, () -> loop.defer(released))) released.run();
+    }
 
-private boolean queue(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
+    private boolean queue(NodeId to, Channel channel, Priority priority, byte[] message, Runnable released) {
         if (message.length > MAX_MESSAGE_BYTES) {
             oversized.add(1);
             return false;
         }
         if (to.code() == geography.self().id().code()) {
-            loop.defer(() -> deliver(to, channel, message)); released.run();
+            loop.defer(() -> deliver(to, channel, message));
+            released.run();
             return true;
         }
         Peer peer = links.peer(to.code());
@@ -147,7 +148,7 @@ private boolean queue(NodeId to, Channel channel, Priority priority, byte[] mess
     /** A message that had left may have been delivered in the old session, and must not be again in the new one. */
     private void restarted(NodeId id) {
         boolean forgotten = links.existing(id.code()) == null;
-Correspondence old = forgotten ? peers.remove(id.code()) : peers.get(id.code());
+        Correspondence old = forgotten ? peers.remove(id.code()) : peers.get(id.code());
         if (old == null) return;
         drop(old, outgoing -> forgotten || outgoing.started());
         Arrays.setAll(old.incoming, _ -> new Incoming());

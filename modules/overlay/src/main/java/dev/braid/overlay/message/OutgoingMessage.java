@@ -21,7 +21,7 @@ final class OutgoingMessage {
     private final Priority priority;
     private byte @Nullable [] bytes;
     private Runnable released = () -> {};
-private int undelivered;
+    private int undelivered;
     private boolean started;
 
     OutgoingMessage(Outgoing queue, long id, Channel channel, Priority priority, byte[] bytes, long now) {
@@ -42,7 +42,8 @@ private int undelivered;
         return Math.min(FRAGMENT_BYTES, length - index * FRAGMENT_BYTES);
     }
 
-    void post(Link link, Runnable whenReleased) { released = whenReleased;
+    void post(Link link, Runnable whenReleased) {
+        released = whenReleased;
         undelivered = fragments(length);
         for (int index = 0; index < undelivered; index++) link.send(new Fragment(index));
     }
@@ -58,7 +59,8 @@ private int undelivered;
     void finish() {
         if (finished()) return;
         bytes = null;
-        queue.finished(this); released.run();
+        queue.finished(this);
+        released.run();
     }
 
     private final class Fragment extends PacketChunk {

@@ -16,18 +16,18 @@ public final class SendQueue {
 
     private static final int LEAST_SWEPT_CHUNKS = 1024;
 
-private final Queue<PacketChunk> urgent = new ArrayDeque<>();
+    private final Queue<PacketChunk> urgent = new ArrayDeque<>();
     private final Queue<PacketChunk> paced = new PriorityQueue<>(BY_PRIORITY);
     private final long[] bytes = new long[Lane.values().length];
     private long newestWindow = Long.MIN_VALUE;
 
     private int pressing;
     private long nextOrder;
-private int sweepAt = LEAST_SWEPT_CHUNKS;
+    private int sweepAt = LEAST_SWEPT_CHUNKS;
 
     public void add(PacketChunk chunk) {
         if (paced.size() >= sweepAt) sweep();
-chunk.order = nextOrder++;
+        chunk.order = nextOrder++;
         enqueue(chunk);
         if (chunk.queuedIn == Lane.BULK) newestWindow = Math.max(newestWindow, chunk.window());
     }
@@ -86,18 +86,21 @@ chunk.order = nextOrder++;
     }
 
     /** Obsolete chunks leave at the head, which those of a starved lane never reach. */
-private void sweep() {
-    var kept = new ArrayList<PacketChunk>();
-    for (PacketChunk chunk : paced) {
-        if (chunk.pending()) kept.add(chunk);
-        else { chunk.queued = false; count(chunk, -1); }
+    private void sweep() {
+        var kept = new ArrayList<PacketChunk>();
+        for (PacketChunk chunk : paced) {
+            if (chunk.pending()) kept.add(chunk);
+            else {
+                chunk.queued = false;
+                count(chunk, -1);
+            }
+        }
+        paced.clear();
+        paced.addAll(kept);
+        sweepAt = Math.max(LEAST_SWEPT_CHUNKS, 2 * kept.size());
     }
-    paced.clear();
-    paced.addAll(kept);
-    sweepAt = Math.max(LEAST_SWEPT_CHUNKS, 2 * kept.size());
-}
 
-private @Nullable PacketChunk head(Queue<PacketChunk> queue) {
+    private @Nullable PacketChunk head(Queue<PacketChunk> queue) {
         while (!queue.isEmpty() && !queue.element().pending()) remove(queue);
         return queue.peek();
     }

@@ -23,14 +23,16 @@ final class Publication {
 
     final StreamKey key;
     private final SendBudget budget;
-private final Runnable withdrawn;
+    private final Runnable withdrawn;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final TreeMap<Long, Wanted> wanted = new TreeMap<>();
     private @Nullable Source source;
     private @Nullable Outlet outlet;
-private long heldBytes;
+    private long heldBytes;
 
-    Publication(StreamKey key, SendBudget budget, Runnable withdrawn) { this.key = key; this.budget = budget;
+    Publication(StreamKey key, SendBudget budget, Runnable withdrawn) {
+        this.key = key;
+        this.budget = budget;
         this.withdrawn = withdrawn;
     }
 
@@ -67,7 +69,9 @@ private long heldBytes;
         dropUnwanted();
         for (long window = subscriber.firstWanted(); source != null && subscriber.wants(window); window++) {
             Wanted entry = wanted.get(window);
-            if (entry == null) { if (!mayAskFor(window)) continue; wanted.put(window, new Wanted());
+            if (entry == null) {
+                if (!mayAskFor(window)) continue;
+                wanted.put(window, new Wanted());
                 source.want(window);
             } else if (entry.frame != null) subscriber.offer(entry.frame);
             else if (entry.gone) subscriber.gone(window);
@@ -76,25 +80,26 @@ private long heldBytes;
 
     private void dropUnwanted() {
         for (Long window : new ArrayList<>(wanted.keySet())) {
-    Wanted entry = wanted.get(window);
-    if (entry == null || (anyoneWants(window) && (entry.frame != null || entry.gone || mayAskFor(window)))) continue;
-    wanted.remove(window);
-    if (entry.frame != null) hold(-entry.frame.bytes().length);
-    if (source != null) source.unwant(window);
-}
-}
+            Wanted entry = wanted.get(window);
+            if (entry == null || (anyoneWants(window) && (entry.frame != null || entry.gone || mayAskFor(window))))
+                continue;
+            wanted.remove(window);
+            if (entry.frame != null) hold(-entry.frame.bytes().length);
+            if (source != null) source.unwant(window);
+        }
+    }
 
-/** What has no room now is asked for when a subscriber next moves on, or repeats its demand. */
-private boolean mayAskFor(long window) {
-    if (budget.hasRoom(heldBytes)) return true;
-    for (Subscriber subscriber : subscribers) if (subscriber.wantsNext(window)) return true;
-    return false;
-}
+    /** What has no room now is asked for when a subscriber next moves on, or repeats its demand. */
+    private boolean mayAskFor(long window) {
+        if (budget.hasRoom(heldBytes)) return true;
+        for (Subscriber subscriber : subscribers) if (subscriber.wantsNext(window)) return true;
+        return false;
+    }
 
-private void hold(long bytes) {
-    heldBytes += bytes;
-    budget.add(bytes);
-}
+    private void hold(long bytes) {
+        heldBytes += bytes;
+        budget.add(bytes);
+    }
 
     private boolean anyoneWants(long window) {
         for (Subscriber subscriber : subscribers) if (subscriber.wants(window)) return true;
@@ -107,11 +112,13 @@ private void hold(long bytes) {
             Wanted entry = unanswered(window);
             if (entry == null) return;
             OfferedFrame frame = OfferedFrame.of(window, bytes);
-            entry.frame = frame; hold(bytes.length);
+            entry.frame = frame;
+            hold(bytes.length);
             for (Subscriber subscriber : subscribers) {
                 if (entry.gone) subscriber.forgetGone();
-                subscriber.offer(frame); }
-if (!budget.hasRoom(heldBytes)) dropUnwanted();
+                subscriber.offer(frame);
+            }
+            if (!budget.hasRoom(heldBytes)) dropUnwanted();
         }
 
         @Override
@@ -134,7 +141,8 @@ if (!budget.hasRoom(heldBytes)) dropUnwanted();
             if (!equals(outlet)) return;
             outlet = null;
             source = null;
-            wanted.clear(); hold(-heldBytes);
+            wanted.clear();
+            hold(-heldBytes);
             subscribers.forEach(Subscriber::forgetGone);
             withdrawn.run();
         }

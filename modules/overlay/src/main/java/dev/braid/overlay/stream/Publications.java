@@ -35,7 +35,7 @@ public final class Publications {
     private final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
     private final SendBudget budget = new SendBudget();
-private final Alarm reopen;
+    private final Alarm reopen;
 
     private Publisher publisher = (_, _) -> null;
 

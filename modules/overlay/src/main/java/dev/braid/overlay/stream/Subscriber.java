@@ -51,11 +51,11 @@ final class Subscriber {
     }
 
     /** Whether it is one of the first few that it wants. */
-boolean wantsNext(long window) {
-return wants(window) && window < demand.terms().cursor() + SendBudget.ASSURED_WINDOWS;
-}
+    boolean wantsNext(long window) {
+        return wants(window) && window < demand.terms().cursor() + SendBudget.ASSURED_WINDOWS;
+    }
 
-void update(Demand newer, Link link, long now) {
+    void update(Demand newer, Link link, long now) {
         if (newer.version() <= demand.version()) return;
         Demand.Terms last = demand.terms(), next = newer.terms();
         demand = newer;

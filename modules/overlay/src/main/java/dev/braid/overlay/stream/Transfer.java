@@ -1,8 +1,5 @@
 package dev.braid.overlay.stream;
 
-import dev.braid.wire.Digest;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.braid.overlay.coding.Layout;
 import dev.braid.overlay.coding.ReedSolomon;
 import dev.braid.overlay.link.Link;
@@ -10,7 +7,10 @@ import dev.braid.overlay.packet.Lane;
 import dev.braid.overlay.packet.Note;
 import dev.braid.overlay.packet.PacketChunk;
 import dev.braid.overlay.time.Nanos;
+import dev.braid.wire.Digest;
 import dev.braid.wire.WireWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sender's part of one frame for one subscriber. The sender sees to it that as many distinct symbols arrive as its
@@ -21,13 +21,16 @@ final class Transfer {
     private static final double NEGLIGIBLE_LOSS = 0.002;
 
     private final Subscriber subscriber;
-    private final long window; private final Digest digest; private final Layout layout; private final boolean small;
+    private final long window;
+    private final Digest digest;
+    private final Layout layout;
+    private final boolean small;
     private final Block[] blocks;
 
     private final boolean isProtected;
     private boolean announced;
     /** Null once it is cancelled, since its symbols may stay in a queue for long. */
-private @Nullable OfferedFrame frame;
+    private @Nullable OfferedFrame frame;
 
     private static final class Block {
         long sentSources;
@@ -38,7 +41,11 @@ private @Nullable OfferedFrame frame;
 
     Transfer(Subscriber subscriber, OfferedFrame frame) {
         this.subscriber = subscriber;
-        this.frame = frame; window = frame.window(); digest = frame.digest(); layout = frame.layout(); small = frame.small();
+        this.frame = frame;
+        window = frame.window();
+        digest = frame.digest();
+        layout = frame.layout();
+        small = frame.small();
         isProtected = subscriber.demand().terms().isProtected();
         blocks = new Block[layout.blocks()];
         for (int i = 0; i < blocks.length; i++) blocks[i] = new Block();
@@ -103,9 +110,7 @@ private @Nullable OfferedFrame frame;
     }
 
     private WireWriter heading(WireWriter out) {
-        return out.varint(subscriber.demand().feed())
-                .signedVarint(window)
-                .digest(digest);
+        return out.varint(subscriber.demand().feed()).signedVarint(window).digest(digest);
     }
 
     private final class Symbol extends PacketChunk {

@@ -16,6 +16,8 @@ public final class WorkMeter {
      */
     public record Sample(Map<Long, Long> nanosByQuery, long slowestNanos) {}
 
+    public final FunctionWatch functions = new FunctionWatch();
+
     final Loop loop;
     final Runnable afterWork;
 

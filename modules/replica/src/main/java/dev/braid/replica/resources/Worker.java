@@ -117,7 +117,8 @@ public final class Worker {
         long start = loop.threadCpuNanos();
         meter.began(code);
         try {
-            T value = code.isProtected() ? Limits.lifted(work) : work.get();
+            Supplier<T> watched = code.callsJava() ? () -> meter.functions.watch(code, work) : work;
+            T value = code.isProtected() ? Limits.lifted(watched) : watched.get();
             return new Outcome<>(value, null, loop.threadCpuNanos() - start);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError error) {
             return new Outcome<>(null, error, loop.threadCpuNanos() - start);

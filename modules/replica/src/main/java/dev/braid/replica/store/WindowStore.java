@@ -97,20 +97,26 @@ public final class WindowStore {
     }
 
     /** How much {@link #read} would read now. */
-public long bytesToRead(long from, int most) {
-return slotsToRead(from, most).stream().mapToLong(WindowSegment.Slot::length).sum();
-}
+    public long bytesToRead(long from, int most) {
+        return slotsToRead(from, most).stream()
+                .mapToLong(WindowSegment.Slot::length)
+                .sum();
+    }
 
-private List<WindowSegment.Slot> slotsToRead(long from, int most) {flush(); var slots = new ArrayList<WindowSegment.Slot>();
-long bytes = 0;
-for (long window = from; slots.size() < most && bytes < READ_BYTES; window++) {
-WindowSegment.Slot slot = numberOf(window) == numberOf(from) ? slot(window) : null;
-if (slot == null) break;
-slots.add(slot);
-bytes += slot.length();
-} return slots; }
+    private List<WindowSegment.Slot> slotsToRead(long from, int most) {
+        flush();
+        var slots = new ArrayList<WindowSegment.Slot>();
+        long bytes = 0;
+        for (long window = from; slots.size() < most && bytes < READ_BYTES; window++) {
+            WindowSegment.Slot slot = numberOf(window) == numberOf(from) ? slot(window) : null;
+            if (slot == null) break;
+            slots.add(slot);
+            bytes += slot.length();
+        }
+        return slots;
+    }
 
-/** Calls back once all that is held now is durable. */
+    /** Calls back once all that is held now is durable. */
     public void sync(Runnable done) {
         flush();
         syncEach(new ArrayDeque<>(unsynced), done);

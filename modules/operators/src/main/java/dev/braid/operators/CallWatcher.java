@@ -1,0 +1,22 @@
+package dev.braid.operators;
+
+import java.util.function.Supplier;
+
+/** Hears, on the calling thread, when work is inside users' functions, which may hang or end the process. */
+public interface CallWatcher {
+    ScopedValue<CallWatcher> CURRENT = ScopedValue.newInstance();
+
+    CallWatcher NOBODY = new CallWatcher() {};
+
+    /** A run of calls of one function begins. */
+    default void enter(String function) {}
+
+    /** One of them has returned. */
+    default void returned() {}
+
+    default void leave() {}
+
+    default <T> T watch(Supplier<T> work) {
+        return ScopedValue.where(CURRENT, this).call(work::get);
+    }
+}
