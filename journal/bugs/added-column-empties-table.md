@@ -6,6 +6,6 @@
 
 **Fix.** A table that has all of an ending table's columns, and its key, resembles it, so the replacement gets 409. Carrying the rows over with nulls would be better, and needs a migration of the table's files.
 
-**Test.** `TableIdentityTest.soIsTheSameTextOnceItWouldPickUpAnAddedColumn`: 124 keys became 0 before.
+**Test.** `TableIdentityTest.soIsTheSameScriptOnceItWouldPickUpAnAddedColumn`: 124 keys became 0 before. Later it was widened to `SELECT *` views, a union and a semi-join, and made to require the 409. Those cases passed at once.
 
 **Cost.** To replace such a query after `ALTER STREAM`, list the table's old columns, or drop the query first.

@@ -65,14 +65,25 @@ class TableIdentityTest extends TableScenario {
         assertThat(keysAfter(8)).isEqualTo(keys);
     }
 
-    @Test
-    void soIsTheSameTextOnceItWouldPickUpAnAddedColumn() {
-        String table = "LATEST(TABLE measurements, DESCRIPTOR(ts), DESCRIPTOR(target))";
-        start(table);
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "measurements",
+                "everything",
+                "measurements UNION ALL SELECT * FROM measurements WHERE rtt_us IS NULL",
+                "measurements WHERE target IN (SELECT target FROM counted)"
+            })
+    void soIsTheSameScriptOnceItWouldPickUpAnAddedColumn(String rows) {
+        String table = rows.equals("measurements") ? rows : "t";
+        String script = "CREATE OR REPLACE VIEW everything AS SELECT * FROM measurements;"
+                + ("CREATE OR REPLACE VIEW t AS SELECT * FROM " + rows + ";")
+                + query("n", "LATEST(TABLE " + table + ", DESCRIPTOR(ts), DESCRIPTOR(target))");
+        startScript(script, PLANNER);
         long keys = fill();
+        assertThat(send("POST queries", script)).isEqualTo(200);
         assertThat(send("POST sql", "ALTER STREAM measurements ADD COLUMN note VARCHAR"))
                 .isEqualTo(200);
-        send("POST queries", query("n", table));
+        assertThat(send("POST queries", script)).isEqualTo(409);
         assertThat(keysAfter(8)).isEqualTo(keys);
     }
 
