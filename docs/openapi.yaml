@@ -523,6 +523,7 @@ components:
         late: {type: boolean}
         missing_sources: {type: integer}
         left_out_sites: {type: array, items: {type: string}}
+        tables_lack_sites: {type: array, items: {type: string}, description: The sites that count though a table lacks some of their earlier rows}
         kept_in_tables: {type: array, items: {type: string}, description: The sites left out whose earlier rows a table may still have}
         more_rows: {type: integer, format: int64, description: How many rows were cut off the end of a large result}
         rows: {type: array, items: {type: object, description: The query's columns}}

@@ -127,14 +127,22 @@ public record Catalog(
                                 later -> later.id() > query.id() && later.name().equals(query.name()));
     }
 
-    /** Those whose checkpoints must stay. One is of no more use once the input after it has surely expired. */
-    public List<TableOrigin> tableOrigins() {
-        var origins = new ArrayList<TableOrigin>();
+    /**
+     * The checkpoints that must stay for the versions that go on from them. One is of no more use once the input after it has surely
+     * expired, unless it is all that remains of a region that is left out.
+     */
+    public List<TableOrigin.Checkpoint> keptCheckpoints() {
+        var kept = new ArrayList<TableOrigin.Checkpoint>();
         for (Query query : queries)
-            for (TableOrigin origin : new TableOrigin[] {query.tableOrigin(), query.savedTables()})
-                if (origin != null && origin.inputFromWindow() >= safeBeforeWindow - keepWindows && keepsTables(query))
-                    origins.add(origin);
-        return origins;
+            for (TableOrigin origin : new TableOrigin[] {query.tableOrigin(), query.savedTables()}) {
+                if (origin == null || !keepsTables(query)) continue;
+                boolean canReplay = origin.inputFromWindow() >= safeBeforeWindow - keepWindows;
+                for (TableOrigin.Table table : origin.sources())
+                    for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
+                        if (canReplay || (table.regional() && !Zones.of(topology, query, table.stage()).contains(checkpoint.partition().zone())))
+                            kept.add(checkpoint);
+            }
+        return kept;
     }
 
     /** The versions, and then the shared jobs' queries. */

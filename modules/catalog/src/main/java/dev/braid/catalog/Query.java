@@ -178,6 +178,13 @@ public record Query(
                 .toList();
     }
 
+    /** The sites that it counts, though its tables lack some of their earlier rows. */
+    public List<String> sitesLackingInTables() {
+        return tableOrigin == null
+                ? List.of()
+                : tableOrigin.lackingSites().stream().filter(site -> !leftOutSites.contains(site)).toList();
+    }
+
     /** For a version that is still to be added: with these trios, whose sites are then not left out. */
     public Query counting(List<String> counted, Topology topology) {
         List<String> sites =

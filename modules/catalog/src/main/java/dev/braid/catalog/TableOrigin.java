@@ -1,5 +1,6 @@
 package dev.braid.catalog;
 
+import java.util.stream.Stream;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -16,16 +17,27 @@ import org.jspecify.annotations.Nullable;
  * @param version the one that wrote the checkpoints
  * @param firstWindow the first whose changes the tables hold
  * @param inputFromWindow where a run must start in order to compute the changes since
+ * @param parked the parts of regional tables that still earlier versions left behind, when their regions were left out. No changes
+ *     since are known, so they don't decide where a run starts.
  * @param lackingSites those whose rows of some time never reached the tables, sorted
  */
 public record TableOrigin(
-        long version, long firstWindow, long inputFromWindow, List<Table> tables, List<String> lackingSites) {
+        long version, long firstWindow, long inputFromWindow, List<Table> tables, List<Table> parked, List<String> lackingSites) {
     /**
      * A LATEST of the new plan, and the operator of the old one that has its rows.
      *
      * @param regional whether a partition takes only the checkpoints of its own region
      */
     public record Table(int stage, int operator, int formerOperator, boolean regional, List<Checkpoint> checkpoints) {
+        public boolean is(StageTable table) {
+            return stage == table.stage() && operator == table.operator();
+        }
+
+        /** Some of the same rows, for a table of a later plan. */
+        public Table fill(StageTable later, List<Checkpoint> chosen) {
+            return new Table(later.stage(), later.operator(), formerOperator, later.regional(), chosen);
+        }
+
         /** The first window in which it takes changes. */
         public long startWindow() {
             return checkpoints.stream().mapToLong(Checkpoint::window).min().orElseThrow();
@@ -41,9 +53,13 @@ public record TableOrigin(
     public record Checkpoint(Partition partition, long window, List<NodeId> holders) {}
 
     public @Nullable Table find(StageTable wanted) {
-        for (Table table : tables)
-            if (table.stage() == wanted.stage() && table.operator() == wanted.operator()) return table;
+        for (Table table : tables) if (table.is(wanted)) return table;
         return null;
+    }
+
+    /** The tables and the parked parts. */
+    public List<Table> sources() {
+        return Stream.concat(tables.stream(), parked.stream()).toList();
     }
 
     /**
@@ -55,13 +71,17 @@ public record TableOrigin(
                 .anyMatch(trio ->
                         topology.site(topology.trio(trio).site()).region().equals(site.region()));
         return StageTable.all(plan).stream()
-                .filter(table -> find(table) != null && (regionStays || !table.regional()))
+                .filter(table -> sources().stream().anyMatch(source -> source.is(table)) && (regionStays || !table.regional()))
                 .flatMap(table -> table.sources(plan).stream())
                 .anyMatch(source -> Zones.reads(Query.NEXT_ID, source, site));
     }
 
     public TableOrigin withHolders(Function<Checkpoint, List<NodeId>> holders) {
-        List<Table> changed = tables.stream()
+        return new TableOrigin(version, firstWindow, inputFromWindow, withHolders(tables, holders), withHolders(parked, holders), lackingSites);
+    }
+
+    private static List<Table> withHolders(List<Table> tables, Function<Checkpoint, List<NodeId>> holders) {
+        return tables.stream()
                 .map(table -> new Table(
                         table.stage(),
                         table.operator(),
@@ -71,10 +91,9 @@ public record TableOrigin(
                                 .map(old -> new Checkpoint(old.partition(), old.window(), holders.apply(old)))
                                 .toList()))
                 .toList();
-        return new TableOrigin(version, firstWindow, inputFromWindow, changed, lackingSites);
     }
 
     public List<Checkpoint> checkpoints() {
-        return tables.stream().flatMap(table -> table.checkpoints().stream()).toList();
+        return sources().stream().flatMap(table -> table.checkpoints().stream()).toList();
     }
 }

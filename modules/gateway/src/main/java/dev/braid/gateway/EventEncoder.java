@@ -70,6 +70,7 @@ final class EventEncoder {
             json.writeNumberField("missing_sources", window.missingSources());
             if (!window.leftOutSites().isEmpty()) Json.texts(json, "left_out_sites", window.leftOutSites());
             if (!window.keptInTables().isEmpty()) Json.texts(json, "kept_in_tables", window.keptInTables());
+            if (!window.tablesLackSites().isEmpty()) Json.texts(json, "tables_lack_sites", window.tablesLackSites());
             if (window.moreRows() > 0) json.writeNumberField("more_rows", window.moreRows());
         });
         String unclosed = new String(fields, 0, fields.length - 1, StandardCharsets.UTF_8);

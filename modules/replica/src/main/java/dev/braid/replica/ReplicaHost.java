@@ -267,9 +267,8 @@ public final class ReplicaHost implements Replicas {
                 if (usable(replica.partition()) != null) assigned.put(replica.partition(), query);
             }
         var named = new LinkedHashMap<TableOrigin.Checkpoint, String>();
-        for (TableOrigin origin : flow.catalog().tableOrigins())
-            for (TableOrigin.Checkpoint checkpoint : origin.checkpoints())
-                if (checkpoint.holders().contains(self) && flow.query(origin.version()) instanceof Query former)
+        for (TableOrigin.Checkpoint checkpoint : flow.catalog().keptCheckpoints())
+                if (checkpoint.holders().contains(self) && flow.query(checkpoint.partition().query()) instanceof Query former)
                     named.put(checkpoint, StageReplica.directory(former, checkpoint.partition()));
         kept.addAll(named.values());
         keptCheckpoints.follow(named);

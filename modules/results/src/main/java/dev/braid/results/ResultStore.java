@@ -30,6 +30,7 @@ final class ResultStore {
 
     private final List<String> leftOutSites;
     private final List<String> keptInTables;
+    private final List<String> tablesLackSites;
     private final WindowCache recent = new WindowCache(RECENT_WINDOWS);
 
     /** History that found the disk full, on its way to a console. */
@@ -39,6 +40,7 @@ final class ResultStore {
         store = new WindowStore(platform, directory(query));
         leftOutSites = query.leftOutSites();
         keptInTables = query.sitesKeptInTables(topology);
+        tablesLackSites = query.sitesLackingInTables();
     }
 
     static String directory(Query query) {
@@ -115,6 +117,6 @@ final class ResultStore {
             in.skip(1);
             moreRows = in.varint();
         }
-        return new ResultWindow(window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows, keptInTables);
+        return new ResultWindow(window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows, keptInTables, tablesLackSites);
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param moreRows how many further rows were cut off because the result was too large
  * @param keptInTables those of the sites left out whose earlier rows may count all the same
+ * @param tablesLackSites the sites that count, though tables lack some of their earlier rows
  */
 public record ResultWindow(
         long window,
@@ -14,8 +15,9 @@ public record ResultWindow(
         List<String> leftOutSites,
         byte[] rowsJson,
         long moreRows,
-        List<String> keptInTables) {
+        List<String> keptInTables,
+ List<String> tablesLackSites) {
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
-        this(window, missingSources, leftOutSites, rowsJson, 0, List.of());
+        this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of());
     }
 }

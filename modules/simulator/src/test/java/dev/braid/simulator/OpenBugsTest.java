@@ -29,21 +29,6 @@ class OpenBugsTest extends TableScenario {
     }
 
     @Test
-    @ExpectedToFail("The region's part of the table starts empty, and no window says so")
-    void aRegionalTableHasItsRegionsEarlierRowsAfterALateResume() {
-        start(REGIONAL_TABLE);
-        feed("s1");
-        long keys = fillAndExpire();
-        request("POST sites/s1/suspend", "");
-        keysAfter(10);
-        expire();
-        request("POST sites/s1/resume", "");
-        long resumed = keysAfter(30);
-        assertThat(deliveries.of("q").lastEntry().getValue().leftOutSites()).isEmpty();
-        assertThat(resumed).as("the keys in a window that leaves no site out").isEqualTo(keys);
-    }
-
-    @Test
     @ExpectedToFail("The feed runs the old text until it hears of the replacement")
     void aFeedThatIsCutOffDuringAReplacementGivesNoOldWindowPastTheSwitch() {
         String text =

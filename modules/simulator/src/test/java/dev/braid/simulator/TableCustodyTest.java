@@ -256,6 +256,31 @@ class TableCustodyTest extends TableScenario {
         assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(409);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegionalTableHasItsRegionsEarlierRowsAfterALateResume(boolean muchLater) {
+        start(REGIONAL_TABLE);
+        feed("s1");
+        long keys = fillAndExpire();
+        var asked = new NodeId("s0-1");
+        Requests.ok(cluster, asked, "POST sites/s1/suspend", "");
+        keysAfter(10);
+        expire();
+        if (muchLater) {
+            Requests.ok(cluster, asked, "POST queries", query("other", REGIONAL_TABLE));
+            expire();
+            expire();
+            world.machines().forEach(Machine::losePower);
+            world.machines().forEach(Machine::start);
+            assertThat(keysAfter(30)).isLessThan(keys);
+        }
+        Requests.ok(cluster, asked, "POST sites/s1/resume", "");
+        assertThat(keysAfter(30)).isEqualTo(keys);
+        var window = deliveries.of("q").lastEntry().getValue();
+        assertThat(window.leftOutSites()).isEmpty();
+        assertThat(window.tablesLackSites()).containsExactly("s1");
+    }
+
     private ResultWindow lastWindow() {
         return deliveries.of("q").lastEntry().getValue();
     }

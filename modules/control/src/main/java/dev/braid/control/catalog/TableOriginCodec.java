@@ -1,5 +1,8 @@
 package dev.braid.control.catalog;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.List;
 import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.NodeId;
 import dev.braid.wire.WireReader;
@@ -12,7 +15,7 @@ final class TableOriginCodec {
     static void write(WireWriter out, TableOrigin origin) {
         out.varint(origin.version()).varint(origin.firstWindow()).varint(origin.inputFromWindow());
         out.list(
-                origin.tables(),
+                origin.sources(),
                 (_, table) -> out.varint(table.stage())
                         .varint(table.operator())
                         .varint(table.formerOperator())
@@ -22,12 +25,14 @@ final class TableOriginCodec {
     }
 
     static TableOrigin read(WireReader in) {
+        long version = in.varint();
+        long firstWindow = in.varint();
+        long inputFromWindow = in.varint();
+        Map<Boolean, List<TableOrigin.Table>> byParked = Fields.readList(in, TableOriginCodec::readTable).stream()
+                .collect(Collectors.partitioningBy(table -> table.checkpoints().stream()
+                        .anyMatch(checkpoint -> checkpoint.partition().query() != version)));
         return new TableOrigin(
-                in.varint(),
-                in.varint(),
-                in.varint(),
-                Fields.readList(in, TableOriginCodec::readTable),
-                Fields.readTexts(in));
+                version, firstWindow, inputFromWindow, byParked.getOrDefault(false, List.of()), byParked.getOrDefault(true, List.of()), Fields.readTexts(in));
     }
 
     private static void writeCheckpoint(WireWriter out, TableOrigin.Checkpoint checkpoint) {

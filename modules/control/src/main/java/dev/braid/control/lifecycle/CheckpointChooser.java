@@ -50,6 +50,10 @@ final class CheckpointChooser {
         return this;
     }
 
+    boolean reads(String region) {
+        return regions.contains(region);
+    }
+
     /** Together they have the table's rows, as of windows up to {@code newest}. Null if some that are needed can't be had, and empty if no site feeds the table. */
     @Nullable
     List<TableOrigin.Checkpoint> of(StageTable table, long newest) {

@@ -1,5 +1,6 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.cluster.Site;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -236,19 +237,36 @@ public final class TableSuccession {
                 ? earlier.savedTables()
                 : earlier.tableOrigin();
         if (former == null) return null;
-        var tables = new ArrayList<TableOrigin.Table>();
-        for (Pair pair : pairs) {
-            StageTable table = pair.table();
-            if (!(former.find(pair.former()) instanceof TableOrigin.Table source)) continue;
-            for (TableOrigin.Checkpoint checkpoint : source.checkpoints())
-                if ((!table.regional()
-                                || regions.contains(checkpoint.partition().zone()))
+        var again = new TableOrigin(
+                former.version(), former.firstWindow(), former.inputFromWindow(), filling(pairs, former.tables()), filling(pairs, former.parked()), former.lackingSites());
+        for (TableOrigin.Table table : again.sources())
+            for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
+                if ((!table.regional() || regions.contains(checkpoint.partition().zone()))
                         && !holders.canBeFetched(checkpoint)) return null;
-            tables.add(new TableOrigin.Table(
-                    table.stage(), table.operator(), source.formerOperator(), table.regional(), source.checkpoints()));
+        return again;
+    }
+
+    private static List<TableOrigin.Table> filling(List<Pair> pairs, List<TableOrigin.Table> sources) {
+        return pairs.stream()
+                .flatMap(pair -> sources.stream()
+                        .filter(source -> source.is(pair.former()))
+                        .map(source -> source.fill(pair.table(), source.checkpoints())))
+                .toList();
+    }
+
+    /** What the earlier version began with of the regions that it has no checkpoint of. Nodes of 0.3 would misread these. */
+    private List<TableOrigin.Table> parkedParts(Pair pair, List<TableOrigin.Checkpoint> own, CheckpointChooser chooser) {
+        if (!pair.table().regional() || !state.catalog().isUpgraded() || !(earlier.tableOrigin() instanceof TableOrigin former))
+            return List.of();
+        var parts = new ArrayList<TableOrigin.Table>();
+        for (TableOrigin.Table source : filling(List.of(pair), former.sources())) {
+            List<TableOrigin.Checkpoint> rest = source.checkpoints().stream()
+                    .filter(old -> own.stream().noneMatch(newer -> newer.partition().zone().equals(old.partition().zone())))
+                    .filter(old -> !chooser.reads(old.partition().zone()) || holders.canBeFetched(old))
+                    .toList();
+            if (!rest.isEmpty()) parts.add(source.fill(pair.table(), rest));
         }
-        return new TableOrigin(
-                former.version(), former.firstWindow(), former.inputFromWindow(), tables, former.lackingSites());
+        return parts;
     }
 
     private boolean lacksASecondCopy(Start start) {
@@ -259,7 +277,8 @@ public final class TableSuccession {
     private @Nullable TableOrigin goingOn(List<Pair> pairs, CheckpointChooser chooser, long firstWindow) {
         long warmUp = Horizons.warmUp(earlier.plan());
         var tables = new ArrayList<TableOrigin.Table>();
-        var lacking = new TreeSet<>(earlier.leftOutSites());
+        var parked = new ArrayList<TableOrigin.Table>();
+        var lacking = new TreeSet<String>();
         if (earlier.tableOrigin() instanceof TableOrigin former) lacking.addAll(former.lackingSites());
         long readFrom = firstWindow;
         long oldest = firstWindow;
@@ -271,13 +290,20 @@ public final class TableSuccession {
             List<TableOrigin.Checkpoint> checkpoints = chooser.of(pair.former(), readFrom - warmUp);
             if (checkpoints == null) return null;
             if (table.regional()) lacking.addAll(sitesWithout(pair.former(), checkpoints));
+            for (String site : earlier.leftOutSites()) if (feeds(site, pair.former())) lacking.add(site);
+            parked.addAll(parkedParts(pair, checkpoints, chooser));
             if (checkpoints.isEmpty()) continue;
             tables.add(new TableOrigin.Table(
                     table.stage(), table.operator(), pair.former().operator(), table.regional(), checkpoints));
             oldest = Math.min(oldest, tables.getLast().startWindow());
         }
         long inputFrom = Math.max(earlier.inputFromWindow(), oldest - warmUp);
-        return new TableOrigin(earlier.id(), firstWindowOfTables(), inputFrom, tables, List.copyOf(lacking));
+        return new TableOrigin(earlier.id(), firstWindowOfTables(), inputFrom, tables, parked, List.copyOf(lacking));
+    }
+
+    private boolean feeds(String name, StageTable table) {
+        return state.topology().findSite(name) instanceof Site site
+                && table.sources(earlier.plan()).stream().anyMatch(source -> Zones.reads(Query.NEXT_ID, source, site));
     }
 
     private List<String> sitesWithout(StageTable table, List<TableOrigin.Checkpoint> checkpoints) {

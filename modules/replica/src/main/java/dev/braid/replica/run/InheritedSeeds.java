@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the checkpoints that a version's {@link TableOrigin} names, one at a time, and takes the tables' rows from them. */
 final class InheritedSeeds {
-    private record Source(TableOrigin.Table table, TableOrigin.Checkpoint checkpoint) {}
+    private record Source(TableOrigin.Table table, TableOrigin.Checkpoint checkpoint, @Nullable QueryCode code) {}
 
     private final Assignment assignment;
     private final TableFetch.Listener listener;
@@ -25,20 +25,18 @@ final class InheritedSeeds {
     /** The holders of the first source that have not said that they lack it. The first is being asked. */
     private final ArrayDeque<NodeId> holders = new ArrayDeque<>();
 
-    private final @Nullable QueryCode formerCode;
     private SnapshotFetches.@Nullable Fetch fetch;
 
-    InheritedSeeds(Assignment assignment, TableFetch.Listener listener) {
+    InheritedSeeds(Assignment assignment, TableOrigin origin, TableFetch.Listener listener) {
         this.assignment = assignment;
         this.listener = listener;
-        for (TableOrigin.Table table : assignment.inheritedTables())
+        for (TableOrigin.Table table : origin.sources())
             for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
-                if (!table.regional() || checkpoint.partition().zone().equals(assignment.partition.zone()))
-                    sources.add(new Source(table, checkpoint));
-        Query former = assignment
-                .dataflow()
-                .query(Objects.requireNonNull(assignment.query().tableOrigin()).version());
-        formerCode = former == null ? null : assignment.code.of(former);
+                if (table.stage() == assignment.partition.stage()
+                        && (!table.regional() || checkpoint.partition().zone().equals(assignment.partition.zone()))) {
+                    Query former = assignment.dataflow().query(checkpoint.partition().query());
+                    sources.add(new Source(table, checkpoint, former == null ? null : assignment.code.of(former)));
+                }
         startSource();
     }
 
@@ -50,7 +48,7 @@ final class InheritedSeeds {
         if (fetch == null || !fetch.isWhole()) return null;
         Source source = sources.removeFirst();
         List<byte[]> state = List.of(fetch.bytes());
-        QueryCode code = Objects.requireNonNull(formerCode);
+        QueryCode code = Objects.requireNonNull(source.code());
         startSource();
         return new Computation.Seed(
                 source.table().operator(),
@@ -84,7 +82,7 @@ final class InheritedSeeds {
         close();
         holders.clear();
         if (isDone()) return;
-        if (formerCode != null) holders.addAll(sources.getFirst().checkpoint().holders());
+        if (sources.getFirst().code() != null) holders.addAll(sources.getFirst().checkpoint().holders());
         askFirstHolder();
     }
 

@@ -1,5 +1,6 @@
 package dev.braid.replica.run;
 
+import dev.braid.catalog.TableOrigin;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.flow.FrameEnvelope;
@@ -31,7 +32,8 @@ final class TableSeeds {
 
     TableSeeds(Assignment assignment, long window, TableFetch.Listener listener) {
         this(assignment);
-        if (!assignment.inheritedTables().isEmpty()) inherited = new InheritedSeeds(assignment, listener);
+        if (assignment.query().tableOrigin() instanceof TableOrigin origin)
+            inherited = new InheritedSeeds(assignment, origin, listener);
         for (LatestTable table : assignment.tables)
             for (String trio : assignment.zonesFeeding(edge(table))) {
                 var name = TableName.of(assignment.query(), table, trio);
