@@ -1,5 +1,7 @@
 package dev.braid.catalog;
 
+import dev.braid.operators.plan.QueryPlan;
+import java.util.Collection;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param members the nodes that agree on versions
  * @param replicas where every stage runs, but for site stages, which any member of the trio runs when asked
  * @param keepWindows how long batches and results are kept
- * @param safeBeforeWindow no running query needs batches from before this window
+ * @param safeBeforeWindow no running query needs batches from before this window, except of the trios whose feeds are held
  * @param revokedTokens each matches a token's id or its name
  */
 public record Catalog(
@@ -82,6 +84,23 @@ public record Catalog(
         return level.number() >= Level.NEWEST;
     }
 
+    /** These trios all keep their batches from the catalog's own safe window on, and some perhaps from this earlier one. */
+    public long safeBeforeWindow(Collection<String> trios) {
+        long safe = safeBeforeWindow;
+        for (Feed feed : feeds) if (feed.isHeld() && trios.contains(feed.trio())) safe = Math.min(safe, feed.heldFromWindow());
+        return safe;
+    }
+
+    /** The first window from which every trio that a plan can read is sure to have all its batches. */
+    public long inputKeptFrom(QueryPlan plan) {
+        List<String> trios = Zones.trios(topology, plan);
+        return feeds.stream()
+                .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(safeBeforeWindow))
+                .mapToLong(feed -> Math.min(safeBeforeWindow, feed.heldFromWindow()))
+                .max()
+                .orElse(safeBeforeWindow);
+    }
+
     /** The replicas, indexed. */
     public Placement placement() {
         return (Placement) replicas;
@@ -136,7 +155,7 @@ public record Catalog(
         for (Query query : queries)
             for (TableOrigin origin : new TableOrigin[] {query.tableOrigin(), query.savedTables()}) {
                 if (origin == null || !keepsTables(query)) continue;
-                boolean canReplay = origin.inputFromWindow() >= safeBeforeWindow - keepWindows;
+                boolean canReplay = origin.inputFromWindow() >= safeBeforeWindow(query.trios()) - keepWindows;
                 for (TableOrigin.Table table : origin.sources())
                     for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
                         if (canReplay || (table.regional() && !Zones.of(topology, query, table.stage()).contains(checkpoint.partition().zone())))

@@ -15,20 +15,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Each test asserts the right behaviour, and is reported once it passes. */
 class OpenBugsTest extends TableScenario {
     @Test
-    @ExpectedToFail("The waiting query holds every site's log until it is dropped")
-    void aQueryThatReadsOnlyASuspendedSiteHoldsNoOtherSitesLog() {
-        start("measurements WHERE site = 's2'");
-        keysAfter(5);
-        world.machines().stream().filter(at("s2")).forEach(Machine::kill);
-        run(15);
-        request("POST sites/s2/suspend", "");
-        long suspended = Windows.of(world.millis());
-        request("PUT retention", "{\"retention_s\": 60}");
-        world.runUntil(() -> oldestKept() > suspended, Duration.ofSeconds(200));
-        assertThat(oldestKept()).as("the oldest window that s0 keeps").isGreaterThan(suspended);
-    }
-
-    @Test
     @ExpectedToFail("The feed runs the old text until it hears of the replacement")
     void aFeedThatIsCutOffDuringAReplacementGivesNoOldWindowPastTheSwitch() {
         String text =

@@ -1,5 +1,6 @@
 package dev.braid.simulator;
 
+import dev.braid.catalog.Feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
@@ -254,6 +255,33 @@ class TableCustodyTest extends TableScenario {
                     cluster.machine(member).disk().usedBytes() + (8 << 20);
         await(() -> oldestKept() > stopped, 60);
         assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(409);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"measurements", "counted"})
+    void aQueryThatReadsOnlyASuspendedSiteHoldsThatSitesLogAndNoOther(String rows) {
+        String table = "LATEST(TABLE away, DESCRIPTOR(ts), DESCRIPTOR(target))";
+        startScript(
+                "CREATE VIEW away AS SELECT %s FROM measurements WHERE site = 's2' %s;".formatted(
+                                rows.equals("counted") ? "MAX(ts) AS ts, target" : "ts, target", rows.equals("counted") ? "GROUP BY target" : "")
+                        + query("n", table),
+                PLANNER);
+        feed("s2");
+        keysAfter(5);
+        var asked = new NodeId("s0-1");
+        Runnable heal = world.network().cut(at("s2"), at("s2").negate());
+        world.runFor(Duration.ofSeconds(15));
+        sources.forEach(source -> source.stop());
+        Requests.ok(cluster, asked, "POST sites/s2/suspend", "");
+        long suspended = Windows.of(world.millis());
+        Requests.ok(cluster, asked, "PUT retention", "{\"retention_s\": 60}");
+        await(() -> oldestKept() > suspended + 120, 400);
+
+        heal.run();
+        world.runFor(Duration.ofSeconds(20));
+        Requests.ok(cluster, asked, "POST sites/s2/resume", "");
+        assertThat(keysAfter(30)).isPositive().isEqualTo(keysFromAllInput());
+        await(() -> cluster.catalog().feeds().stream().noneMatch(Feed::isHeld), 200);
     }
 
     @ParameterizedTest

@@ -248,7 +248,7 @@ final class QueryChanges {
                 .withTables(start.origin(), null);
         if (from.isPresent() && first < draft.safeBeforeWindow) checkInputStays(state, created);
         draft.queries.add(old != null && exists ? created.following(old) : created);
-        draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, inputFrom);
+        draft.keepInput(created.plan(), inputFrom);
     }
 
     /** A version that was dropped before it began is in nobody's way. */

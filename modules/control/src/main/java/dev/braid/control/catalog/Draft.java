@@ -176,6 +176,17 @@ public final class Draft {
         feeds.add(new Feed(trio, firstWindow, Long.MAX_VALUE));
     }
 
+    /** Keeps a plan's input from a window on. That of a held trio reaches back further than the other trios' does. */
+    public void keepInput(QueryPlan plan, long fromWindow) {
+        List<String> trios = Zones.trios(topology, plan);
+        feeds.replaceAll(feed -> feed.isHeld() && trios.contains(feed.trio())
+                ? feed.heldFrom(Math.min(feed.heldFromWindow(), fromWindow))
+                : feed);
+        List<Feed> read = feeds.stream().filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(safeBeforeWindow)).toList();
+        if (read.isEmpty() || !read.stream().allMatch(Feed::isHeld))
+            safeBeforeWindow = Math.min(safeBeforeWindow, fromWindow);
+    }
+
     public void begin(Move move) {
         moves.add(move);
         for (ReplicaId joiner : move.joiners()) replicas.add(joiner.serving(false));

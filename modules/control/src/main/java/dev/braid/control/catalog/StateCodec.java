@@ -1,5 +1,7 @@
 package dev.braid.control.catalog;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.catalog.Level;
@@ -42,6 +44,7 @@ final class StateCodec {
     private static final String SLICE_ORDERS = "slice-orders";
     private static final String LEVEL = "level";
     private static final String BINDINGS = "bindings";
+    private static final String HELD_FEEDS = "held-feeds";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
@@ -95,6 +98,9 @@ final class StateCodec {
                                 out.text(feed.trio()).varint(feed.firstWindow()).varint(feed.endWindow()));
         if (catalog.feeds().stream().anyMatch(feed -> feed.sealedBefore() > 0))
             for (Feed feed : catalog.feeds()) section.apply(FEEDS).varint(feed.sealedBefore());
+        List<Feed> held = catalog.feeds().stream().filter(Feed::isHeld).toList();
+        if (!held.isEmpty())
+            section.apply(HELD_FEEDS).list(held, (out, feed) -> out.text(feed.trio()).varint(feed.heldFromWindow()));
         section.apply(STREAMS)
                 .list(catalog.streams(), QueryCodec::writeStream)
                 .list(
@@ -153,7 +159,7 @@ final class StateCodec {
                 sections.read(MEMBERS, in -> Fields.readList(in, Fields::readNode)),
                 streams.streams(),
                 List.copyOf(queries),
-                sections.read(FEEDS, StateCodec::readFeeds),
+                readFeeds(sections),
                 new Placement(replicas),
                 head.keepWindows(),
                 head.safeBeforeWindow(),
@@ -185,7 +191,15 @@ final class StateCodec {
         return sections.read(QUERY + id, in -> QueryCodec.readQuery(in, plan));
     }
 
-    private static List<Feed> readFeeds(WireReader in) {
+    private static List<Feed> readFeeds(Sections sections) {
+        List<Feed> feeds = sections.read(FEEDS, StateCodec::readSpans);
+        if (!sections.has(HELD_FEEDS)) return feeds;
+        Map<String, Long> held = sections.read(HELD_FEEDS, in -> in.list(_ -> Map.entry(in.text(), in.varint())).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min)));
+        return feeds.stream().map(feed -> feed.heldFrom(held.getOrDefault(feed.trio(), Query.OPEN))).toList();
+    }
+
+    private static List<Feed> readSpans(WireReader in) {
         List<Feed> feeds = Fields.readList(in, _ -> new Feed(in.text(), in.varint(), in.varint()));
         return in.remaining() == 0
                 ? feeds

@@ -138,7 +138,7 @@ public final class RegionalFeeds {
         List<Query> running = state.running();
         draft.queries.removeIf(earlier -> earlier.name().equals(name) && !running.contains(earlier));
         draft.queries.add(feed);
-        draft.safeBeforeWindow = Math.min(draft.safeBeforeWindow, Math.max(inputFrom, first - Horizons.lookBack(plan)));
+        draft.keepInput(plan, Math.max(inputFrom, first - Horizons.lookBack(plan)));
         LOG.info("The regional feed {} starts at window {}", name, first);
     }
 

@@ -114,8 +114,7 @@ final class Successors {
             draft.queries.add(version);
             long inputFrom = version.inputFromWindow();
             boolean replays = version.hasUnboundedHistory() || start.inputFromWindow() != Query.OPEN;
-            draft.safeBeforeWindow = Math.min(
-                    draft.safeBeforeWindow,
+            draft.keepInput(version.plan(),
                     replays ? inputFrom : Math.max(inputFrom, next.firstWindow() - Horizons.lookBack(start.plan())));
             if (start.origin() instanceof TableOrigin origin
                     && !origin.lackingSites().isEmpty())

@@ -55,7 +55,6 @@ public final class TableSuccession {
     private final ClusterState state;
     private final Query earlier;
     private final List<StageTable> formers;
-    private final long keptFrom;
     private final CheckpointHolders holders;
 
     public TableSuccession(ClusterView view, ClusterState state, Query earlier) {
@@ -64,7 +63,10 @@ public final class TableSuccession {
         this.earlier = earlier;
         holders = new CheckpointHolders(view, state);
         formers = StopReasons.isStateLost(earlier.stoppedBecause()) ? List.of() : StageTable.all(earlier.plan());
-        keptFrom = Math.min(state.catalog().safeBeforeWindow(), state.oldestInput(Windows.of(view.millis())));
+    }
+
+    private long keptFrom(QueryPlan plan) {
+        return Math.min(state.catalog().inputKeptFrom(plan), state.oldestInput(Windows.of(view.millis())));
     }
 
     /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. */
@@ -89,7 +91,7 @@ public final class TableSuccession {
         if (carried.isEmpty()) return new Start(plan, Query.OPEN, null);
         long first = firstWindowOfTables();
         // The input is on three disks of each trio, and a checkpoint may be on one.
-        if (first >= keptFrom) return new Start(plan, first, null);
+        if (first >= keptFrom(plan)) return new Start(plan, first, null);
         QueryPlan keeping = checkpointing(plan, carried);
         List<Pair> pairs = pairs(carried(keeping));
         if (pairs.isEmpty())
@@ -134,7 +136,7 @@ public final class TableSuccession {
 
     /** Whether the earlier version's tables depend on none of its own checkpoints, since it could run again from its start. */
     public boolean canRunAgain() {
-        return earlier.inputFromWindow() >= state.catalog().safeBeforeWindow()
+        return earlier.inputFromWindow() >= state.catalog().inputKeptFrom(earlier.plan())
                 && (!(earlier.tableOrigin() instanceof TableOrigin origin)
                         || origin.checkpoints().stream().allMatch(holders::canBeFetched));
     }
@@ -226,7 +228,7 @@ public final class TableSuccession {
     }
 
     private @Nullable Start start(QueryPlan plan, @Nullable TableOrigin origin) {
-        return origin == null || origin.inputFromWindow() < keptFrom
+        return origin == null || origin.inputFromWindow() < keptFrom(plan)
                 ? null
                 : new Start(plan, origin.inputFromWindow(), origin);
     }

@@ -1,5 +1,13 @@
 package dev.braid.control.placer;
 
+import dev.braid.catalog.Zones;
+import dev.braid.catalog.Feed;
+import java.util.function.Predicate;
+import java.util.ListIterator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.ClusterFile;
@@ -64,19 +72,52 @@ final class Maintenance {
         // What follows counts on the checkpoints of the replicas that there were.
         if (!draft.replicas.equals(state.catalog().replicas())
                 || !draft.queries.equals(state.catalog().queries())) return;
+        Set<Long> apart = new HashSet<>();
+        Map<String, Set<Long>> waiting = new HashMap<>();
+        for (Query query : state.catalog().queriesAndJobs()) {
+            if (!holdsOnlyItsOwnSites(state, query)) continue;
+            apart.add(query.id());
+            for (String trio : Zones.trios(state.topology(), query.plan()))
+                waiting.computeIfAbsent(trio, _ -> new HashSet<>()).add(query.id());
+        }
+        long safe = neededFrom(state, query -> !apart.contains(query.id()), keepWindows, fitsFrom);
+        // A site that is cut off goes by the last version that it heard of, so that must keep whatever a later one may
+        // start from.
+        if (safe < due) return;
+        draft.safeBeforeWindow = Math.min(safe, state.oldestInput(now));
+        movedInWindow = now;
+        for (ListIterator<Feed> feeds = draft.feeds.listIterator(); feeds.hasNext(); ) {
+            Feed feed = feeds.next();
+            long held = waiting.get(feed.trio()) instanceof Set<Long> readers
+                    ? Math.max(neededFrom(state, query -> readers.contains(query.id()), keepWindows, fitsFrom), state.catalog().safeBeforeWindow(List.of(feed.trio())))
+                    : Query.OPEN;
+            feeds.set(feed.heldFrom(held < draft.safeBeforeWindow ? held : Query.OPEN));
+        }
+    }
+
+    /** A query that reads suspended sites alone may wait for ever. Nodes of 0.3 know only the window that holds for all. */
+    private static boolean holdsOnlyItsOwnSites(ClusterState state, Query query) {
+        if (state.suspendedSites().isEmpty() || !state.catalog().isUpgraded()) return false;
+        return Zones.trios(state.topology(), query.plan()).stream()
+                .allMatch(trio -> state.suspendedSites().contains(state.topology().trio(trio).site()));
+    }
+
+    /** The oldest window of input that these versions or their successors may need, or 0 if that isn't known. */
+    private long neededFrom(ClusterState state, Predicate<Query> counts, long keepWindows, long fitsFrom) {
         List<Query> running = state.running().stream()
-                .filter(query -> !Retirement.isBrokenOff(state, query))
+                .filter(query -> counts.test(query) && !Retirement.isBrokenOff(state, query))
                 .toList();
-        long safe = now;
+        long safe = Windows.of(view.millis());
         for (Query query : running)
             safe = Math.min(safe, Lag.resultsSafeBefore(view, state.topology(), query, keepWindows));
         long resultsSafe = safe;
         for (Replica replica : state.catalog().replicas()) {
             if (!(state.findQuery(replica.partition().query()) instanceof Query query)
+                    || !counts.test(query)
                     || (!query.isOpen() && !running.contains(query))) continue;
             Replicas.Report report = view.report(ReplicaId.of(replica));
             // Any other replica needs only what the results that are not yet safe look back on.
-            if (report == null && query.hasUnboundedHistory()) return;
+            if (report == null && query.hasUnboundedHistory()) return 0;
             if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
         }
 
@@ -89,15 +130,11 @@ final class Maintenance {
                 safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(resultsSafe));
         // A query that nobody mends must not fill the disks.
         for (Query query : state.catalog().queries())
-            if (Retirement.hasTablesToMend(state, query) && !isSomeTrioFillingUp(state)) {
+            if (counts.test(query) && Retirement.hasTablesToMend(state, query) && !isSomeTrioFillingUp(state)) {
                 long needed = new TableSuccession(view, state, query).inputNeededFor(query.endWindow());
-                if (needed >= fitsFrom && needed >= draft.safeBeforeWindow) safe = Math.min(safe, needed);
+                if (needed >= fitsFrom && needed >= state.catalog().inputKeptFrom(query.plan())) safe = Math.min(safe, needed);
             }
-        // A site that is cut off goes by the last version that it heard of, so that must keep whatever a later one may
-        // start from.
-        if (safe < due) return;
-        draft.safeBeforeWindow = Math.min(safe, state.oldestInput(now));
-        movedInWindow = now;
+        return safe;
     }
 
     /** It takes batches for as long as two members have room. */

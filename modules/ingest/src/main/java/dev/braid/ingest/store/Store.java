@@ -25,6 +25,7 @@ public final class Store {
     private final Loop loop;
     private final Disk disk;
     private final String directory;
+    private final String trio;
     private final Log log;
     private final List<Segment> segments = new ArrayList<>();
     private final OpenSegments openSegments = new OpenSegments();
@@ -41,6 +42,7 @@ public final class Store {
     private boolean lostEntries;
 
     public Store(Platform platform, String trio, Runnable onSynced) {
+        this.trio = trio;
         loop = platform.loop();
         disk = platform.disk();
         damage = platform.metrics()
@@ -57,6 +59,10 @@ public final class Store {
         log = new Log(platform, directory, segments.getLast(), onSynced);
         // The segment that holds the fence may expire before this one is finished.
         if (!fence.equals(Fence.NONE)) note(fence);
+    }
+
+    public String trio() {
+        return trio;
     }
 
     public Log log() {
