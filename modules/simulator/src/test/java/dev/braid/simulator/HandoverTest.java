@@ -291,6 +291,33 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
     }
 
     @Test
+    void aQueryIsNotReplacedBehindTheBackOfAFeedThatIsCutOff() {
+        create(table(0));
+        String region = topology.site("s0").region();
+        List<String> sites = sitesOf(region);
+        Predicate<Machine> away =
+                machine -> sites.contains(cluster.siteOf(machine).name());
+        String feed = "q." + region;
+        new Console(cluster, topology.site("s0"), 0, feed, Windows.of(world.millis()), deliveries);
+        request("POST sites/" + String.join(",", sites) + "/suspend", "");
+        run(5);
+        Runnable rejoin = world.network().cut(away, away.negate());
+        run(12);
+        String renamed = table(0).replace("total", "renamed");
+        assertThat(send("POST queries", renamed)).isEqualTo(503);
+        run(5);
+        assertThat(deliveries.of(feed).lastKey()).as("the feed goes on meanwhile").isGreaterThan(Windows.of(world.millis()) - 3);
+        rejoin.run();
+        run(10);
+        long first = submit(renamed);
+        run(8);
+        assertThat(deliveries.of(feed).tailMap(first).values())
+                .extracting(window -> new String(window.rowsJson(), StandardCharsets.UTF_8))
+                .isNotEmpty()
+                .allMatch(rows -> rows.contains("renamed"));
+    }
+
+    @Test
     void aFeedThatMissedAReplacementTakesItsQuerysInputAndTables() {
         create(table(0));
         String region = topology.site("s0").region();
@@ -301,6 +328,8 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         run(5);
         Runnable rejoin = world.network().cut(away, away.negate());
         run(12);
+        submit(table(0).replace("always", "off"));
+        run(5);
         long first = submit(table(1));
         run(5);
         rejoin.run();

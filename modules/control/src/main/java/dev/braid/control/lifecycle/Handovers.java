@@ -89,13 +89,24 @@ public final class Handovers {
         hold(state, draft, handover);
         if (handover.urgent() || !(handover.successor() instanceof Query successor)) return;
         for (String region : state.feedRegions(successor)) {
-            if (!(state.newest(old.feedName(region)) instanceof Query feed)) continue;
-            if (state.findHandover(feed.name()) instanceof Handover going && !going.urgent())
-                throw new Refusal(409, feed.name() + " is being changed; try again in a few seconds");
-            // A feed that could hold the query's change up follows by itself when it can.
-            if (feed.pausedBecause() == null && mayReplaceFeed(state, draft, feed, plan.within(region)))
-                hold(state, draft, replacement(state, draft, feed, sql, plan.within(region), handover.earliestEnd()));
+            if (!(state.newest(old.feedName(region)) instanceof Query feed) || !feed.isOpen()) continue;
+            Handover going = state.findHandover(feed.name());
+            QueryPlan regional = plan.within(region);
+            // These give no further windows. A paused one follows by itself when it can.
+            if (feed.pausedBecause() != null || (going != null && going.successor() == null) || !hasInput(draft, regional))
+                continue;
+            if (going != null) throw new Refusal(409, feed.name() + " is being changed; try again in a few seconds");
+            if (!mayReplaceFeed(state, draft, feed, regional))
+                throw new Refusal(
+                        503,
+                        "the feed " + feed.name() + " can't be told of the change, and might go on with the old query;"
+                                + " wait for its region, or end the feeds first by replacing " + old.name() + " with regional_feeds = 'off'");
+            hold(state, draft, replacement(state, draft, feed, sql, regional, handover.earliestEnd()));
         }
+    }
+
+    private static boolean hasInput(Draft draft, QueryPlan plan) {
+        return Zones.trios(draft.topology, plan).stream().anyMatch(draft::isOpened);
     }
 
     /** Has a feed take its query's text, input and tables, unless it must wait. */
@@ -108,7 +119,7 @@ public final class Handovers {
         return feed.isOpen()
                 && !isChanging(state, draft, feed.name())
                 && silentConsoleSites(state, feed.name(), List.of()).isEmpty()
-                && Zones.trios(draft.topology, plan).stream().anyMatch(draft::isOpened)
+                && hasInput(draft, plan)
                 && cutovers.canConfirmAhead(state, feed);
     }
 
