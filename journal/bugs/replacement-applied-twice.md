@@ -1,13 +1,20 @@
-# A replacement took effect twice when the placer crashed (open)
+# A replacement took effect twice when the placer crashed
 
 **Found by** the simulator's new `TextCheck`, in 1 of 1,973 small seeds: `bin/braid simulate --seed 31000986 --sites 2 --storms 1 --storm-seconds 15 --trace` on f5ec154e. It has not been shown on real processes.
 
 **How it showed.** The placer was killed 10 ms after `CREATE OR REPLACE QUERY` was sent, and a second replacement was sent meanwhile. Under the next placer, the first text ran as version 11 from window 744.
 The request was answered with version 13, from window 747. So the answer names a later first window than the one from which the text ran. The second replacement got 503, "everything runs as before".
 
-**Likely cause, from the trace alone.** The dead placer had already put the handover in the catalog. The node that held the request sent it again to the new placer, which took it for a new one.
+**Cause.** The dead placer had already put the handover in the catalog. The node that held the request sent it again to the new placer, which took it for a new one.
 Version 12 was probably the second text. It began and ended at window 747, so it gave no window.
 
-**Fix.** None yet. A request could carry an id that its handover keeps, so that a repeat joins the first.
+It was worse than that seed showed. A repeat could undo a later replacement that had been confirmed, and a repeated drop took the next query of that name, with its tables.
+The second replacement's 503 was a fault of its own: the answer looked only at the newest version.
 
-**Test.** None that lasts: the seed replays only on that commit. Two scripted attempts did not show the bug. They killed the placer 1 to 40 ms after the request, or as the catalog changed, and sent a second text through another node.
+**Fix.** Each change that came through another node leaves its request's id in the catalog, for two minutes at least or 1,024 changes. A placer that finds the id there makes no edit, and only answers. That holds for every kind of change.
+A script is answered with the first version that has its text, among those made since it was served.
+
+**Test.** `RepeatedRequestTest`, whose three cases failed before the fix. Two earlier attempts had not shown the bug: they killed the placer and sent a second text, but the repeat came first.
+What it took was to cut off the node that held the request until the second change was done. A try at the wrong 503 without a crash passed before the fix, and was not kept.
+
+**Cost.** A small section in the catalog. A placer of 0.3 drops it, so a repeat can still happen during an upgrade. A replacement that the next placer calls off now gets 503, where its repeat used to try again.

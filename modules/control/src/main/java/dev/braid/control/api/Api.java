@@ -44,8 +44,8 @@ public final class Api {
         forwarder = new RpcForwarder(
                 context.loop(),
                 context.channel(),
-                (request, sendersVersion, reply) ->
-                        (isRead(request) || !staleness.mayBeStale(sendersVersion)) && serveHere(request, reply));
+                (id, request, sendersVersion, reply) ->
+                        (isRead(request) || !staleness.mayBeStale(sendersVersion)) && serveHere(id, request, reply));
     }
 
     /** Call every second. */
@@ -57,12 +57,12 @@ public final class Api {
         return request.method().equals("GET");
     }
 
-    private Call call(Control.Request request, Consumer<Control.Response> reply) {
-        return new Call(request, reply, context.loop().nanos() + Seconds.nanos(CHANGE_SECONDS));
+    private Call call(long id, Control.Request request, Consumer<Control.Response> reply) {
+        return new Call(id, request, reply, context.loop().nanos() + Seconds.nanos(CHANGE_SECONDS));
     }
 
     public void handle(Control.Request request, Consumer<Control.Response> reply) {
-        Call call = call(request, reply);
+        Call call = call(Call.LOCAL, request, reply);
         call.attempt(() -> {
             Route route = find(request);
             if (context.store().encoded() == null)
@@ -74,13 +74,13 @@ public final class Api {
                 throw new Refusal(
                         503,
                         "this node has just stood still, so the request may be an old one; nothing was changed, so try again");
-            if (!serveHere(request, reply)) forward(route, call);
+            if (!serveHere(Call.LOCAL, request, reply)) forward(route, call);
         });
     }
 
-    private boolean serveHere(Control.Request request, Consumer<Control.Response> reply) {
+    private boolean serveHere(long id, Control.Request request, Consumer<Control.Response> reply) {
         if (context.store().encoded() == null) return false;
-        Call call = call(request, reply);
+        Call call = call(id, request, reply);
         try {
             Route route = find(request);
             boolean here = switch (route.where()) {

@@ -1,5 +1,6 @@
 package dev.braid.control.api;
 
+import dev.braid.control.catalog.ServedRequest;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
@@ -46,6 +47,11 @@ public record ApiContext(
         Supplier<List<Warning>> warnings) {
     private static final long LOOK_NANOS = Seconds.nanos(0.1);
 
+    /** Well past the time for which a node sends a request again. */
+    private static final long REMEMBERED_WINDOWS = 120;
+
+    private static final int MOST_REMEMBERED = 1024;
+
     ClusterState state() {
         return store.state();
     }
@@ -54,10 +60,19 @@ public record ApiContext(
         return Windows.of(view.millis());
     }
 
-    /** Has an edit agreed, then goes on with a step that answers. */
+    /** Has an edit agreed, then goes on with a step that answers. An edit that an earlier placer made is not made again. */
     void change(Call call, Consumer<Draft> edit, Runnable then) {
-        Consumer<Draft> inTime = _ -> requireInTime(call);
-        placer.editor().change(inTime.andThen(edit), () -> call.attempt(then), call::refuse);
+        placer.editor().change(draft -> editOnce(call, edit, draft), () -> call.attempt(then), call::refuse);
+    }
+
+    private void editOnce(Call call, Consumer<Draft> edit, Draft draft) {
+        if (state().findRequest(call.id()) != null) return;
+        requireInTime(call);
+        edit.accept(draft);
+        if (call.id() == Call.LOCAL || !draft.differsFrom(state())) return;
+        draft.servedRequests.removeIf(request -> request.window() < window() - REMEMBERED_WINDOWS);
+        if (draft.servedRequests.size() == MOST_REMEMBERED) draft.servedRequests.removeFirst();
+        draft.servedRequests.add(new ServedRequest(call.id(), window(), state().nextQueryId()));
     }
 
     void requireInTime(Call call) {

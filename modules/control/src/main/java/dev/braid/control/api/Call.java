@@ -13,8 +13,15 @@ import dev.braid.operators.plan.SqlException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A request that is being served, and the way to answer it. Past the deadline its caller may have given up. */
-record Call(Control.Request request, Consumer<Control.Response> reply, long deadlineNanos) {
+/**
+ * A request that is being served, and the way to answer it. Past the deadline its caller may have given up.
+ *
+ * @param id the same each time that another node sends it, or {@link #LOCAL}
+ */
+record Call(long id, Control.Request request, Consumer<Control.Response> reply, long deadlineNanos) {
+    /** For a request that came to this node, and ends with it. */
+    static final long LOCAL = 0;
+
     /** The second part of the path, which names a query, stream, node or site. */
     String name() {
         return request.path().get(1);

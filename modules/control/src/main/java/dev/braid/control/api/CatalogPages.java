@@ -119,9 +119,13 @@ final class CatalogPages {
                 .toList();
     }
 
+    static String stateOf(Query query) {
+        return query.isOpen() ? "running" : query.stoppedBecause() == null ? "dropped" : "stopped";
+    }
+
     static ObjectNode describe(ClusterState state, Query query) {
         ObjectNode page = ApiJson.object().put("name", query.name()).put("id", query.id());
-        page.put("state", query.isOpen() ? "running" : query.stoppedBecause() == null ? "dropped" : "stopped");
+        page.put("state", stateOf(query));
         page.put("stopped_because", query.stoppedBecause()).put("first_window", query.firstWindow());
         putEnd(page, query);
         page.put("input_from_window", query.inputFromWindow());

@@ -1,5 +1,8 @@
 package dev.braid.control.api;
 
+import dev.braid.control.catalog.ServedRequest;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -71,17 +74,25 @@ final class QueryChanges {
                 return;
             }
             var refusals = new ArrayList<Refusal>();
+            var firstId = new AtomicLong();
             context.change(
                     call,
-                    draft -> applyWhole(
+                    draft -> {
+                        firstId.set(draft.nextQueryId());
+                        applyWhole(
                             draft,
                             declarations,
                             next -> declare(next, basis, outliner, declarations, from),
-                            refusals::add),
-                    () -> context.await(call, () -> isSettled(names), HANDOVER_SECONDS, () -> {
-                        if (!refusals.isEmpty()) throw refusals.getFirst();
-                        report(call, declarations);
-                    }));
+                            refusals::add);
+                    },
+                    () -> {
+                        if (context.state().findRequest(call.id()) instanceof ServedRequest served)
+                            firstId.set(served.nextQueryId());
+                        context.await(call, () -> isSettled(names), HANDOVER_SECONDS, () -> {
+                            if (!refusals.isEmpty()) throw refusals.getFirst();
+                            report(call, declarations, firstId.get());
+                        });
+                    });
         });
     }
 
@@ -125,7 +136,8 @@ final class QueryChanges {
                 },
                 () -> context.await(call, () -> isSettled(List.of(name)), HANDOVER_SECONDS, () -> {
                     Query ended = context.state().newest(name);
-                    call.confirm(
+                    if (ended != null && ended.isOpen() && isSettled(List.of(name))) call.confirm("Dropped " + name + ", and the name has been used again since");
+                    else call.confirm(
                             ended == null || ended.isOpen()
                                     ? name + " gives no more windows, and goes once every gateway has confirmed that"
                                     : "Dropped " + name + "; its windows before " + ended.endWindow()
@@ -215,7 +227,7 @@ final class QueryChanges {
         checkSources(draft, declared);
         Query old = state.newest(name);
         boolean exists = old != null && (old.isOpen() || old.stoppedBecause() != null);
-        // A request that is sent again, as to a new placer, finds its change made or under way.
+        // A script that is sent again finds its change made or under way.
         Query coming = state.findHandover(name) instanceof Handover handover ? handover.successor() : old;
         if (coming != null && coming.isOpen() && isSame(coming, declared)) return;
         if (exists && !declared.replace())
@@ -405,7 +417,19 @@ final class QueryChanges {
         return names.stream().allMatch(name -> context.state().findHandover(name) == null);
     }
 
-    private void report(Call call, List<Planner.Declaration> declarations) {
+    /** The version that a request made, or else found with its text. Other requests may have followed since. */
+    private @Nullable Query outcome(Planner.DeclaredQuery declared, long firstId) {
+        Query found = null;
+        for (Query version : context.state().catalog().queries()) {
+            if (!version.name().equals(declared.name())) continue;
+            boolean same = isSame(version, declared);
+            if (version.id() < firstId) found = same ? version : null;
+            else if (same) return version;
+        }
+        return found;
+    }
+
+    private void report(Call call, List<Planner.Declaration> declarations, long firstId) {
         ObjectNode page = ApiJson.object();
         ArrayNode queries = page.putArray("queries");
         ArrayNode definitions = page.putArray("definitions");
@@ -414,14 +438,15 @@ final class QueryChanges {
                 definitions.add(declaration.name());
                 continue;
             }
-            Query query = context.state().newest(declared.name());
-            if (query == null || !isSame(query, declared))
+            Query query = outcome(declared, firstId);
+            if (query == null)
                 throw new Refusal(
                         503,
                         isSettled(queryNames(declarations))
                                 ? "some gateway did not confirm the change in time, or the placer changed, so everything runs as before; see `braid status`, and try again"
                                 : "the change is not confirmed yet, and may still take effect; see `braid status`");
-            queries.add(CatalogPages.describe(context.state(), query));
+            Query newest = Objects.requireNonNull(context.state().newest(query.name()));
+            queries.add(CatalogPages.describe(context.state(), query).put("state", CatalogPages.stateOf(newest)));
         }
         call.answer(page);
     }

@@ -64,7 +64,11 @@ final class Restore {
                                 answer.put("result", summary(restored, sql.kept, revoked.size()));
                                 ApiJson.putTexts(answer, "problems", problems);
                             },
-                            () -> call.answer(answer));
+                            () -> {
+                                if (answer.isEmpty())
+                                    throw new Refusal(503, "the placer changed during the restore, and its report is lost; send the backup again to see what is missing");
+                                call.answer(answer);
+                            });
                 });
     }
 

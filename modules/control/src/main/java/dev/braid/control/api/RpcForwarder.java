@@ -27,7 +27,7 @@ final class RpcForwarder {
 
     /** Serves a request from another node, unless this one is not the right one just now. */
     interface Server {
-        boolean serve(Control.Request request, long sendersVersion, Consumer<Control.Response> reply);
+        boolean serve(long id, Control.Request request, long sendersVersion, Consumer<Control.Response> reply);
     }
 
     private final Loop loop;
@@ -102,7 +102,7 @@ final class RpcForwarder {
         var request = new Control.Request(method, path, parameters, in.bytes());
         served.put(id, Optional.empty());
         if (served.size() > REMEMBERED) served.pollFirstEntry();
-        boolean taken = server.serve(request, received.version(), response -> {
+        boolean taken = server.serve(id, request, received.version(), response -> {
             if (method.equals("GET") || path.equals(List.of("explain"))) served.remove(id);
             else served.replace(id, Optional.of(response));
             answer(received.from(), id, response);

@@ -37,7 +37,8 @@ public record ClusterState(
         List<Handover> handovers,
         List<FailureScore> failureScores,
         long expiredBeforeWindow,
-        List<SliceOrder> sliceOrders) {
+        List<SliceOrder> sliceOrders,
+ List<ServedRequest> servedRequests) {
 
     public Topology topology() {
         return catalog.topology();
@@ -86,6 +87,11 @@ public record ClusterState(
 
     public @Nullable Handover findHandover(String name) {
         for (Handover handover : handovers) if (handover.name().equals(name)) return handover;
+        return null;
+    }
+
+    public @Nullable ServedRequest findRequest(long id) {
+        for (ServedRequest request : servedRequests) if (request.id() == id) return request;
         return null;
     }
 

@@ -39,6 +39,7 @@ public final class Draft {
     public final List<Handover> handovers;
     public final List<FailureScore> failureScores;
     public final List<SliceOrder> sliceOrders;
+    public final List<ServedRequest> servedRequests;
     public Definitions definitions;
     public Topology topology;
     public NodeId placer;
@@ -76,6 +77,7 @@ public final class Draft {
         handovers = new ArrayList<>(base.handovers());
         failureScores = new ArrayList<>(base.failureScores());
         sliceOrders = new ArrayList<>(base.sliceOrders());
+        servedRequests = new ArrayList<>(base.servedRequests());
     }
 
     /** A first version, with no streams or queries yet. */
@@ -92,8 +94,7 @@ public final class Draft {
                         List.of(),
                         List.of(),
                         List.of(),
-                        0,
-                        List.of()),
+                        0, List.of(), List.of()),
                 1);
         draft.members.addAll(members);
         return draft;
@@ -299,7 +300,7 @@ public final class Draft {
                 List.copyOf(handovers),
                 List.copyOf(failureScores),
                 expiredBeforeWindow,
-                List.copyOf(sliceOrders));
+                List.copyOf(sliceOrders), List.copyOf(servedRequests));
     }
 
     /** The open queries that can need some of these trios. */

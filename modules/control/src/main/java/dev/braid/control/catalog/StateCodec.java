@@ -45,6 +45,7 @@ final class StateCodec {
     private static final String LEVEL = "level";
     private static final String BINDINGS = "bindings";
     private static final String HELD_FEEDS = "held-feeds";
+    private static final String REQUESTS = "requests";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
@@ -120,6 +121,8 @@ final class StateCodec {
             Fields.writeOptional(out.text(order.query()).varint(order.stage()), order.zone(), WireWriter::text);
             out.varint(order.slices());
         });
+        if (!state.servedRequests().isEmpty())
+            section.apply(REQUESTS).list(state.servedRequests(), (out, request) -> out.i64(request.id()).varint(request.window()).varint(request.nextQueryId()));
         writeHandovers(section.apply(HANDOVERS), state.handovers());
 
         section.apply(SHARED)
@@ -179,7 +182,8 @@ final class StateCodec {
                 sections.read(HANDOVERS, StateCodec::readHandovers),
                 head.failureScores(),
                 sections.readOr(EXPIRED, WireReader::varint, 0L),
-                sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()));
+                sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()),
+ sections.readOr(REQUESTS, in -> Fields.readList(in, _ -> new ServedRequest(in.i64(), in.varint(), in.varint())), List.of()));
     }
 
     /** Also adds its replicas to the list. */
