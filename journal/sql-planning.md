@@ -83,7 +83,7 @@ of the query counts, and it would hide a window's cost. So the planner refuses, 
 Matching the two reported forms would have missed views, `EPOCH_MS` arithmetic, `ABS`, `FLOOR(… TO MINUTE)` and windows that are just too short. Instead each column is followed
 through the query as a multiple of some rows' time plus a constant, with the range that time can have. A comparison of two such times is refused if its boundary lies before
 the earlier side's rows. A bound of 200 ms across a join is refused too, since it loses the pairs that straddle two seconds. A time that passes through `CASE` or `COALESCE` is not followed.
-Plans that are already stored run as they did.
+Plans that were already stored ran on at first, and are [now stopped](bugs/stored-time-bound-counts-one-second.md).
 
 Mixed numbers failed in one place: a join took an equality as its key only if both sides had one type, so `BIGINT = DECIMAL` was refused as having no key, in `IN` and `USING` too.
 The key is now cast, and the equality is still checked on each pair, because a cast that overflows gives null, which `IS NOT DISTINCT FROM` would match.

@@ -100,7 +100,7 @@ public final class ControlPlane implements Control {
         var reportBuilder = new ReportBuilder(
                 platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
         reporter = new Reporter(loop, channel, reportBuilder);
-        placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election);
+        placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner);
         api = new Api(new ApiContext(
                 loop,
                 channel,

@@ -223,17 +223,23 @@ class ReleasedDataTest {
     }
 
     @Test
-    @ExpectedToFail("The stored plan runs on, and counts one second where its text asks for five minutes")
-    void anEarlierReleasesQueryWhoseBoundOnTimeCannotTakeEffectIsStoppedOrRight() throws IOException {
+    void anEarlierReleasesQueryWhoseBoundOnTimeCannotTakeEffectIsStoppedUntilItIsMended() throws IOException {
         Map<String, byte[]> files = unpack("c73b1ab-time-bound");
         long last = JSON.readTree(
                         Files.readAllLines(directory.resolve("windows.jsonl")).getLast())
                 .get("window")
                 .asLong();
         NodeId node = start(files, Windows.endMillis(last)).getFirst();
-        long next = feed(node, last + 1, 10);
-        if (cluster.catalog().queries().stream().noneMatch(query -> query.name().equals("recent") && query.isOpen()))
-            return;
+        long next = feed(node, last + 1, 15);
+        assertThat(cluster.catalog().queries())
+                .filteredOn(query -> query.stoppedBecause() != null)
+                .singleElement()
+                .satisfies(query -> {
+                    assertThat(query.name()).isEqualTo("recent");
+                    assertThat(query.stoppedBecause()).contains("reaches 300 s back", "HOP");
+                });
+        request(node, "POST", "queries", "CREATE OR REPLACE QUERY recent AS SELECT COUNT(*) AS n FROM HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' MINUTE)");
+        next = feed(node, next, 10);
         assertThat(JSON.readTree(rows(node, "recent", next - 1)).at("/0/n").asLong())
                 .as("the pings of five minutes, of which the last 10 s had 30")
                 .isGreaterThanOrEqualTo(30);

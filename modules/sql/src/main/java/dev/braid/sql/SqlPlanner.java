@@ -51,9 +51,7 @@ public final class SqlPlanner implements Planner {
                 if (statement.replace()) unusable.remove(statement.name());
                 return declared;
             } catch (SqlException e) {
-                throw (SqlException) new Position(e.line(), e.column())
-                        .refuse(reason(e, statement, unusable))
-                        .initCause(e);
+                throw e.withReason(reason(e, statement, unusable));
             }
         });
     }

@@ -1,5 +1,7 @@
 package dev.braid.control.placer;
 
+import dev.braid.operators.plan.Planner;
+import dev.braid.control.lifecycle.StoredTexts;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
@@ -40,6 +42,7 @@ public final class Placer {
         final Reconciler reconciler = new Reconciler(loop, view, fitness, incidents, sizing, Placer.this::workSoon);
         final Migrations migrations =
                 new Migrations(loop, view, fitness, catchUps, incidents, sizing, reconciler, handovers);
+        final StoredTexts storedTexts = new StoredTexts(loop, planner, handovers);
         final Pauses pauses = new Pauses(loop, view, handovers);
         final Maintenance maintenance = new Maintenance(loop, view, fitness);
         final MemberRenewal memberRenewal = new MemberRenewal(view, fitness, election);
@@ -50,6 +53,7 @@ public final class Placer {
     private final CatalogStore store;
     private final ClusterView view;
     private final PlacerElection election;
+    private final Planner planner;
     private final CatalogEditor editor;
     private @Nullable Term term;
     private long actedNanos;
@@ -62,7 +66,8 @@ public final class Placer {
             ClusterView view,
             CatalogAcceptor catalogAcceptor,
             CatalogProposer proposer,
-            PlacerElection election) {
+            PlacerElection election, Planner planner) {
+ this.planner = planner;
         this.loop = loop;
         this.self = self;
         this.store = store;
@@ -143,6 +148,7 @@ public final class Placer {
                     if (everything) {
                         Upgrade.advance(state, draft, view);
                         now.handovers.stopFailures(state, draft);
+ now.storedTexts.review(state, draft);
                         now.querySites.renewVersions(state, draft);
                         now.querySites.openGainedStreams(state, draft);
                         now.regionalFeeds.reconcile(state, draft);

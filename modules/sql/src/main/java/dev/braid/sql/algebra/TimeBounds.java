@@ -136,7 +136,7 @@ public final class TimeBounds {
             Moment greater = op == Op.LESS ? second : first;
             if (!lesser.windowed && lesser != Moment.NOW && lesser.earliest >= greater.latest)
                 throw query.refuse("a condition here asks for rows from before this second, but a stream's name stands "
-                        + "for this second alone; read them FROM LAGGED(TABLE t, DESCRIPTOR(ts), size)");
+                        + "for this second alone; read them FROM LAGGED(TABLE t, DESCRIPTOR(ts), size)").askingForEarlierRows();
         }
     }
 
@@ -166,6 +166,6 @@ public final class TimeBounds {
                                         ? "reach only " + Math.ceilDiv(-earlier.earliest, Windows.LENGTH_MILLIS)
                                                 + " s back"
                                         : "are those of this second alone",
-                                seconds + 1));
+                                seconds + 1)).askingForEarlierRows();
     }
 }
