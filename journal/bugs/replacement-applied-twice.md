@@ -17,4 +17,6 @@ A script is answered with the first version that has its text, among those made 
 **Test.** `RepeatedRequestTest`, whose three cases failed before the fix. Two earlier attempts had not shown the bug: they killed the placer and sent a second text, but the repeat came first.
 What it took was to cut off the node that held the request until the second change was done. A try at the wrong 503 without a crash passed before the fix, and was not kept.
 
+The fix broke `OperationsTest.takesCommandsWhileEveryDiskIsFull`: each command now made the catalog a few bytes longer, and its reserve on a full disk was taken back only in whole steps of 4 KiB. It now takes back whatever fits.
+
 **Cost.** A small section in the catalog. A placer of 0.3 drops it, so a repeat can still happen during an upgrade. A replacement that the next placer calls off now gets 503, where its repeat used to try again.

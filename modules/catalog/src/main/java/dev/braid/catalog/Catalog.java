@@ -1,12 +1,12 @@
 package dev.braid.catalog;
 
-import dev.braid.operators.plan.QueryPlan;
-import java.util.Collection;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Topology;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.QueryPlan;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +87,8 @@ public record Catalog(
     /** These trios all keep their batches from the catalog's own safe window on, and some perhaps from this earlier one. */
     public long safeBeforeWindow(Collection<String> trios) {
         long safe = safeBeforeWindow;
-        for (Feed feed : feeds) if (feed.isHeld() && trios.contains(feed.trio())) safe = Math.min(safe, feed.heldFromWindow());
+        for (Feed feed : feeds)
+            if (feed.isHeld() && trios.contains(feed.trio())) safe = Math.min(safe, feed.heldFromWindow());
         return safe;
     }
 
@@ -158,8 +159,10 @@ public record Catalog(
                 boolean canReplay = origin.inputFromWindow() >= safeBeforeWindow(query.trios()) - keepWindows;
                 for (TableOrigin.Table table : origin.sources())
                     for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
-                        if (canReplay || (table.regional() && !Zones.of(topology, query, table.stage()).contains(checkpoint.partition().zone())))
-                            kept.add(checkpoint);
+                        if (canReplay
+                                || (table.regional()
+                                        && !Zones.of(topology, query, table.stage())
+                                                .contains(checkpoint.partition().zone()))) kept.add(checkpoint);
             }
         return kept;
     }

@@ -182,7 +182,9 @@ public record Query(
     public List<String> sitesLackingInTables() {
         return tableOrigin == null
                 ? List.of()
-                : tableOrigin.lackingSites().stream().filter(site -> !leftOutSites.contains(site)).toList();
+                : tableOrigin.lackingSites().stream()
+                        .filter(site -> !leftOutSites.contains(site))
+                        .toList();
     }
 
     /** For a version that is still to be added: with these trios, whose sites are then not left out. */

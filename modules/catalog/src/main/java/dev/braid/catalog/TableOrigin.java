@@ -1,6 +1,5 @@
 package dev.braid.catalog;
 
-import java.util.stream.Stream;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -8,6 +7,7 @@ import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.StageTable;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param lackingSites those whose rows of some time never reached the tables, sorted
  */
 public record TableOrigin(
-        long version, long firstWindow, long inputFromWindow, List<Table> tables, List<Table> parked, List<String> lackingSites) {
+        long version,
+        long firstWindow,
+        long inputFromWindow,
+        List<Table> tables,
+        List<Table> parked,
+        List<String> lackingSites) {
     /**
      * A LATEST of the new plan, and the operator of the old one that has its rows.
      *
@@ -71,13 +76,20 @@ public record TableOrigin(
                 .anyMatch(trio ->
                         topology.site(topology.trio(trio).site()).region().equals(site.region()));
         return StageTable.all(plan).stream()
-                .filter(table -> sources().stream().anyMatch(source -> source.is(table)) && (regionStays || !table.regional()))
+                .filter(table ->
+                        sources().stream().anyMatch(source -> source.is(table)) && (regionStays || !table.regional()))
                 .flatMap(table -> table.sources(plan).stream())
                 .anyMatch(source -> Zones.reads(Query.NEXT_ID, source, site));
     }
 
     public TableOrigin withHolders(Function<Checkpoint, List<NodeId>> holders) {
-        return new TableOrigin(version, firstWindow, inputFromWindow, withHolders(tables, holders), withHolders(parked, holders), lackingSites);
+        return new TableOrigin(
+                version,
+                firstWindow,
+                inputFromWindow,
+                withHolders(tables, holders),
+                withHolders(parked, holders),
+                lackingSites);
     }
 
     private static List<Table> withHolders(List<Table> tables, Function<Checkpoint, List<NodeId>> holders) {

@@ -57,7 +57,9 @@ final class Retention {
     void apply(Catalog catalog, long siteMillis) {
         long present = Windows.of(siteMillis);
         keepWindows = catalog.keepWindows();
-        long needed = Math.min(catalog.safeBeforeWindow(List.of(store.trio())), ledger.progress().settledBefore() - 1);
+        long needed = Math.min(
+                catalog.safeBeforeWindow(List.of(store.trio())),
+                ledger.progress().settledBefore() - 1);
         fitsFromWindow = fitsFrom((long) (NOTICE_SHARE * limitBytes), present);
         long wanted = Math.max(present - keepWindows, fitsFrom(limitBytes, present));
         ledger.keepFrom(sealed.neededFrom(Math.min(wanted, needed)));

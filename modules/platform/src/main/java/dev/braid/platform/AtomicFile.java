@@ -103,7 +103,13 @@ public final class AtomicFile {
         try {
             room = disk.open(name + ".room");
             var zeros = new byte[ROOM_STEP_BYTES];
-            while (room.size() < roomBytes) room.write(room.size(), zeros, 0, zeros.length);
+            // Or a value that grows by a byte would lose a whole step to other writers each time.
+            for (int step = zeros.length; step > 0 && room.size() < roomBytes; )
+                try {
+                    room.write(room.size(), zeros, 0, step);
+                } catch (DiskFullException _) {
+                    step /= 2;
+                }
         } catch (DiskFullException _) {
             // The rest is taken when the old value has gone.
         } finally {

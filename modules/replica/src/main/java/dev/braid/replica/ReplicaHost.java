@@ -268,8 +268,9 @@ public final class ReplicaHost implements Replicas {
             }
         var named = new LinkedHashMap<TableOrigin.Checkpoint, String>();
         for (TableOrigin.Checkpoint checkpoint : flow.catalog().keptCheckpoints())
-                if (checkpoint.holders().contains(self) && flow.query(checkpoint.partition().query()) instanceof Query former)
-                    named.put(checkpoint, StageReplica.directory(former, checkpoint.partition()));
+            if (checkpoint.holders().contains(self)
+                    && flow.query(checkpoint.partition().query()) instanceof Query former)
+                named.put(checkpoint, StageReplica.directory(former, checkpoint.partition()));
         kept.addAll(named.values());
         keptCheckpoints.follow(named);
         for (Partition partition : List.copyOf(standIns)) {

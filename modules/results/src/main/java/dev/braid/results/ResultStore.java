@@ -117,6 +117,7 @@ final class ResultStore {
             in.skip(1);
             moreRows = in.varint();
         }
-        return new ResultWindow(window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows, keptInTables, tablesLackSites);
+        return new ResultWindow(
+                window, missingSources, leftOutSites, in.raw(in.remaining()), moreRows, keptInTables, tablesLackSites);
     }
 }

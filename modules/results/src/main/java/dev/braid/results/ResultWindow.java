@@ -16,7 +16,7 @@ public record ResultWindow(
         byte[] rowsJson,
         long moreRows,
         List<String> keptInTables,
- List<String> tablesLackSites) {
+        List<String> tablesLackSites) {
     public ResultWindow(long window, int missingSources, List<String> leftOutSites, byte[] rowsJson) {
         this(window, missingSources, leftOutSites, rowsJson, 0, List.of(), List.of());
     }

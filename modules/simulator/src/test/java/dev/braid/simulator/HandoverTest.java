@@ -306,7 +306,9 @@ CREATE STREAM route_changes (ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind V
         String renamed = table(0).replace("total", "renamed");
         assertThat(send("POST queries", renamed)).isEqualTo(503);
         run(5);
-        assertThat(deliveries.of(feed).lastKey()).as("the feed goes on meanwhile").isGreaterThan(Windows.of(world.millis()) - 3);
+        assertThat(deliveries.of(feed).lastKey())
+                .as("the feed goes on meanwhile")
+                .isGreaterThan(Windows.of(world.millis()) - 3);
         rejoin.run();
         run(10);
         long first = submit(renamed);

@@ -3,10 +3,8 @@ package dev.braid.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.cluster.NodeId;
-import dev.braid.simulator.client.Console;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;

@@ -46,7 +46,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Today's nodes start on the disks of earlier releases' nodes, which were killed under load. The world is virtual so
@@ -238,7 +237,11 @@ class ReleasedDataTest {
                     assertThat(query.name()).isEqualTo("recent");
                     assertThat(query.stoppedBecause()).contains("reaches 300 s back", "HOP");
                 });
-        request(node, "POST", "queries", "CREATE OR REPLACE QUERY recent AS SELECT COUNT(*) AS n FROM HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' MINUTE)");
+        request(
+                node,
+                "POST",
+                "queries",
+                "CREATE OR REPLACE QUERY recent AS SELECT COUNT(*) AS n FROM HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '5' MINUTE)");
         next = feed(node, next, 10);
         assertThat(JSON.readTree(rows(node, "recent", next - 1)).at("/0/n").asLong())
                 .as("the pings of five minutes, of which the last 10 s had 30")

@@ -34,7 +34,8 @@ class RepeatedRequestTest extends TableScenario {
                 .filter(node -> !node.equals(placer))
                 .toList();
         holder = rest.stream()
-                .filter(node -> !cluster.catalog().members().contains(node) && !siteOf(node).equals(siteOf(placer)))
+                .filter(node -> !cluster.catalog().members().contains(node)
+                        && !siteOf(node).equals(siteOf(placer)))
                 .findFirst()
                 .orElseThrow();
         other = rest.stream().filter(node -> !node.equals(holder)).findFirst().orElseThrow();
@@ -82,9 +83,12 @@ class RepeatedRequestTest extends TableScenario {
 
     private Control.Response answerAfter(Runnable heal) {
         heal.run();
-        assertThat(world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30))).isTrue();
+        assertThat(world.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(30)))
+                .isTrue();
         Control.Response answer = answers.getFirst();
-        assertThat(answer.status()).as(new String(answer.json(), StandardCharsets.UTF_8)).isEqualTo(200);
+        assertThat(answer.status())
+                .as(new String(answer.json(), StandardCharsets.UTF_8))
+                .isEqualTo(200);
         return answer;
     }
 

@@ -1,8 +1,8 @@
 package dev.braid.simulator;
 
-import dev.braid.catalog.Feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
@@ -262,8 +262,10 @@ class TableCustodyTest extends TableScenario {
     void aQueryThatReadsOnlyASuspendedSiteHoldsThatSitesLogAndNoOther(String rows) {
         String table = "LATEST(TABLE away, DESCRIPTOR(ts), DESCRIPTOR(target))";
         startScript(
-                "CREATE VIEW away AS SELECT %s FROM measurements WHERE site = 's2' %s;".formatted(
-                                rows.equals("counted") ? "MAX(ts) AS ts, target" : "ts, target", rows.equals("counted") ? "GROUP BY target" : "")
+                "CREATE VIEW away AS SELECT %s FROM measurements WHERE site = 's2' %s;"
+                                .formatted(
+                                        rows.equals("counted") ? "MAX(ts) AS ts, target" : "ts, target",
+                                        rows.equals("counted") ? "GROUP BY target" : "")
                         + query("n", table),
                 PLANNER);
         feed("s2");

@@ -6,7 +6,6 @@ import dev.braid.operators.plan.SqlException;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.script.Misreadings;
 import dev.braid.sql.script.Outlines;
-import dev.braid.sql.script.Position;
 import dev.braid.sql.script.Script;
 import dev.braid.sql.script.Statement;
 import java.util.LinkedHashMap;

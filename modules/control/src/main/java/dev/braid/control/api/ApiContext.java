@@ -1,11 +1,11 @@
 package dev.braid.control.api;
 
-import dev.braid.control.catalog.ServedRequest;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.catalog.ServedRequest;
 import dev.braid.control.consensus.CatalogAcceptor;
 import dev.braid.control.consensus.CatalogDistributor;
 import dev.braid.control.health.ClusterView;

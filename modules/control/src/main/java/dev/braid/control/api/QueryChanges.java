@@ -1,8 +1,5 @@
 package dev.braid.control.api;
 
-import dev.braid.control.catalog.ServedRequest;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicLong;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -18,6 +15,7 @@ import dev.braid.control.catalog.Handover;
 import dev.braid.control.catalog.Outliner;
 import dev.braid.control.catalog.QueryCodec;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.catalog.ServedRequest;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.TableSuccession;
@@ -35,10 +33,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, replaces and drops queries, and declares what they build on. A script takes effect whole or not at all. */
 final class QueryChanges {
@@ -80,10 +80,10 @@ final class QueryChanges {
                     draft -> {
                         firstId.set(draft.nextQueryId());
                         applyWhole(
-                            draft,
-                            declarations,
-                            next -> declare(next, basis, outliner, declarations, from),
-                            refusals::add);
+                                draft,
+                                declarations,
+                                next -> declare(next, basis, outliner, declarations, from),
+                                refusals::add);
                     },
                     () -> {
                         if (context.state().findRequest(call.id()) instanceof ServedRequest served)
@@ -136,12 +136,15 @@ final class QueryChanges {
                 },
                 () -> context.await(call, () -> isSettled(List.of(name)), HANDOVER_SECONDS, () -> {
                     Query ended = context.state().newest(name);
-                    if (ended != null && ended.isOpen() && isSettled(List.of(name))) call.confirm("Dropped " + name + ", and the name has been used again since");
-                    else call.confirm(
-                            ended == null || ended.isOpen()
-                                    ? name + " gives no more windows, and goes once every gateway has confirmed that"
-                                    : "Dropped " + name + "; its windows before " + ended.endWindow()
-                                            + " stay readable while they are kept, or until the name is used again");
+                    if (ended != null && ended.isOpen() && isSettled(List.of(name)))
+                        call.confirm("Dropped " + name + ", and the name has been used again since");
+                    else
+                        call.confirm(
+                                ended == null || ended.isOpen()
+                                        ? name
+                                                + " gives no more windows, and goes once every gateway has confirmed that"
+                                        : "Dropped " + name + "; its windows before " + ended.endWindow()
+                                                + " stay readable while they are kept, or until the name is used again");
                 }));
     }
 

@@ -66,7 +66,9 @@ final class Restore {
                             },
                             () -> {
                                 if (answer.isEmpty())
-                                    throw new Refusal(503, "the placer changed during the restore, and its report is lost; send the backup again to see what is missing");
+                                    throw new Refusal(
+                                            503,
+                                            "the placer changed during the restore, and its report is lost; send the backup again to see what is missing");
                                 call.answer(answer);
                             });
                 });

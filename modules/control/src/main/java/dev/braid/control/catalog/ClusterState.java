@@ -38,7 +38,7 @@ public record ClusterState(
         List<FailureScore> failureScores,
         long expiredBeforeWindow,
         List<SliceOrder> sliceOrders,
- List<ServedRequest> servedRequests) {
+        List<ServedRequest> servedRequests) {
 
     public Topology topology() {
         return catalog.topology();

@@ -94,7 +94,9 @@ public final class Draft {
                         List.of(),
                         List.of(),
                         List.of(),
-                        0, List.of(), List.of()),
+                        0,
+                        List.of(),
+                        List.of()),
                 1);
         draft.members.addAll(members);
         return draft;
@@ -183,7 +185,9 @@ public final class Draft {
         feeds.replaceAll(feed -> feed.isHeld() && trios.contains(feed.trio())
                 ? feed.heldFrom(Math.min(feed.heldFromWindow(), fromWindow))
                 : feed);
-        List<Feed> read = feeds.stream().filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(safeBeforeWindow)).toList();
+        List<Feed> read = feeds.stream()
+                .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(safeBeforeWindow))
+                .toList();
         if (read.isEmpty() || !read.stream().allMatch(Feed::isHeld))
             safeBeforeWindow = Math.min(safeBeforeWindow, fromWindow);
     }
@@ -300,7 +304,8 @@ public final class Draft {
                 List.copyOf(handovers),
                 List.copyOf(failureScores),
                 expiredBeforeWindow,
-                List.copyOf(sliceOrders), List.copyOf(servedRequests));
+                List.copyOf(sliceOrders),
+                List.copyOf(servedRequests));
     }
 
     /** The open queries that can need some of these trios. */

@@ -1,7 +1,5 @@
 package dev.braid.control.catalog;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Feed;
 import dev.braid.catalog.Level;
@@ -19,9 +17,11 @@ import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +101,8 @@ final class StateCodec {
             for (Feed feed : catalog.feeds()) section.apply(FEEDS).varint(feed.sealedBefore());
         List<Feed> held = catalog.feeds().stream().filter(Feed::isHeld).toList();
         if (!held.isEmpty())
-            section.apply(HELD_FEEDS).list(held, (out, feed) -> out.text(feed.trio()).varint(feed.heldFromWindow()));
+            section.apply(HELD_FEEDS)
+                    .list(held, (out, feed) -> out.text(feed.trio()).varint(feed.heldFromWindow()));
         section.apply(STREAMS)
                 .list(catalog.streams(), QueryCodec::writeStream)
                 .list(
@@ -122,7 +123,12 @@ final class StateCodec {
             out.varint(order.slices());
         });
         if (!state.servedRequests().isEmpty())
-            section.apply(REQUESTS).list(state.servedRequests(), (out, request) -> out.i64(request.id()).varint(request.window()).varint(request.nextQueryId()));
+            section.apply(REQUESTS)
+                    .list(
+                            state.servedRequests(),
+                            (out, request) -> out.i64(request.id())
+                                    .varint(request.window())
+                                    .varint(request.nextQueryId()));
         writeHandovers(section.apply(HANDOVERS), state.handovers());
 
         section.apply(SHARED)
@@ -183,7 +189,10 @@ final class StateCodec {
                 head.failureScores(),
                 sections.readOr(EXPIRED, WireReader::varint, 0L),
                 sections.readOr(SLICE_ORDERS, in -> Fields.readList(in, StateCodec::readSliceOrder), List.of()),
- sections.readOr(REQUESTS, in -> Fields.readList(in, _ -> new ServedRequest(in.i64(), in.varint(), in.varint())), List.of()));
+                sections.readOr(
+                        REQUESTS,
+                        in -> Fields.readList(in, _ -> new ServedRequest(in.i64(), in.varint(), in.varint())),
+                        List.of()));
     }
 
     /** Also adds its replicas to the list. */
@@ -198,9 +207,13 @@ final class StateCodec {
     private static List<Feed> readFeeds(Sections sections) {
         List<Feed> feeds = sections.read(FEEDS, StateCodec::readSpans);
         if (!sections.has(HELD_FEEDS)) return feeds;
-        Map<String, Long> held = sections.read(HELD_FEEDS, in -> in.list(_ -> Map.entry(in.text(), in.varint())).stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min)));
-        return feeds.stream().map(feed -> feed.heldFrom(held.getOrDefault(feed.trio(), Query.OPEN))).toList();
+        Map<String, Long> held = sections.read(
+                HELD_FEEDS,
+                in -> in.list(_ -> Map.entry(in.text(), in.varint())).stream()
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min)));
+        return feeds.stream()
+                .map(feed -> feed.heldFrom(held.getOrDefault(feed.trio(), Query.OPEN)))
+                .toList();
     }
 
     private static List<Feed> readSpans(WireReader in) {

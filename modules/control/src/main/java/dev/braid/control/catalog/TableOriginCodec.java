@@ -1,12 +1,12 @@
 package dev.braid.control.catalog;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.List;
 import dev.braid.catalog.TableOrigin;
 import dev.braid.cluster.NodeId;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Encodes a {@link TableOrigin}. */
 final class TableOriginCodec {
@@ -32,7 +32,12 @@ final class TableOriginCodec {
                 .collect(Collectors.partitioningBy(table -> table.checkpoints().stream()
                         .anyMatch(checkpoint -> checkpoint.partition().query() != version)));
         return new TableOrigin(
-                version, firstWindow, inputFromWindow, byParked.getOrDefault(false, List.of()), byParked.getOrDefault(true, List.of()), Fields.readTexts(in));
+                version,
+                firstWindow,
+                inputFromWindow,
+                byParked.getOrDefault(false, List.of()),
+                byParked.getOrDefault(true, List.of()),
+                Fields.readTexts(in));
     }
 
     private static void writeCheckpoint(WireWriter out, TableOrigin.Checkpoint checkpoint) {

@@ -76,7 +76,8 @@ public final class CheckpointHolders {
                 saved = own;
         }
         // A resume begins again where the version did.
-        boolean originIsNeeded = !query.leftOutSites().isEmpty() || (own == null ? saved == null : !own.parked().isEmpty());
+        boolean originIsNeeded = !query.leftOutSites().isEmpty()
+                || (own == null ? saved == null : !own.parked().isEmpty());
         return query.withTables(
                 originIsNeeded ? withSpares(query.tableOrigin()) : query.tableOrigin(), withSpares(saved));
     }

@@ -93,14 +93,16 @@ public final class Handovers {
             Handover going = state.findHandover(feed.name());
             QueryPlan regional = plan.within(region);
             // These give no further windows. A paused one follows by itself when it can.
-            if (feed.pausedBecause() != null || (going != null && going.successor() == null) || !hasInput(draft, regional))
-                continue;
+            if (feed.pausedBecause() != null
+                    || (going != null && going.successor() == null)
+                    || !hasInput(draft, regional)) continue;
             if (going != null) throw new Refusal(409, feed.name() + " is being changed; try again in a few seconds");
             if (!mayReplaceFeed(state, draft, feed, regional))
                 throw new Refusal(
                         503,
                         "the feed " + feed.name() + " can't be told of the change, and might go on with the old query;"
-                                + " wait for its region, or end the feeds first by replacing " + old.name() + " with regional_feeds = 'off'");
+                                + " wait for its region, or end the feeds first by replacing " + old.name()
+                                + " with regional_feeds = 'off'");
             hold(state, draft, replacement(state, draft, feed, sql, regional, handover.earliestEnd()));
         }
     }

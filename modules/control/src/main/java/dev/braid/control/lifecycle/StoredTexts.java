@@ -68,12 +68,15 @@ public final class StoredTexts {
                 BitSet meaning = definitions.reached(names, place, outliner);
                 if (!tried.add(meaning)) continue;
                 try {
-                    if (planner.planStored(definitions.texts(meaning), query.sql()).getFirst() instanceof Planner.DeclaredQuery declared
+                    if (planner.planStored(definitions.texts(meaning), query.sql())
+                                            .getFirst()
+                                    instanceof Planner.DeclaredQuery declared
                             && Horizons.lookBack(declared.formerPlan()) <= Horizons.lookBack(query.plan()))
                         return Optional.empty();
                 } catch (SqlException refusal) {
                     if (refusal.asksForEarlierRows() && fault.isEmpty())
-                        fault = Optional.of("an earlier release accepted its text, but its answers are wrong: " + refusal.getMessage());
+                        fault = Optional.of("an earlier release accepted its text, but its answers are wrong: "
+                                + refusal.getMessage());
                 }
             }
         } catch (RuntimeException | StackOverflowError | AssertionError failure) {

@@ -114,7 +114,8 @@ final class Successors {
             draft.queries.add(version);
             long inputFrom = version.inputFromWindow();
             boolean replays = version.hasUnboundedHistory() || start.inputFromWindow() != Query.OPEN;
-            draft.keepInput(version.plan(),
+            draft.keepInput(
+                    version.plan(),
                     replays ? inputFrom : Math.max(inputFrom, next.firstWindow() - Horizons.lookBack(start.plan())));
             if (start.origin() instanceof TableOrigin origin
                     && !origin.lackingSites().isEmpty())

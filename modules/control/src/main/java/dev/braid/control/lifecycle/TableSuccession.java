@@ -1,12 +1,12 @@
 package dev.braid.control.lifecycle;
 
-import dev.braid.cluster.Site;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
@@ -240,10 +240,16 @@ public final class TableSuccession {
                 : earlier.tableOrigin();
         if (former == null) return null;
         var again = new TableOrigin(
-                former.version(), former.firstWindow(), former.inputFromWindow(), filling(pairs, former.tables()), filling(pairs, former.parked()), former.lackingSites());
+                former.version(),
+                former.firstWindow(),
+                former.inputFromWindow(),
+                filling(pairs, former.tables()),
+                filling(pairs, former.parked()),
+                former.lackingSites());
         for (TableOrigin.Table table : again.sources())
             for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
-                if ((!table.regional() || regions.contains(checkpoint.partition().zone()))
+                if ((!table.regional()
+                                || regions.contains(checkpoint.partition().zone()))
                         && !holders.canBeFetched(checkpoint)) return null;
         return again;
     }
@@ -257,13 +263,18 @@ public final class TableSuccession {
     }
 
     /** What the earlier version began with of the regions that it has no checkpoint of. Nodes of 0.3 would misread these. */
-    private List<TableOrigin.Table> parkedParts(Pair pair, List<TableOrigin.Checkpoint> own, CheckpointChooser chooser) {
-        if (!pair.table().regional() || !state.catalog().isUpgraded() || !(earlier.tableOrigin() instanceof TableOrigin former))
-            return List.of();
+    private List<TableOrigin.Table> parkedParts(
+            Pair pair, List<TableOrigin.Checkpoint> own, CheckpointChooser chooser) {
+        if (!pair.table().regional()
+                || !state.catalog().isUpgraded()
+                || !(earlier.tableOrigin() instanceof TableOrigin former)) return List.of();
         var parts = new ArrayList<TableOrigin.Table>();
         for (TableOrigin.Table source : filling(List.of(pair), former.sources())) {
             List<TableOrigin.Checkpoint> rest = source.checkpoints().stream()
-                    .filter(old -> own.stream().noneMatch(newer -> newer.partition().zone().equals(old.partition().zone())))
+                    .filter(old -> own.stream()
+                            .noneMatch(newer -> newer.partition()
+                                    .zone()
+                                    .equals(old.partition().zone())))
                     .filter(old -> !chooser.reads(old.partition().zone()) || holders.canBeFetched(old))
                     .toList();
             if (!rest.isEmpty()) parts.add(source.fill(pair.table(), rest));

@@ -1,15 +1,9 @@
 package dev.braid.control.placer;
 
-import dev.braid.catalog.Zones;
 import dev.braid.catalog.Feed;
-import java.util.function.Predicate;
-import java.util.ListIterator;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Trio;
@@ -25,7 +19,13 @@ import dev.braid.platform.Loop;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.ListIterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Slow tasks: trios' seats, versions that have ended, and how much input must be kept. */
 final class Maintenance {
@@ -89,7 +89,9 @@ final class Maintenance {
         for (ListIterator<Feed> feeds = draft.feeds.listIterator(); feeds.hasNext(); ) {
             Feed feed = feeds.next();
             long held = waiting.get(feed.trio()) instanceof Set<Long> readers
-                    ? Math.max(neededFrom(state, query -> readers.contains(query.id()), keepWindows, fitsFrom), state.catalog().safeBeforeWindow(List.of(feed.trio())))
+                    ? Math.max(
+                            neededFrom(state, query -> readers.contains(query.id()), keepWindows, fitsFrom),
+                            state.catalog().safeBeforeWindow(List.of(feed.trio())))
                     : Query.OPEN;
             feeds.set(feed.heldFrom(held < draft.safeBeforeWindow ? held : Query.OPEN));
         }
@@ -99,7 +101,8 @@ final class Maintenance {
     private static boolean holdsOnlyItsOwnSites(ClusterState state, Query query) {
         if (state.suspendedSites().isEmpty() || !state.catalog().isUpgraded()) return false;
         return Zones.trios(state.topology(), query.plan()).stream()
-                .allMatch(trio -> state.suspendedSites().contains(state.topology().trio(trio).site()));
+                .allMatch(trio -> state.suspendedSites()
+                        .contains(state.topology().trio(trio).site()));
     }
 
     /** The oldest window of input that these versions or their successors may need, or 0 if that isn't known. */
@@ -132,7 +135,8 @@ final class Maintenance {
         for (Query query : state.catalog().queries())
             if (counts.test(query) && Retirement.hasTablesToMend(state, query) && !isSomeTrioFillingUp(state)) {
                 long needed = new TableSuccession(view, state, query).inputNeededFor(query.endWindow());
-                if (needed >= fitsFrom && needed >= state.catalog().inputKeptFrom(query.plan())) safe = Math.min(safe, needed);
+                if (needed >= fitsFrom && needed >= state.catalog().inputKeptFrom(query.plan()))
+                    safe = Math.min(safe, needed);
             }
         return safe;
     }

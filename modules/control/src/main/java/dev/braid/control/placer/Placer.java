@@ -1,7 +1,5 @@
 package dev.braid.control.placer;
 
-import dev.braid.operators.plan.Planner;
-import dev.braid.control.lifecycle.StoredTexts;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
@@ -15,8 +13,10 @@ import dev.braid.control.lifecycle.Pauses;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.lifecycle.Sharing;
+import dev.braid.control.lifecycle.StoredTexts;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placement.PlacementInput;
+import dev.braid.operators.plan.Planner;
 import dev.braid.platform.Loop;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +66,9 @@ public final class Placer {
             ClusterView view,
             CatalogAcceptor catalogAcceptor,
             CatalogProposer proposer,
-            PlacerElection election, Planner planner) {
- this.planner = planner;
+            PlacerElection election,
+            Planner planner) {
+        this.planner = planner;
         this.loop = loop;
         this.self = self;
         this.store = store;
@@ -148,7 +149,7 @@ public final class Placer {
                     if (everything) {
                         Upgrade.advance(state, draft, view);
                         now.handovers.stopFailures(state, draft);
- now.storedTexts.review(state, draft);
+                        now.storedTexts.review(state, draft);
                         now.querySites.renewVersions(state, draft);
                         now.querySites.openGainedStreams(state, draft);
                         now.regionalFeeds.reconcile(state, draft);

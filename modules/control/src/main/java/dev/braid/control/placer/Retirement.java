@@ -41,8 +41,8 @@ final class Retirement {
             if (!running.contains(query)) {
                 if (query.endWindow() < now - draft.keepWindows
                         && !awaitsMend(state, query)
-                        && state.catalog().keptCheckpoints().stream().noneMatch(kept -> kept.partition().query() == query.id()))
-                    draft.queries.remove(query);
+                        && state.catalog().keptCheckpoints().stream()
+                                .noneMatch(kept -> kept.partition().query() == query.id())) draft.queries.remove(query);
             } else if (query.holdWindow() == Query.OPEN
                     && draft.handovers.isEmpty()
                     && isDelivered(state, query)

@@ -154,7 +154,8 @@ class FiringAlertsTest {
     void rowsThatWereCutOffAreCounted() {
         new FiringAlerts(loop, "incidents", this::receive, n -> skipped += n, () -> {})
                 .window(
-                        new ResultWindow(FIRST, 0, List.of(), "[]".getBytes(StandardCharsets.UTF_8), 7, List.of(), List.of()),
+                        new ResultWindow(
+                                FIRST, 0, List.of(), "[]".getBytes(StandardCharsets.UTF_8), 7, List.of(), List.of()),
                         false);
         assertThat(skipped).isEqualTo(7);
     }

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the checkpoints that a version's {@link TableOrigin} names, one at a time, and takes the tables' rows from them. */
 final class InheritedSeeds {
-    private record Source(TableOrigin.Table table, TableOrigin.Checkpoint checkpoint, @Nullable QueryCode code) {}
+    private record Source(
+            TableOrigin.Table table,
+            TableOrigin.Checkpoint checkpoint,
+            @Nullable QueryCode code) {}
 
     private final Assignment assignment;
     private final TableFetch.Listener listener;
@@ -34,7 +37,8 @@ final class InheritedSeeds {
             for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
                 if (table.stage() == assignment.partition.stage()
                         && (!table.regional() || checkpoint.partition().zone().equals(assignment.partition.zone()))) {
-                    Query former = assignment.dataflow().query(checkpoint.partition().query());
+                    Query former =
+                            assignment.dataflow().query(checkpoint.partition().query());
                     sources.add(new Source(table, checkpoint, former == null ? null : assignment.code.of(former)));
                 }
         startSource();
@@ -82,7 +86,8 @@ final class InheritedSeeds {
         close();
         holders.clear();
         if (isDone()) return;
-        if (sources.getFirst().code() != null) holders.addAll(sources.getFirst().checkpoint().holders());
+        if (sources.getFirst().code() != null)
+            holders.addAll(sources.getFirst().checkpoint().holders());
         askFirstHolder();
     }
 

@@ -121,7 +121,11 @@ public final class RestartPoints {
     private void thin() {
         if (Horizons.limit(assignment.query()) != Query.OPEN) return;
         List<Long> windows = checkpointWindows();
-        long useful = assignment.dataflow().catalog().safeBeforeWindow(assignment.query().trios()) + warmUp;
+        long useful = assignment
+                        .dataflow()
+                        .catalog()
+                        .safeBeforeWindow(assignment.query().trios())
+                + warmUp;
         var kept = new ArrayList<Long>();
         for (int i = 0; i < windows.size(); i++) {
             long window = windows.get(i);

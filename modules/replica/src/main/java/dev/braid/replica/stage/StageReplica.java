@@ -295,7 +295,12 @@ public final class StageReplica {
         long keepFrom = next - (spool.full() ? LEAST_SPOOLED_WINDOWS : windows);
         // With unbounded history an old frame may be beyond rebuilding, so it stays until the results are safe.
         if (assignment.unbounded())
-            keepFrom = Math.min(keepFrom, assignment.dataflow().catalog().safeBeforeWindow(assignment.query().trios()));
+            keepFrom = Math.min(
+                    keepFrom,
+                    assignment
+                            .dataflow()
+                            .catalog()
+                            .safeBeforeWindow(assignment.query().trios()));
         spool.dropBefore(keepFrom);
     }
 

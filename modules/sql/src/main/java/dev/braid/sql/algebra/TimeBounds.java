@@ -136,7 +136,8 @@ public final class TimeBounds {
             Moment greater = op == Op.LESS ? second : first;
             if (!lesser.windowed && lesser != Moment.NOW && lesser.earliest >= greater.latest)
                 throw query.refuse("a condition here asks for rows from before this second, but a stream's name stands "
-                        + "for this second alone; read them FROM LAGGED(TABLE t, DESCRIPTOR(ts), size)").askingForEarlierRows();
+                                + "for this second alone; read them FROM LAGGED(TABLE t, DESCRIPTOR(ts), size)")
+                        .askingForEarlierRows();
         }
     }
 
@@ -157,15 +158,16 @@ public final class TimeBounds {
             throw query.refuse("a condition here compares a row's time with one after this second, where no row is");
         long seconds = Math.ceilDiv(needed, Windows.LENGTH_MILLIS);
         throw query.refuse(
-                ("a condition here reaches %d s back, but the rows that it compares %s. Read the earlier rows "
-                                + "FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), "
-                                + "or FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '%1$d' SECOND) to leave out this second")
-                        .formatted(
-                                seconds,
-                                earlier.windowed
-                                        ? "reach only " + Math.ceilDiv(-earlier.earliest, Windows.LENGTH_MILLIS)
-                                                + " s back"
-                                        : "are those of this second alone",
-                                seconds + 1)).askingForEarlierRows();
+                        ("a condition here reaches %d s back, but the rows that it compares %s. Read the earlier rows "
+                                        + "FROM HOP(TABLE t, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '%d' SECOND), "
+                                        + "or FROM LAGGED(TABLE t, DESCRIPTOR(ts), INTERVAL '%1$d' SECOND) to leave out this second")
+                                .formatted(
+                                        seconds,
+                                        earlier.windowed
+                                                ? "reach only " + Math.ceilDiv(-earlier.earliest, Windows.LENGTH_MILLIS)
+                                                        + " s back"
+                                                : "are those of this second alone",
+                                        seconds + 1))
+                .askingForEarlierRows();
     }
 }
