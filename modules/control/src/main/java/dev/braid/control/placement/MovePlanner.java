@@ -107,17 +107,41 @@ public final class MovePlanner {
                                 < 2);
     }
 
+    /** Moves that leave fewer {@link WeakPoints}. */
+    public List<Move> reinforcements() {
+        var moves = new ArrayList<Move>();
+        for (Query query : running)
+            for (Slot slot : layout.slotsOf(query)) {
+                if (!query.isOpen()
+                        || !isSettled(slot)
+                        || facts.state().moves().stream().anyMatch(move -> move.reslices(slot.partition()))) continue;
+                List<NodeId> present = layout.takeOut(slot);
+                settle(
+                                slot,
+                                present,
+                                NodeChooser.offWeakPoints(layout, slot, present),
+                                Move.Cause.IMPROVEMENT,
+                                "one crash could hold up its windows")
+                        .ifPresent(moves::add);
+            }
+        return moves;
+    }
+
+    private boolean isSettled(Slot slot) {
+        List<NodeId> present = layout.nodesIn(slot);
+        return !isBusy(slot)
+                && present.size() >= slot.copies()
+                && present.stream().allMatch(layout::isUsable);
+    }
+
     /** Moves that would cut the cost of a slot by enough to matter. */
     public List<Improvement> improvements() {
         var found = new ArrayList<Improvement>();
         for (Query query : running) {
             if (!query.isOpen()) continue;
             for (Slot slot : layout.slotsOf(query)) {
-                List<NodeId> present = layout.nodesIn(slot);
-                if (isBusy(slot)
-                        || present.size() < slot.copies()
-                        || !present.stream().allMatch(layout::isUsable)) continue;
-                layout.takeOut(slot);
+                if (!isSettled(slot)) continue;
+                List<NodeId> present = layout.takeOut(slot);
                 var chooser = new NodeChooser(layout, slot, present);
                 NodeChooser.Choice best = chooser.chooseWithRoom(List.of());
                 double gain = chooser.costOfPresent() - best.costMillis();

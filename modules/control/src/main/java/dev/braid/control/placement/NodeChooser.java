@@ -29,6 +29,12 @@ final class NodeChooser {
     /** The loss of one site would hold up every final replica until a repair. */
     private static final double STARVING_THE_FINALS = 300;
 
+    /** No gain in delay or load makes up for a node whose crash would hold windows until a repair. */
+    private static final double ON_A_WEAK_POINT = 100_000;
+
+    /** How many nodes of each site are tried when its least loaded one would be a weak point. */
+    private static final int MOST_TRIED_AT_A_SITE = 4;
+
     private static final double AWAY_FROM_CONSOLES = 30;
     private static final double TWINS_IN_ONE_REGION = 15;
 
@@ -65,6 +71,7 @@ final class NodeChooser {
     private final List<NodeId> otherSlices;
     private final Map<NodeId, Integer> fellowFinals;
     private final Map<String, String> starvingPairs;
+    private final WeakPoints weakPoints;
 
     /** The slot's present replicas must already have been taken out of the loads. */
     NodeChooser(WorkingPlacement layout, Slot slot, List<NodeId> present) {
@@ -77,15 +84,27 @@ final class NodeChooser {
         otherSlices = layout.nodesOfOtherSlices(slot.partition());
         otherInputs = layout.otherInputsOfTheFinal(slot);
         starvingPairs = layout.starvingPairs(slot);
+        weakPoints = new WeakPoints(layout, slot);
+    }
+
+    /** Nodes for a slot that has been taken out, with fewer {@link WeakPoints} than its present ones, or else those. */
+    static List<NodeId> offWeakPoints(WorkingPlacement layout, Slot slot, List<NodeId> present) {
+        var weakPoints = new WeakPoints(layout, slot);
+        int before = weakPoints.with(present);
+        if (before == 0) return present;
+        List<NodeId> chosen = new NodeChooser(layout, slot, present)
+                .chooseAmong(List.of(), node -> layout.loads().hasHeap(node, slot.partition()))
+                .nodes();
+        return chosen.size() == present.size() && weakPoints.with(chosen) < before ? chosen : present;
     }
 
     double costOfPresent() {
-        return cost(candidate(present.getFirst()), candidate(present.getLast()));
+        return cost(candidate(present.getFirst()), candidate(present.getLast())) + weakness(present);
     }
 
     /** The kept nodes, and the best others to go with them: as many as the slot wants, if there are enough. */
     Choice choose(List<NodeId> kept) {
-        return choose(kept, candidates(_ -> true));
+        return choose(kept, _ -> true);
     }
 
     /** The same for a move that can be done without: it never goes to a node that is busy. */
@@ -119,17 +138,28 @@ final class NodeChooser {
     private Choice chooseAmong(List<NodeId> kept, Predicate<NodeId> fits) {
         return choose(
                 kept,
-                candidates(node -> present.contains(node)
-                        || (fits.test(node) && Collections.frequency(otherSlices, node) < MOST_SLICES_ON_A_NODE)));
+                node -> present.contains(node)
+                        || (fits.test(node) && Collections.frequency(otherSlices, node) < MOST_SLICES_ON_A_NODE));
     }
 
     /** The best nodes that have no other slice of the zone, or if there are too few, the best of all. */
     Choice chooseApartFromOtherSlices() {
-        Choice choice = choose(List.of(), candidates(node -> !otherSlices.contains(node)));
+        Choice choice = choose(List.of(), node -> !otherSlices.contains(node));
         return choice.nodes().size() < slot.copies() ? choose(List.of()) : choice;
     }
 
-    private Choice choose(List<NodeId> kept, List<Candidate> candidates) {
+    private Choice choose(List<NodeId> kept, Predicate<NodeId> allowed) {
+        Choice usual = best(kept, candidates(allowed, false));
+        if (usual.nodes().isEmpty() || weakPoints.with(usual.nodes()) == 0) return usual;
+        Choice wider = best(kept, candidates(allowed, true));
+        return weakness(wider.nodes()) < weakness(usual.nodes()) ? wider : usual;
+    }
+
+    private double weakness(List<NodeId> nodes) {
+        return ON_A_WEAK_POINT * weakPoints.with(nodes);
+    }
+
+    private Choice best(List<NodeId> kept, List<Candidate> candidates) {
         List<Candidate> firsts = kept.isEmpty() ? candidates : List.of(candidate(kept.getFirst()));
         var best = new Choice(kept, Double.MAX_VALUE);
         double least = Double.MAX_VALUE;
@@ -139,18 +169,24 @@ final class NodeChooser {
                 if (one.node().equals(other.node()) || !layout.mayHoldTwins(one.site(), other.site())) continue;
                 double cost = cost(one, other);
                 if (cost - one.bonus() - other.bonus() >= least) continue;
+                cost += weakness(List.of(one.node(), other.node()));
+                if (cost - one.bonus() - other.bonus() >= least) continue;
                 least = cost - one.bonus() - other.bonus();
                 best = new Choice(List.of(one.node(), other.node()), cost);
             }
         }
         if (best.nodes().size() > 1) return best;
         return firsts.stream()
-                .min(Comparator.comparingDouble(one -> cost(one, one) - 2 * one.bonus()))
-                .map(one -> new Choice(List.of(one.node()), cost(one, one)))
+                .min(Comparator.comparingDouble(one -> costAlone(one) - 2 * one.bonus()))
+                .map(one -> new Choice(List.of(one.node()), costAlone(one)))
                 .orElse(best);
     }
 
-    private List<Candidate> candidates(Predicate<NodeId> allowed) {
+    private double costAlone(Candidate one) {
+        return cost(one, one) + weakness(List.of(one.node()));
+    }
+
+    private List<Candidate> candidates(Predicate<NodeId> allowed, boolean wide) {
         List<List<NodeId>> usableBySite = new ArrayList<>();
         for (int index = slot.sites().nextSetBit(0);
                 index >= 0;
@@ -159,14 +195,14 @@ final class NodeChooser {
             for (Node node : layout.delays().sites().get(index).nodes())
                 if (layout.isUsable(node.id()) && allowed.test(node.id())) usable.add(node.id());
             // A lone site has to hold both twins, so it can't spare any node.
-            if (layout.delays().sites().size() > 1) {
+            if (!wide && layout.delays().sites().size() > 1) {
                 if (!neighbours.containsAll(usable)) usable.removeAll(neighbours);
                 if (!otherInputs.containsAll(usable)) usable.removeAll(otherInputs);
             }
             if (!usable.isEmpty()) usableBySite.add(usable);
         }
         usableBySite = atHome(usableBySite);
-        int perSite = usableBySite.size() > 1 ? 1 : 2;
+        int perSite = wide ? MOST_TRIED_AT_A_SITE : usableBySite.size() > 1 ? 1 : 2;
         var candidates = new ArrayList<Candidate>();
         for (List<NodeId> usable : usableBySite) {
             usable.sort(Comparator.<NodeId>comparingDouble(this::loadMillis).thenComparing(node -> node));

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A working copy of the placement, as it will be once the moves under way have finished. */
 public final class WorkingPlacement {
@@ -62,28 +63,43 @@ public final class WorkingPlacement {
     /** Adds replicas to a draft for each shared job, and each stage of these versions, that has none. */
     public static void placeAll(Draft draft, PlacementInput facts, List<Query> queries) {
         var layout = new WorkingPlacement(facts.of(draft.toState()));
-        for (SharedJob job : draft.sharedJobs)
-            if (!draft.hasReplicas(job.id())) draft.replicas.addAll(layout.place(job.query()));
-        for (Query query : queries) draft.replicas.addAll(layout.place(query));
+        Stream<Query> jobs = draft.sharedJobs.stream()
+                .filter(job -> !draft.hasReplicas(job.id()))
+                .map(SharedJob::query);
+        draft.replicas.addAll(layout.place(Stream.concat(jobs, queries.stream()).toList()));
     }
 
-    /** Places the partitions of a query that have no replicas yet. */
-    public List<Replica> place(Query query) {
-        inheritSlices(query);
-        List<Slot> empty = slotsOf(query).stream()
-                .filter(slot -> nodesOf(slot.partition()).isEmpty())
-                .toList();
-        // The second pass sees where the later stages went.
-        for (int pass = 0; pass < 2; pass++)
-            for (Slot slot : empty) {
+    /** Places the partitions of some queries that have no replicas yet. */
+    public List<Replica> place(List<Query> queries) {
+        var placed = new ArrayList<Slot>();
+        for (Query query : queries) {
+            inheritSlices(query);
+            List<Slot> empty = slotsOf(query).stream()
+                    .filter(slot -> nodesOf(slot.partition()).isEmpty())
+                    .toList();
+            // The second pass sees where the later stages went.
+            for (int pass = 0; pass < 2; pass++)
+                for (Slot slot : empty) {
+                    List<NodeId> present = takeOut(slot);
+                    add(
+                            query,
+                            slot.partition(),
+                            new NodeChooser(this, slot, present).choose(List.of()).nodes());
+                }
+            placed.addAll(empty);
+        }
+        // A shared job was placed before its final stages. Each change lowers the count of weak points, so this ends.
+        for (boolean changed = true; changed; ) {
+            changed = false;
+            for (Slot slot : placed) {
                 List<NodeId> present = takeOut(slot);
-                add(
-                        query,
-                        slot.partition(),
-                        new NodeChooser(this, slot, present).choose(List.of()).nodes());
+                List<NodeId> chosen = NodeChooser.offWeakPoints(this, slot, present);
+                add(slot.query(), slot.partition(), chosen);
+                changed |= !chosen.equals(present);
             }
+        }
         var replicas = new ArrayList<Replica>();
-        for (Slot slot : empty)
+        for (Slot slot : placed)
             for (NodeId node : nodesIn(slot)) replicas.add(new Replica(slot.partition(), node, true));
         return replicas;
     }
@@ -187,6 +203,25 @@ public final class WorkingPlacement {
         return query.feedsFinalStage(slot.partition())
                 ? new HashSet<>(nodesOf(last.of(runnerOf(query, last.stage()))))
                 : Set.of();
+    }
+
+    /** The twins of each partition but the slot's own that feeds its query's final stage. */
+    List<List<NodeId>> producersOfTheFinal(Slot slot) {
+        Query runner = slot.stage().scope() == Stage.Scope.FINAL
+                ? facts.state().catalog().runnerOf(slot.query(), 0)
+                : slot.query();
+        return nodes.entrySet().stream()
+                .filter(placed -> runner.feedsFinalStage(placed.getKey()) && !placed.getValue().isEmpty())
+                .map(placed -> List.copyOf(placed.getValue()))
+                .toList();
+    }
+
+    /** A query's own, or those of a shared job's members. */
+    List<Partition> finalPartitions(Query query) {
+        Partition last = query.finalPartition();
+        return facts.state().catalog().findJob(query.id()) instanceof SharedJob job
+                ? (job.served().isEmpty() ? job.members() : job.served()).stream().map(last::of).toList()
+                : List.of(last);
     }
 
     /** Whose replicas run a stage. A shared job has no final stage, so one member's stands for them all. */

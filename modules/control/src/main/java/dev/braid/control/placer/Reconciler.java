@@ -36,7 +36,7 @@ final class Reconciler {
 
     private record Needed(Move move, Need need) {}
 
-    private record Plan(List<Move> repairs, List<Needed> resizes, List<ReplicaId> surplus) {}
+    private record Plan(List<Move> repairs, List<Needed> resizes, List<Move> reinforcements, List<ReplicaId> surplus) {}
 
     /** For a zone whose resize found no room or was given up. */
     private record Backoff(int failures, long untilNanos) {}
@@ -104,6 +104,10 @@ final class Reconciler {
         if (ready != null) {
             for (Needed resize : ready.resizes()) begin(state, draft, budget, resize.need(), resize.move());
             for (Move move : ready.repairs()) begin(state, draft, budget, needOfRepair(state, move), move);
+            if (!incidents.isStorm())
+                for (Move move : ready.reinforcements())
+                    if (draft.moves.stream().noneMatch(other -> other.reslices(move.partition())))
+                        begin(state, draft, budget, needOfRedundancy(state, move), move);
             if (state.catalog().version() == reviewedVersion && draft.moves.isEmpty())
                 for (ReplicaId copy : ready.surplus())
                     if (custody.mayLeave(state, draft, List.of(copy), List.of()))
@@ -172,7 +176,7 @@ final class Reconciler {
             if (planner.reslice(resize.query(), resize.zone(), resize.slices(), resize.reason(), hosts)
                     instanceof Move move) resizes.add(new Needed(move, needOf(resize)));
         }
-        return new Plan(repairs, resizes, surplus);
+        return new Plan(repairs, resizes, planner.reinforcements(), surplus);
     }
 
     /** When many nodes fail or stall together, even repairs take turns, since they could feed the cause. */
@@ -182,6 +186,10 @@ final class Reconciler {
             return Need.OPTIONAL;
         if (state.replicasOf(move.partition()).stream()
                 .noneMatch(twin -> twin.serving() && !fitness.isLost(twin.node()))) return Need.OUTAGE;
+        return needOfRedundancy(state, move);
+    }
+
+    private Need needOfRedundancy(ClusterState state, Move move) {
         return incidents.isStrained() && MoveBudget.hasHistory(state, move.partition())
                 ? Need.OPTIONAL
                 : Need.REDUNDANCY;
