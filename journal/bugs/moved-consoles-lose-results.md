@@ -4,9 +4,9 @@
 
 **Cause.** A site deletes its results when it loses its consoles, and nothing asked whether anyone had copied them. A version that has ended can't be computed again.
 
-**Fix.** Switching consoles off is refused until another console node reports the results synced as far as this site has them, unless it is forced. The bug's script now meets that refusal, and so says nothing.
+**Fix.** Switching consoles off is refused until another console node reports the results synced as far as this site has them, unless it is forced. The bug's script met that refusal and said nothing, so it now repeats the command every 0.1 s, and reads the windows after the first yes.
 
-**What is left.** The tester suspected the same of `ok-to-stop` followed by an empty disk, and of `nodes remove`. Neither is shown, and neither is changed.
+The tester suspected the same of `ok-to-stop` and of `nodes remove`, and [was right](last-copy-of-results-may-stop.md).
 
 **Test.** `MovedConsolesTest`.
 

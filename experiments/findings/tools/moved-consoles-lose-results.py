@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """`braid site add` switches the consoles on at one site and off at the only other, and the kept windows of a query's earlier version are lost for good.
-With --swap, the two console nodes get empty disks in turn instead, each after a yes from `ok-to-stop`; that has held so far. The control waits 30 s between the steps."""
+With --swap, the two console nodes get empty disks in turn instead, each after a yes from `ok-to-stop`. The control waits 30 s between the steps."""
 import sys, time
 sys.dont_write_bytecode = True
 from oplib import *
@@ -20,7 +20,13 @@ if SITE:
     for site, consoles in ("ams", True), ("lon", False):
         c.site(site)["consoles"] = consoles
         c.save()
-        need(c.api("sites", c.site(site), at="ams-1")[0] == 200, "the change was refused")  # what `braid site add` sends
+        # What `braid site add` sends. A refusal for want of a copy is right, so the first moment of a yes is what is tested.
+        deadline = time.time() + 90
+        while (answer := c.api("sites", c.site(site), at="ams-1"))[0] == 409 and "copied" in str(answer[1]):
+            if time.time() > deadline:
+                verdict(1, f"the consoles still can't be switched off after 90 s: {answer}")
+            time.sleep(0.1)
+        need(answer[0] == 200, f"the change was refused: {answer}")
         if CONTROL:
             time.sleep(30)
     reader = "ams-1"

@@ -215,6 +215,20 @@ class MembersTest {
         assertThat(rig.get("status").findValuesAsText("code")).doesNotContain("site-suspended");
     }
 
+    @Test
+    void twoDeadMembersOfFiveLoseTheirSeatsThoughOnlyOneNodeIsFree() {
+        rig = Rig.formed(1, Maps.topology(6, 1, 1));
+        List<NodeId> dead = List.copyOf(members().subList(0, 2));
+        assertThat(members()).hasSize(5);
+        dead.forEach(node -> rig.machine(node).kill());
+        rig.await("new members", 40, () -> members().stream().noneMatch(dead::contains));
+        assertThat(members()).hasSize(4);
+        rig.run(5);
+        rig.machine(members().getFirst()).kill();
+        rig.run(10);
+        revoke(members().getLast(), "leaked");
+    }
+
     private Rig.Answer recover(NodeId at, String... names) {
         return rig.requestAt(
                 at, "POST", "catalog/recover?force=true", "{\"members\": [\"" + String.join("\", \"", names) + "\"]}");

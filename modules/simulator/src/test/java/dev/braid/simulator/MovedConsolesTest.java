@@ -17,6 +17,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A version that has ended can't be computed again, so its windows must be copied before their site lets go of them. */
 class MovedConsolesTest {
@@ -47,6 +49,52 @@ class MovedConsolesTest {
         assertThat(Requests.send(cluster, asked, "POST sites", off).status()).isEqualTo(409);
         world.runFor(Duration.ofSeconds(40));
         Requests.ok(cluster, asked, "POST sites", off);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"GET ok-to-stop?nodes=s1-2, false", "GET ok-to-stop?nodes=s1-2, true", "DELETE nodes/s1-2, false"})
+    void theLastNodeWithOldWindowsStaysUntilAnotherHasThem(String request, boolean besideAStalledQuery) {
+        var world = new World(1);
+        Site bare = site("s0", List.of("measurements"), false);
+        Site consoles = site("s1", List.of(), true);
+        Site far = site("s2", List.of("others"), false);
+        var sites =
+                new Topology(List.of(bare, consoles.withNodes(consoles.nodes().subList(0, 2)), far));
+        var topology = sites.with(Trios.form(bare, List.of(List.of()), sites))
+                .with(Trios.form(far, List.of(List.of()), sites));
+        String others =
+                "CREATE STREAM others (ts TIMESTAMP NOT NULL); CREATE QUERY waiting AS SELECT COUNT(*) AS n FROM others;";
+        var cluster = new SimulatedCluster(
+                world,
+                ClusterFile.of(topology, new byte[32], STREAM + others + QUERY.formatted("a")),
+                new RememberingPlanner(),
+                150);
+        var asked = new NodeId("s0-1");
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(10));
+        Requests.ok(cluster, asked, "POST nodes/s1-2/drain", "");
+        Requests.ok(cluster, asked, "POST queries", QUERY.formatted("b"));
+        if (besideAStalledQuery)
+            far.nodes().forEach(node -> cluster.machine(node.id()).kill());
+        world.runFor(Duration.ofSeconds(20));
+        Requests.ok(cluster, asked, "POST queries", QUERY.formatted("c"));
+        world.runFor(Duration.ofSeconds(40));
+        if (request.startsWith("GET")) assertThat(isAllowed(cluster, request)).isTrue();
+
+        Machine swapped = world.machine("s1-1");
+        swapped.kill();
+        swapped.disk().wipe();
+        swapped.start();
+        world.runUntil(() -> cluster.ready(new NodeId("s1-1")), Duration.ofSeconds(20));
+        world.runFor(Duration.ofSeconds(3));
+        assertThat(Requests.json(Requests.send(cluster, asked, request, "")).toString())
+                .contains("has yet copied");
+        world.runFor(Duration.ofSeconds(40));
+        assertThat(isAllowed(cluster, request)).isTrue();
+    }
+
+    private static boolean isAllowed(SimulatedCluster cluster, String request) {
+        return Requests.ok(cluster, new NodeId("s0-1"), request, "").path("ok").asBoolean(true);
     }
 
     private static Site site(String name, List<String> streams, boolean consoles) {

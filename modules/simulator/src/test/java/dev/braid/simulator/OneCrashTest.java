@@ -9,13 +9,13 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
-import dev.braid.wire.Windows;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.client.Deliveries;
 import dev.braid.simulator.client.SimulatedSource;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.simulator.cluster.RememberingPlanner;
 import dev.braid.simulator.cluster.SimulatedCluster;
+import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.time.Duration;
@@ -38,11 +38,18 @@ WITH counts AS (SELECT MAX(ts) AS ts, region, COUNT(*) AS n FROM measurements GR
 SELECT SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTOR(ts), DESCRIPTOR(region));
 """;
     private static final List<Location> PLACES = List.of(
-            new Location(52, 5), new Location(41, -74), new Location(36, 140), new Location(-23, -47), new Location(-34, 151));
+            new Location(52, 5),
+            new Location(41, -74),
+            new Location(36, 140),
+            new Location(-23, -47),
+            new Location(-34, 151));
     private static final RememberingPlanner PLANNER = new RememberingPlanner();
 
     @ParameterizedTest
-    @CsvSource({"1,1,3", "2,1,3", "2,2,3", "3,1,3", "3,2,3", "3,3,3", "4,1,3", "4,2,3", "4,4,3", "5,1,3", "5,2,3", "5,5,3", "3,3,2", "3,3,1"})
+    @CsvSource({
+        "1,1,3", "2,1,3", "2,2,3", "3,1,3", "3,2,3", "3,3,3", "4,1,3", "4,2,3", "4,4,3", "5,1,3", "5,2,3", "5,5,3",
+        "3,3,2", "3,3,1"
+    })
     void noWindowIsLate(int sites, int consoleSites, int nodes) {
         var bare = new Topology(IntStream.range(0, sites)
                 .mapToObj(index -> site(index, nodes, index < consoleSites))

@@ -99,7 +99,8 @@ final class Explanations {
         var trials = new ArrayList<Trial>();
         List<Families.Family> families = Families.of(open(facts.state(), queries));
         for (Query query : queries)
-            trials.add(new Trial(query, layout.place(List.of(query)), layout.worstDelayMillis(query), shared(query, families)));
+            trials.add(new Trial(
+                    query, layout.place(List.of(query)), layout.worstDelayMillis(query), shared(query, families)));
         return trials;
     }
 

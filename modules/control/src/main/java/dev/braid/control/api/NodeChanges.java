@@ -126,8 +126,11 @@ final class NodeChanges {
                                 409,
                                 node + " still has replicas or a seat among the catalog's members; drain it first");
                     Site site = draft.topology.siteOf(node);
-                    if (site.consoles() && !call.isForced())
-                        context.placer().handovers().checkMayForget(state, List.of(draft.topology.node(node)));
+                    if (site.consoles() && !call.isForced()) {
+                        List<Node> leaving = List.of(draft.topology.node(node));
+                        context.placer().handovers().checkMayForget(state, leaving);
+                        KeptResults.checkMayGo(context, node.name(), leaving);
+                    }
                     List<Node> rest = site.nodes().stream()
                             .filter(other -> !other.id().equals(node))
                             .toList();

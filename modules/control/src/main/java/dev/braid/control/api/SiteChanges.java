@@ -15,7 +15,6 @@ import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
-import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.TableSuccession;
 import java.util.ArrayList;
@@ -31,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Adds, suspends and resumes sites. The placer then gives each query that is concerned a new version. */
 final class SiteChanges {
     private static final double SUSPEND_SECONDS = 20;
-
-    /** Console nodes sync their newest windows every ten seconds, and report a little later. */
-    private static final long SYNC_LAG_WINDOWS = 20;
 
     private final ApiContext context;
 
@@ -64,7 +60,7 @@ final class SiteChanges {
                     if (changed.equals(old)) return;
                     if (old != null && old.consoles() && !changed.consoles() && !call.isForced()) {
                         context.placer().handovers().checkMayForget(context.state(), old.nodes());
-                        checkResultsStay(old);
+                        KeptResults.checkMayGo(context, old.name(), old.nodes());
                     }
                     NodeChanges.setSite(draft, changed);
                     if (changed.trios().isEmpty() && !changed.streams().isEmpty()) formTrios(draft, changed, groups);
@@ -74,27 +70,6 @@ final class SiteChanges {
                                 ? "Added " + site.name()
                                         + "; start its nodes. Its rows count from a few seconds after that, plus as long as the queries look back"
                                 : "Updated " + site.name() + comingStreams(site.name())));
-    }
-
-    /** A site deletes its results with its consoles, and those of a version that has ended can't be computed again. */
-    private void checkResultsStay(Site leaving) {
-        List<Node> others = context.state().topology().sites().stream()
-                .filter(site -> site.consoles() && !site.name().equals(leaving.name()))
-                .flatMap(site -> site.nodes().stream())
-                .toList();
-        if (!others.isEmpty() && safeBefore(others) < safeBefore(leaving.nodes()) - SYNC_LAG_WINDOWS)
-            throw new Refusal(
-                    409,
-                    "no other console node has yet copied the results that " + leaving.name()
-                            + " keeps; try again later, or force it to lose them");
-    }
-
-    private long safeBefore(List<Node> nodes) {
-        long best = 0;
-        for (Node node : nodes)
-            if (context.view().report(node.id()) instanceof NodeReport report)
-                best = Math.max(best, report.resultsSafeBefore());
-        return Math.min(best, context.window());
     }
 
     /** Each query goes on without the sites as soon as it safely can. The order is refused only if none can now. */

@@ -17,10 +17,11 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Says whether some nodes can stop together with no window late and no batch refused, going by fresh reports. */
+/** Says whether some nodes can stop together with no window late or out of reach and no batch refused, going by fresh reports. */
 final class StopCheck {
     private static final int MOST_NODES = 50;
 
@@ -58,8 +59,7 @@ final class StopCheck {
                                 || query.feedsFinalStage(other.partition().of(query.id()))) nodes.add(other.node());
             if (state.catalog().members().contains(node))
                 nodes.addAll(state.catalog().members());
-            Site site = state.topology().siteOf(node);
-            if (site.consoles()) site.nodes().forEach(mate -> nodes.add(mate.id()));
+            if (state.topology().siteOf(node).consoles()) nodes.addAll(KeptResults.consoleNodes(state));
         }
         stopping.forEach(nodes::remove);
         return nodes;
@@ -93,6 +93,9 @@ final class StopCheck {
                                 .noneMatch(report -> report != null && report.ready()))
                     objections.add("no other node is ready to serve the consoles at " + site.name());
             }
+            if (KeptResults.areOnlyOn(context, stopping))
+                objections.add(KeptResults.notCopied(
+                        stopping.stream().map(NodeId::name).collect(Collectors.joining(" or "))));
             return List.copyOf(objections);
         }
 

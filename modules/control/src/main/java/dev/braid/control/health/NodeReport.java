@@ -50,6 +50,9 @@ public record NodeReport(
         int level,
         List<NodeId> notStoring) {
 
+    /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
+    public static final long ENDED_VERSIONS = 0;
+
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}
 

@@ -108,8 +108,12 @@ public final class ReportBuilder {
         for (Replicas.Report report : replicas.reports())
             reports.add(compared.contains(report.partition()) ? report : withoutDigests(report));
         var standings = new ArrayList<Results.Standing>();
+        long endedSafeBefore = Long.MAX_VALUE;
         for (Results.Standing standing : results.standings())
             if (running.contains(standing.query())) standings.add(standing);
+            else endedSafeBefore = Math.min(endedSafeBefore, standing.safeBeforeWindow());
+        if (endedSafeBefore < Long.MAX_VALUE)
+            standings.add(new Results.Standing(NodeReport.ENDED_VERSIONS, 0, endedSafeBefore, false, null));
         return new NodeReport(
                 version,
                 platform.loop().wallMillis(),

@@ -57,7 +57,7 @@ public final class MovePlanner {
         var moves = new ArrayList<Move>();
         for (Query query : running)
             for (Slot slot : layout.slotsOf(query)) {
-                if (isBusy(slot)) continue;
+                if (isBusy(slot) && !mustMoveBesideAJoiner(slot)) continue;
                 var kept = new ArrayList<NodeId>();
                 String reason = "it has too few replicas";
                 boolean needed = layout.nodesIn(slot).size() < slot.copies();
@@ -81,15 +81,25 @@ public final class MovePlanner {
                 List<NodeId> leaving =
                         present.stream().filter(node -> !kept.contains(node)).toList();
                 List<NodeId> chosen = (needed ? chooser.choose(kept) : chooser.chooseInPlaceOf(kept, leaving)).nodes();
+                // A repair is called off once its leavers are sound, and twins that share a site always were.
+                boolean sound = !leaving.isEmpty() && leaving.stream().allMatch(layout::isUsable);
                 settle(
                                 slot,
                                 present,
                                 needed || chosen.size() == slot.copies() ? chosen : present,
-                                Move.Cause.REPAIR,
+                                sound ? Move.Cause.IMPROVEMENT : Move.Cause.REPAIR,
                                 reason)
                         .ifPresent(moves::add);
             }
         return moves;
+    }
+
+    /** A move can take as long as a table looks back, and the repair of its twin must not wait for it. */
+    private boolean mustMoveBesideAJoiner(Slot slot) {
+        return layout.nodesIn(slot).stream()
+                .allMatch(node -> joining.contains(new ReplicaId(slot.partition(), node))
+                        ? layout.isUsable(node)
+                        : facts.condition(node).mustLeave());
     }
 
     /**

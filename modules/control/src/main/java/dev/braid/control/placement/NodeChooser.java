@@ -193,9 +193,11 @@ final class NodeChooser {
                 index = slot.sites().nextSetBit(index + 1)) {
             var usable = new ArrayList<NodeId>();
             for (Node node : layout.delays().sites().get(index).nodes())
-                if (layout.isUsable(node.id()) && allowed.test(node.id())) usable.add(node.id());
+                if (layout.isUsable(node.id())
+                        && !layout.isLeaving(slot.partition(), node.id())
+                        && allowed.test(node.id())) usable.add(node.id());
             // A lone site has to hold both twins, so it can't spare any node.
-            if (!wide && layout.delays().sites().size() > 1) {
+            if (!wide && !layout.hasOneSite()) {
                 if (!neighbours.containsAll(usable)) usable.removeAll(neighbours);
                 if (!otherInputs.containsAll(usable)) usable.removeAll(otherInputs);
             }

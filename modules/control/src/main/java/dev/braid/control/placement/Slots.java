@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -25,6 +26,7 @@ final class Slots {
 
     private final List<Site> sites;
     private final BitSet everywhere = new BitSet();
+    private final BitSet staying = new BitSet();
     private final BitSet consoleSites = new BitSet();
     private final int[] consoles;
 
@@ -34,15 +36,18 @@ final class Slots {
     /** The same for a final stage that reads site stages. Gateways read only those at other sites, and need two. */
     private final List<BitSet> spreadGroups;
 
-    Slots(Delays delays) {
+    Slots(Delays delays, Set<String> closingSites) {
         sites = delays.sites();
         everywhere.set(0, sites.size());
-        for (int site = 0; site < sites.size(); site++) if (sites.get(site).consoles()) consoleSites.set(site);
+        for (int site = 0; site < sites.size(); site++) {
+            staying.set(site, !closingSites.contains(sites.get(site).name()));
+            consoleSites.set(site, staying.get(site) && sites.get(site).consoles());
+        }
         consoles = consoleSites.isEmpty() ? new int[] {0} : farApart(delays);
         int count = consoleSites.cardinality();
         if (count > MOST_CONSOLE_SITES) finalGroups = byRegion();
         else finalGroups = count < 2 ? List.of() : singly(withStandbys());
-        boolean enough = count == 0 || count > MOST_CONSOLE_SITES || sites.size() < SPREAD_SITES;
+        boolean enough = count == 0 || count > MOST_CONSOLE_SITES || staying.cardinality() < SPREAD_SITES;
         spreadGroups = enough ? finalGroups : singly(spread(count < 2 ? consoleSites : withStandbys()));
     }
 
@@ -86,7 +91,7 @@ final class Slots {
     private BitSet withStandbys() {
         var chosen = (BitSet) consoleSites.clone();
         consoleSites.stream().forEach(site -> {
-            int nearest = nearestOther(site, everywhere);
+            int nearest = nearestOther(site, staying);
             if (kilometres(site, nearestOther(site, chosen)) > kilometres(site, nearest) + NEARLY_AS_NEAR_KM)
                 chosen.set(nearest);
         });
@@ -96,7 +101,7 @@ final class Slots {
     private BitSet spread(BitSet some) {
         var chosen = (BitSet) some.clone();
         while (chosen.cardinality() < SPREAD_SITES) {
-            var left = (BitSet) everywhere.clone();
+            var left = (BitSet) staying.clone();
             left.andNot(chosen);
             chosen.set(nearestOther(consoleSites.nextSetBit(0), left));
         }

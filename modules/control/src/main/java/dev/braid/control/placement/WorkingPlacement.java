@@ -37,6 +37,8 @@ public final class WorkingPlacement {
     private final Delays delays;
     private final Slots slots;
     private final Loads loads;
+    private final Set<String> closingSites;
+    private final Set<ReplicaId> leavers = new HashSet<>();
     private final Map<StageZone, Integer> sliceCounts = new HashMap<>();
     private final Map<Partition, List<NodeId>> nodes = new HashMap<>();
     private final Map<Long, DelayModel> paths = new HashMap<>();
@@ -45,9 +47,9 @@ public final class WorkingPlacement {
         this.facts = facts;
         ClusterState state = facts.state();
         delays = new Delays(state.topology(), facts.delays());
-        slots = new Slots(delays);
+        closingSites = closingSites(state);
+        slots = new Slots(delays, closingSites);
         loads = new Loads(facts);
-        var leavers = new HashSet<ReplicaId>();
         for (Move move : state.moves()) leavers.addAll(move.leavers());
         for (Replica replica : state.catalog().replicas()) {
             if (replica.serving())
@@ -58,6 +60,23 @@ public final class WorkingPlacement {
 
             if (!leavers.contains(ReplicaId.of(replica))) add(query, replica.partition(), List.of(replica.node()));
         }
+    }
+
+    /**
+     * The sites whose every node is being drained, which placement must do without. Two that ingest still count, since a site
+     * that reads them {@linkplain Dataflow#guards can't finish a window alone}.
+     */
+    private static Set<String> closingSites(ClusterState state) {
+        List<Site> drained = state.topology().sites().stream()
+                .filter(site ->
+                        site.nodes().stream().allMatch(node -> state.draining().contains(node.id())))
+                .toList();
+        long ingesting =
+                drained.stream().filter(site -> !site.trios().isEmpty()).count();
+        return drained.stream()
+                .filter(site -> site.trios().isEmpty() || ingesting < 2)
+                .map(Site::name)
+                .collect(Collectors.toSet());
     }
 
     /** Adds replicas to a draft for each shared job, and each stage of these versions, that has none. */
@@ -84,7 +103,9 @@ public final class WorkingPlacement {
                     add(
                             query,
                             slot.partition(),
-                            new NodeChooser(this, slot, present).choose(List.of()).nodes());
+                            new NodeChooser(this, slot, present)
+                                    .choose(List.of())
+                                    .nodes());
                 }
             placed.addAll(empty);
         }
@@ -211,7 +232,8 @@ public final class WorkingPlacement {
                 ? facts.state().catalog().runnerOf(slot.query(), 0)
                 : slot.query();
         return nodes.entrySet().stream()
-                .filter(placed -> runner.feedsFinalStage(placed.getKey()) && !placed.getValue().isEmpty())
+                .filter(placed -> runner.feedsFinalStage(placed.getKey())
+                        && !placed.getValue().isEmpty())
                 .map(placed -> List.copyOf(placed.getValue()))
                 .toList();
     }
@@ -220,7 +242,8 @@ public final class WorkingPlacement {
     List<Partition> finalPartitions(Query query) {
         Partition last = query.finalPartition();
         return facts.state().catalog().findJob(query.id()) instanceof SharedJob job
-                ? (job.served().isEmpty() ? job.members() : job.served()).stream().map(last::of).toList()
+                ? (job.served().isEmpty() ? job.members() : job.served())
+                        .stream().map(last::of).toList()
                 : List.of(last);
     }
 
@@ -301,7 +324,16 @@ public final class WorkingPlacement {
 
     /** Twins share a site only if there is no other: a final replica doesn't read a producer at its own site. */
     boolean mayHoldTwins(Site one, Site other) {
-        return !one.name().equals(other.name()) || delays.sites().size() == 1;
+        return !one.name().equals(other.name()) || hasOneSite();
+    }
+
+    boolean hasOneSite() {
+        return delays.sites().size() - closingSites.size() == 1;
+    }
+
+    /** Whether a node's replica serves until a move under way ends, so that it can't join another. */
+    boolean isLeaving(Partition partition, NodeId node) {
+        return leavers.contains(new ReplicaId(partition, node));
     }
 
     boolean isUsable(NodeId node) {
