@@ -6,7 +6,7 @@
 
 **Fix.** That question has no rows at stake, so it takes the best answer once every address has refused or failed.
 
-We left the rule for real batches as it is. With two addresses and one down, a 409 or 422 stays pending until the other node can agree. That costs time, while the other choice drops rows on one node's word.
+We left the rule for real batches as it was, and [mended it later](two-addresses-never-condemn.md).
 
 **Test.** `ClientTest.oneOfTwoNodesTellsTheColumnsWhileTheOtherIsDown` timed out before the fix.
 

@@ -16,10 +16,11 @@ import picocli.CommandLine.Parameters;
 public final class CatalogCommand extends Group {
     @Command(description = "Prints the streams, views, queries, revoked tokens and sites as JSON. It holds no secret.")
     int backup(@Mixin Connection cluster) throws IOException {
+        int status = cluster.seekCurrentCatalog();
         // Bytes, so that the SQL survives whatever the terminal's encoding is.
         System.out.writeBytes((cluster.get("catalog").toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8));
         System.out.flush();
-        return 0;
+        return status;
     }
 
     @Command(description = "Adds what a backup has and the cluster lacks. It removes and replaces nothing.")

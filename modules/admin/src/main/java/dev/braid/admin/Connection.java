@@ -79,6 +79,13 @@ final class Connection {
         return client().send(method, path, body);
     }
 
+    /** Call before reading the catalog. Returns the exit status: 1, after a warning, if it may be an old one. */
+    int seekCurrentCatalog() throws IOException {
+        if (client().findCurrentNode()) return 0;
+        System.err.println("No node that was asked hears the placer, so this may lack the newest changes.");
+        return 1;
+    }
+
     /** The same credentials, for the nodes at these {@code host:port} addresses. */
     ControlClient clientFor(List<String> addresses) throws IOException {
         return client().redirectedTo(addresses);

@@ -63,7 +63,18 @@ final class ControlClient {
     }
 
     JsonNode send(String method, String path, Object body) throws IOException {
+        // A change is sent only once, so a question first finds a node that has a catalog and isn't frozen.
+        if (!method.equals("GET") && addresses.size() > 1) send("GET", "streams", "");
         return exchange(method, path, body, ControlClient::parse);
+    }
+
+    /** Goes on to a node that hears the placer, and so has the present catalog. False if none does. */
+    boolean findCurrentNode() throws IOException {
+        for (int left = addresses.size(); left > 0; left--) {
+            if (send("GET", "status", "").path("from_placer").asBoolean()) return true;
+            addresses.add(addresses.remove());
+        }
+        return false;
     }
 
     /** If the reply breaks off, the reader is called again with another node's. */

@@ -32,9 +32,10 @@ public final class RevokeCommand implements Tool {
                     ? cluster.change("DELETE", "revocations/" + Connection.escape(name), "")
                     : cluster.change("POST", "revocations", Connection.object().put("token", name));
         }
+        int status = cluster.seekCurrentCatalog();
         cluster.show(
                 cluster.get("revocations"),
                 page -> page.path("revoked").forEach(revoked -> Screen.print(revoked.asText())));
-        return 0;
+        return status;
     }
 }

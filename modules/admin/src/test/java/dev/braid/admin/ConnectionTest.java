@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,11 +27,19 @@ class ConnectionTest {
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<String> tokens = Collections.synchronizedList(new ArrayList<>());
 
+    private final List<String> changedAt = new CopyOnWriteArrayList<>();
+
     private String node(int status, String answer) throws IOException {
+        return node(status, status, answer);
+    }
+
+    private String node(int readStatus, int changeStatus, String answer) throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
         server.createContext("/", exchange -> {
             tokens.add(exchange.getRequestHeaders().getFirst("Authorization").substring("Bearer ".length()));
-            exchange.sendResponseHeaders(status, 0);
+            boolean reads = exchange.getRequestMethod().equals("GET");
+            if (!reads) changedAt.add(answer);
+            exchange.sendResponseHeaders(reads ? readStatus : changeStatus, 0);
             exchange.getResponseBody().write(answer.getBytes(StandardCharsets.UTF_8));
             exchange.close();
         });
@@ -65,8 +74,23 @@ class ConnectionTest {
 
     @Test
     void aChangeIsNotSentTwiceAndItsRefusalStaysText() throws IOException {
-        Connection cluster = to(node(503, "{\"error\": \"open\\u001b[2J\"}"), node(200, "{}"));
+        Connection cluster = to(node(200, 503, "{\"error\": \"open\\u001b[2J\"}"), node(200, "{}"));
         assertThatThrownBy(() -> cluster.send("POST", "queries", "")).hasMessage("open [2J");
-        assertThat(tokens).hasSize(1);
+        assertThat(changedAt).hasSize(1);
+    }
+
+    @Test
+    void aChangeGoesPastANodeThatHasNoCatalog() throws IOException {
+        to(node(503, "{\"error\": \"run nodes add\"}"), node(200, "{}")).send("POST", "nodes", "");
+        assertThat(changedAt).containsExactly("{}");
+    }
+
+    @Test
+    void aBackupComesFromANodeThatHearsThePlacerOrFails() throws IOException {
+        String cutOff = "{\"from_placer\": false, \"version\": 3}";
+        Connection cluster = to(node(200, cutOff), node(200, "{\"from_placer\": true, \"version\": 4}"));
+        assertThat(new CatalogCommand().backup(cluster)).isZero();
+        assertThat(cluster.get("catalog").path("version").asInt()).isEqualTo(4);
+        assertThat(new CatalogCommand().backup(to(node(200, cutOff)))).isOne();
     }
 }

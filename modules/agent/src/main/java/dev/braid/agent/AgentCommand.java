@@ -24,6 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,6 +44,7 @@ import picocli.CommandLine.Spec;
         exitCodeOnExecutionException = 2)
 public final class AgentCommand implements Tool {
     private static final String STANDARD_INPUT = "-";
+    private static final int COLUMNS_SECONDS = 3;
 
     @Spec
     CommandSpec spec;
@@ -131,13 +136,13 @@ public final class AgentCommand implements Tool {
         Nodes reached = nodes();
         Schema schema = input.schema();
         Schema sent = schema;
+        Path directory = spool.resolve(URLEncoder.encode(
+                input.stream() + " " + name + " " + nodes.getFirst().getAuthority(), StandardCharsets.UTF_8));
         if (schema.equals(RouteChanges.SCHEMA)) {
-            sent = RouteChanges.upToPeer(BatchSender.columnsOf(reached, site, input.stream(), name, progress::delayed));
+            sent = RouteChanges.upToPeer(columns(reached, name, directory));
             if (sent.equals(RouteChanges.WITHOUT_PEER)) schema = sent;
         }
         var layout = new RowLayout(schema, sent, input.key);
-        Path directory = spool.resolve(URLEncoder.encode(
-                input.stream() + " " + name + " " + nodes.getFirst().getAuthority(), StandardCharsets.UTF_8));
         try (var writer = new StreamWriter(
                 sender(reached, sent), name, sent, directory, progress.listener(sent, this::flushRoutes))) {
             // Opened only now, when the writer has locked the directory.
@@ -155,6 +160,23 @@ public final class AgentCommand implements Tool {
             }
         } finally {
             log(progress.summary());
+        }
+    }
+
+    /** A feed doesn't repeat what it sent during an outage, so a restarted agent soon goes on with its last run's columns. */
+    private String columns(Nodes reached, String name, Path directory) throws IOException, InterruptedException {
+        String last = StreamWriter.lastColumns(directory);
+        var question =
+                new FutureTask<>(() -> BatchSender.columnsOf(reached, site, input.stream(), name, progress::delayed));
+        Thread.startVirtualThread(question);
+        try {
+            return last.isEmpty() ? question.get() : question.get(COLUMNS_SECONDS, TimeUnit.SECONDS);
+        } catch (TimeoutException _) {
+            question.cancel(true);
+            return last;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException cause) throw cause;
+            throw new IllegalStateException(e);
         }
     }
 

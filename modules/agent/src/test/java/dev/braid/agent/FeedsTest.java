@@ -1,6 +1,7 @@
 package dev.braid.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -26,11 +27,13 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -167,10 +170,24 @@ class FeedsTest {
         return sendRoutes(RouteChanges.WITHOUT_PEER, receipts, List.of(text));
     }
 
+    private final AtomicInteger columnsTold = new AtomicInteger();
+    private volatile boolean tellsColumnsOnce;
+
+    @Test
+    void aRestartedAgentDoesNotWaitForTheSiteToTellItsColumns() throws Exception {
+        tellsColumnsOnce = true;
+        String text = "BGP4MP|1171158060|A|192.0.2.1|1|10.0.0.0/8|1 9|IGP";
+        Run run = assertTimeoutPreemptively(
+                Duration.ofSeconds(40),
+                () -> sendRoutes(RouteChanges.SCHEMA, _ -> "{\"saved\": 1}", List.of(text, text)));
+        assertThat(run.status()).as(run.log()).isZero();
+    }
+
     /** Runs an agent for each text, all with one spool. A text that is a file's name has that file replayed. */
     private Run sendRoutes(Schema schema, Function<Batch, String> receipts, List<String> texts) throws Exception {
         var node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
             boolean matches = schema.encodesLike(exchange.getRequestHeaders().getFirst("Braid-Columns"));
+            if (!matches && columnsTold.getAndIncrement() > 0 && tellsColumnsOnce) return;
             String body = matches
                     ? receipts.apply(Batch.decode(exchange.getRequestBody().readAllBytes()))
                     : "{\"error\": \"Braid-Columns doesn't match the columns of route_changes: " + schema.describe()

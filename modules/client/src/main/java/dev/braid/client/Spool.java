@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 
 /** The batches that have no receipt yet, oldest first. One writer at a time may use a directory. */
 final class Spool implements AutoCloseable {
+    private static final String COLUMNS = "columns";
     private static final String SINGLE = ".batch";
 
     /** Relayed batches and then the writer's own, each after its length. They go in one request. */
@@ -82,10 +83,15 @@ final class Spool implements AutoCloseable {
         }
     }
 
+    static String columnsIn(Path directory) throws IOException {
+        Path file = directory.resolve(COLUMNS);
+        return Files.exists(file) ? Files.readString(file) : "";
+    }
+
     /** A batch has only values, so one that went out under other columns could be saved as something else. */
     private void recordColumns(Schema schema) throws IOException {
-        Path file = directory.resolve("columns");
-        String recorded = Files.exists(file) ? Files.readString(file) : "";
+        Path file = directory.resolve(COLUMNS);
+        String recorded = columnsIn(directory);
         if (recorded.equals(schema.describe())) return;
         // A node takes a batch that lacks the last columns only if its stream has gained them since.
         boolean grew = schema.describe().startsWith(recorded + ", ");

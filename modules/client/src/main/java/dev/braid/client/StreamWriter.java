@@ -89,6 +89,11 @@ public final class StreamWriter implements AutoCloseable {
         }
     }
 
+    /** The columns of the last writer that used this directory, or an empty text. */
+    public static String lastColumns(Path spoolDirectory) throws IOException {
+        return Spool.columnsIn(spoolDirectory);
+    }
+
     /**
      * Adds a row whose outcome has just become known: every column's value but {@code ts}. It throws {@link
      * MalformedException} for a bad value, and {@link IOException} once a batch was refused or the spool is full.

@@ -90,7 +90,7 @@ public final class WindowReader implements AutoCloseable {
         try {
             for (int node = nodeOf[connection]; !threads.isShutdown(); node = moveOn(connection)) {
                 try {
-                    listen(node, connection == 1 && nodes.count() > 2);
+                    listen(node, connection == Math.min(1, nodes.count() - 1));
                 } catch (IOException e) {
                     failed(node, e);
                 } finally {
@@ -105,7 +105,7 @@ public final class WindowReader implements AutoCloseable {
         }
     }
 
-    /** @param scouts whether to leave a node that stays stale, since its site may be the one that is cut off */
+    /** @param scouts whether to leave a node that stays stale, for the next address or a proxy's next choice */
     private void listen(int node, boolean scouts) throws IOException, InterruptedException {
         HttpURLConnection connection = nodes.open(nodes.addresses().get(node), pathFromNext());
         try {

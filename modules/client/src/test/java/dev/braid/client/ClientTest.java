@@ -611,6 +611,11 @@ class ClientTest {
             }
         };
         Nodes nodes = Nodes.of("t", node(cutOff), node(cutOff), node(cutOff), node(cutOff), node(windows(100, 1)));
+        var requests = new AtomicLong();
+        String proxy = node(exchange -> (requests.getAndIncrement() == 0 ? cutOff : windows(100, 1)).handle(exchange));
+        try (var reader = new WindowReader(Nodes.of("t", proxy), "q", 100)) {
+            assertThat(reader.take().window()).isEqualTo(100);
+        }
         // Each reader begins at two neighbours, drawn at random.
         for (int readers = 0; readers < 8; readers++)
             try (var reader = new WindowReader(nodes, "q", 100)) {
