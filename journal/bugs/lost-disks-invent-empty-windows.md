@@ -14,5 +14,6 @@ I chose against skipping ahead unasked, which would erase volumes that had only 
 **Cost.** A field in the catalog, written once the cluster is upgraded. One more version after a trio's first seal, and a few during each absence.
 
 **Left.** Losing two disks at once is beyond the promises, and some such losses still go unnoticed: in a trio's first seconds, in the first 10 s or so of the third member's absence, and batches that had yet to reach a running third. So does a return of all three to old snapshots that are newer than the mark.
+[A later fix](one-site-forgets-its-seal-mark.md) does stop at two empty disks.
 
 **Rerun** of the case that showed it, once, on real processes: the site did not start by itself. I then followed the runbook, with one ingesting site and with two. The lost range got 410, new rows counted, and with two sites the windows between named the site as left out.

@@ -69,9 +69,10 @@ final class Alarms {
             found.add(
                     "ingest-history-lost",
                     trio,
-                    "No disk of " + trio + " has the last windows that it sealed. The disks are empty or old.",
+                    "Two or three disks of " + trio + " are empty or old, so what it last saved may be on none.",
                     "The site saves and exports nothing, and results are stale.",
-                    "Start the members on their own disks. If those are gone, suspend the site and run `braid nodes accept-loss`.");
+                    "Start the members on their own disks. If those are gone, suspend the site and run `braid nodes accept-loss`,"
+                            + " or see the runbook for how to go on from the one that is left.");
             return;
         }
         if (!member.recovery.isReady()) {

@@ -257,7 +257,10 @@ final class TrioMember implements Peer.Handler {
         }
         exports.open(stream, first, last, outcome -> {
             long oldest = Math.max(ledger.oldestKept(), reconciler.peersKeepFrom());
-            reply.accept(first < oldest ? new ExportOutcome.Gone(oldest) : outcome);
+            if (first < oldest) reply.accept(new ExportOutcome.Gone(oldest));
+            else if (recovery.mayHaveTheOnlyDisk())
+                reply.accept(new ExportOutcome.NotYet("the other members are out of reach, or on empty disks"));
+            else reply.accept(outcome);
         });
     }
 
@@ -372,7 +375,7 @@ final class TrioMember implements Peer.Handler {
         peerWatch.wake();
         ledger.settle(peers);
         peers.learnSiteClock();
-        fencing.step();
+        fencing.step(recovery.needsFence());
         recovery.step();
         peerWatch.step(isStoring());
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
@@ -467,7 +470,7 @@ final class TrioMember implements Peer.Handler {
     }
 
     private String merging() {
-        if (recovery.hasLostHistory()) return "the disks of this trio lack windows that it has sealed";
+        if (recovery.hasLostHistory()) return "this trio has lost disks, and with them perhaps batches that it had saved";
         return "this node has just started, and is merging with " + recovery.waitingFor();
     }
 

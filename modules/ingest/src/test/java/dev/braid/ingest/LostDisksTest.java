@@ -6,6 +6,7 @@ import dev.braid.frame.Batch;
 import dev.braid.world.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostDisksTest {
@@ -51,13 +52,100 @@ class LostDisksTest {
                 .toList();
         for (int node = 0; node < 3; node++) wipe(node);
         site.world.machines().forEach(Machine::start);
-        site.run(10_000).machine(0).kill();
-        site.machine(0).disk().restore(disks.getFirst());
-        site.machine(0).start();
+        for (int node = 0; node < 2; node++) {
+            assertThat(site.run(10_000).warnings(2)).containsExactly("ingest-history-lost");
+            site.machine(node).kill();
+            site.machine(node).disk().restore(disks.get(node));
+            site.machine(node).start();
+        }
         site.run(10_000);
         for (int node = 0; node < 3; node++)
             assertThat(site.export(node, window, window + 1)).hasSize(1);
         assertThat(SavingTest.late(site.save(1, batch()))).isEmpty();
+    }
+
+    /** The catalog has no mark here, as when its newer versions were on the same two disks. */
+    @ParameterizedTest
+    @CsvSource({"dead,0", "dead,2", "cut off,0", "cut off,2"})
+    void twoEmptyDisksNeverPassForAnEmptySecond(String third, int askedToAccept) {
+        long window = saveWithoutTheThird(third);
+        restartTwoOnEmptyDisks();
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.open(node, window, window + 1)).isInstanceOf(ExportOutcome.NotYet.class);
+            assertThat(site.warnings(node)).containsExactly("ingest-history-lost");
+            assertThat(site.save(node, batch())).isInstanceOf(SaveOutcome.Unavailable.class);
+        }
+
+        assertThat(site.ingest(askedToAccept).acceptLoss()).containsExactly(TestSite.SITE);
+        site.run(3000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.open(node, window, window + 1)).isInstanceOf(ExportOutcome.Gone.class);
+            assertThat(SavingTest.late(site.save(node, batch()))).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"dead", "cut off"})
+    void oneOfTwoMissingDisksIsEnough(String third) {
+        long window = saveWithoutTheThird(third);
+        var disk = site.machine(1).disk().copy();
+        restartTwoOnEmptyDisks();
+        site.machine(1).kill();
+        site.machine(1).disk().restore(disk);
+        site.machine(1).start();
+        site.run(10_000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.export(node, window, window + 1)).hasSize(1);
+            assertThat(site.warnings(node)).isEmpty();
+        }
+    }
+
+    @Test
+    void anOperatorCanGoOnFromTheOneDiskThatIsLeft() {
+        long window = site.window();
+        assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
+        site.run(3000);
+        restartTwoOnEmptyDisks();
+        assertThat(site.warnings(0)).containsExactly("ingest-history-lost");
+        site.goOnFromOneDisk(0);
+        site.run(10_000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.export(node, window, window + 1)).hasSize(1);
+            assertThat(site.warnings(node)).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3000})
+    void aFencerHoldsEverythingSoItsPeersMayBothComeBackEmpty(int mateComesLaterMillis) {
+        wipe(2);
+        long window = site.run(15_000).window();
+        assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
+        wipe(0);
+        site.machine(2).start();
+        site.run(mateComesLaterMillis).machine(0).start();
+        site.run(10_000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.export(node, window, window + 1)).hasSize(1);
+            assertThat(site.warnings(node)).isEmpty();
+        }
+    }
+
+    private long saveWithoutTheThird(String third) {
+        if (third.equals("dead")) site.machine(2).kill();
+        else site.isolate(2);
+        long window = site.run(2000).window();
+        assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
+        site.run(3000);
+        return window;
+    }
+
+    private void restartTwoOnEmptyDisks() {
+        wipe(0);
+        wipe(1);
+        site.heal();
+        site.world.machines().forEach(Machine::start);
+        site.run(10_000);
     }
 
     /** Saves a batch, and has the catalog say that its window is sealed. */

@@ -79,6 +79,7 @@ class RecoveryTest {
         site.machine(1).disk().wipe();
         site.machine(0).start();
         site.machine(1).start();
+        site.goOnFromOneDisk(0);
         Promises.check(site);
     }
 
@@ -94,6 +95,7 @@ class RecoveryTest {
         site.machine(1).disk().wipe();
         site.machine(2).disk().wipe();
         site.world.machines().forEach(Machine::start);
+        site.goOnFromOneDisk(1);
         Promises.check(site);
     }
 

@@ -184,6 +184,11 @@ final class TestSite {
         }
     }
 
+    /** The operator's word at one of two members that have started on empty disks. */
+    void goOnFromOneDisk(int emptyNode) {
+        assertThat(run(1000).ingest(emptyNode).stopWaitingForDeadMembers()).hasSize(1);
+    }
+
     void isolate(int node) {
         for (NodeId other : ids) {
             wires.cut(ids.get(node), other);

@@ -73,6 +73,10 @@ public final class Fencing {
     private @Nullable NodeId mate;
 
     private boolean thirdIsBack;
+
+    /** Whether the mate has been heard since the third came back. */
+    private boolean mateHasAnswered;
+
     private long absence;
     private int absentSlot;
     private long copiedFor;
@@ -130,7 +134,12 @@ public final class Fencing {
     public void heardFrom(Peer peer) {
         heardAtNanos[peer.slot()] = loop.nanos();
         if (peer.slot() == absentSlot) absence = 0;
-        thirdIsBack |= shutsOut(peer);
+        if (!shutsOut(peer)) mateHasAnswered = thirdIsBack;
+        else if (!thirdIsBack) {
+            thirdIsBack = true;
+            mateHasAnswered = false;
+            peers.other(peer).send(Item.PING);
+        }
     }
 
     public void receive(Peer peer, WireReader in) {
@@ -196,13 +205,14 @@ public final class Fencing {
         write();
     }
 
-    public void step() {
+    /** @param keepStanding a standing fence is still needed, even if the third is back */
+    public void step(boolean keepStanding) {
         for (Peer peer : peers) {
             Notice notice = heard[peer.slot()];
             if (notice != null) follow(peer, notice);
         }
         if (mate != null && peers.find(mate) == null) fence = fence.in(Phase.LIFTED);
-        else if (thirdIsBack && fence.phase().compareTo(Phase.LIFTING) < 0) fence = fence.in(Phase.LIFTING);
+        else if (thirdIsBack && mayBeginLifting(keepStanding)) fence = fence.in(Phase.LIFTING);
         if (!fence.equals(written)) write();
         if (!isSynced()) return;
         if (mate != null && fence.phase() == Phase.LIFTED) {
@@ -212,6 +222,11 @@ public final class Fencing {
             absence = 0;
         }
         for (Peer peer : peers) tell(peer);
+    }
+
+    /** Lifting takes the mate anyway, and one that has just died may need the fence to start from. */
+    private boolean mayBeginLifting(boolean keepStanding) {
+        return fence.phase() == Phase.PREPARED || (fence.phase() == Phase.STANDING && mateHasAnswered && !keepStanding);
     }
 
     private void follow(Peer peer, Notice notice) {

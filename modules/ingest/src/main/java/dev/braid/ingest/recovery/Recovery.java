@@ -10,6 +10,7 @@ import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.Frontiers;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
@@ -64,6 +65,7 @@ public final class Recovery {
     private List<NodeId> members = List.of();
     private long knownSealedBefore;
     private long lackingTicks;
+    private boolean trustsOneDisk;
     private boolean inherited;
     private boolean ready;
     private long readyTicket;
@@ -99,14 +101,35 @@ public final class Recovery {
         knownSealedBefore = sealedBefore;
     }
 
-    /** Whether no member has windows that the trio once sealed. It would seal them again, without their rows. */
+    /** Whether what the trio once saved may be on none of its disks. It would seal those windows again, without their rows. */
     public boolean hasLostHistory() {
         return lackingTicks >= LOST_TICKS;
     }
 
+    /**
+     * Whether both peers may be on empty disks. An acknowledged batch is on any two, so a comparison with them would then
+     * prove nothing.
+     */
+    public boolean mayHaveTheOnlyDisk() {
+        for (Peer peer : peers) if (sides[peer.slot()].greeting != null && !isBlank(peer)) return false;
+        return hasHistory(ledger.progress());
+    }
+
+    /**
+     * Whether a standing fence should stay although the third is back. While it stands, a fencer on an empty disk has the
+     * other's word that nothing is missing.
+     */
+    public boolean needsFence() {
+        if (lacksSealedWindows()) return false;
+        for (Peer peer : peers)
+            if (!fencing.shutsOut(peer) && (sides[peer.slot()].greeting == null || isBlank(peer) != isBlank()))
+                return true;
+        return false;
+    }
+
     /** An operator's command: gives up every window until now, so that none passes for empty. False if nothing is lost. */
     public boolean acceptLoss() {
-        if (!hasLostHistory() || !lacksSealedWindows()) return false;
+        if (!hasLostHistory() || !lacksHistory()) return false;
         long first = Math.max(knownSealedBefore, Windows.of(peers.siteMillis()) + 1);
         LOG.warn("{} give up all windows before {}", members, first);
         ledger.skipTo(first, first);
@@ -133,8 +156,15 @@ public final class Recovery {
         return waiting;
     }
 
-    /** Goes on without the one peer that is out of reach, and returns it. Null unless that is what holds the merge up. */
+    /**
+     * Goes on without the one peer that is out of reach, or without the lost disk of a peer that is as blank as this member,
+     * and returns it. Null unless that is what holds the merge up.
+     */
     public @Nullable NodeId stopWaiting() {
+        if (isBlank() && hasLostTwoDisks() && !lacksSealedWindows()) {
+            trustsOneDisk = true;
+            return peers.get(isBlank(peers.get(0)) ? 0 : 1).id();
+        }
         for (Peer peer : peers) {
             if (ready
                     || merged[peer.slot()]
@@ -167,7 +197,7 @@ public final class Recovery {
         if (!store.startSynced()) return;
         for (Peer peer : peers)
             if (!merged[peer.slot()] && fencing.excuses(peer) && isGreeted(peers.other(peer))) doWithout(peer);
-        if (lacksSealedWindows()) {
+        if (lacksHistory()) {
             // A peer may yet return on its own disk, and must then be merged from anew.
             inherited = false;
             for (Peer peer : peers) if (isGreeted(peer)) merged[peer.slot()] = false;
@@ -198,7 +228,7 @@ public final class Recovery {
     }
 
     public void tick() {
-        lackingTicks = lacksSealedWindows() ? lackingTicks + 1 : 0;
+        lackingTicks = lacksHistory() ? lackingTicks + 1 : 0;
         // Silence shows only when an answer is owed.
         for (Peer peer : peers) if (!inherited && isGreeted(peer) && !peer.isSilent()) peer.send(Item.PING);
         boolean behind = false;
@@ -208,6 +238,38 @@ public final class Recovery {
         if (behindTicks < BEHIND_TICKS) return;
         behindTicks = 0;
         for (Peer peer : peers) if (peer.status().syncedSealsBefore() > ledger.sealedBefore()) peer.caughtUp(false);
+    }
+
+    private boolean lacksHistory() {
+        return lacksSealedWindows() || hasLostTwoDisks();
+    }
+
+    /** Whether two members are blank beside one with a history. The two may have acknowledged and sealed anything without it. */
+    private boolean hasLostTwoDisks() {
+        if (trustsOneDisk) return false;
+        int blank = isBlank() ? 1 : 0;
+        boolean history = hasHistory(ledger.progress());
+        for (Peer peer : peers) {
+            if (isBlank(peer)) blank++;
+            if (sides[peer.slot()].greeting instanceof Greeting greeting) history |= hasHistory(greeting.progress());
+        }
+        return blank == 2 && history;
+    }
+
+    /** A settled window was on two disks. None is kept once a loss has been accepted. */
+    private boolean hasHistory(Frontiers progress) {
+        return progress.settledBefore() > Math.max(ledger.firstWindow(), progress.oldestKept());
+    }
+
+    /** Whether this member has yet to close a window on its present disk, or to take on a peer's. */
+    private boolean isBlank() {
+        return !ready && ledger.closedBefore() <= ledger.firstWindow();
+    }
+
+    private boolean isBlank(Peer peer) {
+        return sides[peer.slot()].greeting instanceof Greeting greeting
+                && !peer.status().ready()
+                && greeting.progress().closedBefore() <= ledger.firstWindow();
     }
 
     /** False while a peer that may have them is still to be heard. */
