@@ -180,7 +180,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
 
     @Override
     public int release(String site) {
-        return 7;
+        return rig.notStoring.size() > 1 && rig.notStoring.contains(self) ? 0 : 7;
     }
 
     @Override

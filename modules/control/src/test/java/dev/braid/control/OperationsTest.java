@@ -435,6 +435,13 @@ class OperationsTest {
     }
 
     @Test
+    void aReleaseGoesPastAMemberThatCannotTellItsPeers() {
+        rig.notStoring.addAll(List.of(new NodeId("oceania1-1"), new NodeId("oceania1-2")));
+        assertThat(rig.ok("POST", "sites/oceania1/release", "").path("result").asText())
+                .contains("7 sources");
+    }
+
+    @Test
     void aBackupRestoresToANewCluster() {
         rig.ok("POST", "sql", "stream:more view:v light:extra");
         rig.ok("PUT", "priorities/extra", "{\"priority\": \"low\"}");

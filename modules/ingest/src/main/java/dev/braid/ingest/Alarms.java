@@ -106,7 +106,8 @@ final class Alarms {
                     "This node is still merging the history of " + trio + ".",
                     "Old batches may have only one copy.",
                     "Wait for this to pass before you stop another member.");
-        if (member.peers.anyStoring()) inspectWindows(member, trio, found);
+        if (member.isStoring() ? member.peers.anyStoring() : member.peers.bothStoring())
+            inspectWindows(member, trio, found);
         long skew = member.peers.ownClockErrorMillis();
         if (!member.peers.knowsSiteClock())
             found.add(

@@ -365,6 +365,7 @@ final class TrioMember implements Peer.Handler {
             case JUDGED -> closer.receiveJudged(peer, in);
             case SOURCE -> witness.receiveSource(peer, in);
             case RELEASE -> releaseHere();
+            case RELEASE_ALL -> releaseAllHere();
             case PING -> peer.send(Item.STATUS);
             case STATUS -> {}
         }
@@ -428,13 +429,25 @@ final class TrioMember implements Peer.Handler {
     private void upkeep() {
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
         admission.measureRoom();
-        if (retention.isStuck() && isHaltedByFullDisks()) release();
+        if (retention.isStuck() && isHaltedByFullDisks()) releaseAll();
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();
         disputes.tidy(ledger.sealedBefore(), ledger.storedFrom());
         scrubber.step(ledger.sealedBefore() - sealed.oldestKept());
         for (Label damaged : store.damaged()) fetcher.want(damaged.firstWindow(), List.of(damaged.key()));
         if (store.takeLostEntries()) for (Peer peer : peers) history.due(peer);
+    }
+
+    /** The last resort for full disks. A member of release 0.3 takes a plain release for the same. */
+    private void releaseAll() {
+        LOG.warn("The disks of trio {} are still full, so it stops waiting for its sources", trio.name());
+        for (Peer peer : peers) peer.send(catalog.isUpgraded() ? Item.RELEASE_ALL : Item.RELEASE);
+        releaseAllHere();
+    }
+
+    private void releaseAllHere() {
+        grace.reconsider();
+        roster.releaseAll(peers.siteMillis());
     }
 
     private int releaseHere() {
@@ -470,7 +483,8 @@ final class TrioMember implements Peer.Handler {
     }
 
     private String merging() {
-        if (recovery.hasLostHistory()) return "this trio has lost disks, and with them perhaps batches that it had saved";
+        if (recovery.hasLostHistory())
+            return "this trio has lost disks, and with them perhaps batches that it had saved";
         return "this node has just started, and is merging with " + recovery.waitingFor();
     }
 

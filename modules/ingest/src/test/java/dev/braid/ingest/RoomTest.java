@@ -7,6 +7,8 @@ import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a trio deletes, and what it refuses, when its disks fill or hang. */
 class RoomTest {
@@ -63,6 +65,48 @@ class RoomTest {
         assertThat(site.run(600_000).windows().lastKey()).isEqualTo(held);
         long now = site.run(120_000).world.millis();
         assertThat(site.save(0, TestSite.batch("new", now, now + 1, true, 1))).isInstanceOf(SaveOutcome.Saved.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,false", "2,false", "0,true", "2,true"})
+    void aReleaseSparesTheProbesThatTheSiteIsRefusing(int asked, boolean afterRoomIsBack) {
+        site.start().addProbes(3, false);
+        site.addProbes(3, true);
+        site.probes.forEach(probe -> probe.rows = 2000);
+        fillTwoDisks();
+        for (int node = 0; node < 3; node++)
+            assertThat(site.warnings(node)).doesNotContain("ingest-waiting-for-sources");
+        if (afterRoomIsBack) makeRoom();
+        assertThat(site.ingest(asked).release(TestSite.SITE)).isZero();
+        makeRoom();
+        Promises.check(site.run(30_000));
+    }
+
+    @Test
+    void theLastResortGivesUpOnProbesThatAreStillAsking() {
+        site.keepWindows = 60;
+        site.safeBeforeWindow = FIRST;
+        site.start().addProbes(1, true).forEach(probe -> probe.rows = 2000);
+        site.run(3000).machine(2).kill();
+        site.machine(0).disk().capacityBytes = site.machine(0).disk().usedBytes();
+        site.world.runUntil(() -> site.warnings(0).contains("ingest-disk-full"), Duration.ofSeconds(200));
+        long filled = site.window();
+        assertThat(site.run(600_000).windows().lastKey()).isLessThan(filled + 16);
+        assertThat(site.run(300_000).windows().lastKey()).isGreaterThan(filled + 60);
+    }
+
+    private void fillTwoDisks() {
+        site.run(3000);
+        for (int node = 0; node < 2; node++)
+            site.machine(node).disk().capacityBytes = site.machine(node).disk().usedBytes();
+        assertThat(site.world.runUntil(() -> state(2).notStoring().size() == 2, Duration.ofSeconds(200)))
+                .isTrue();
+        site.run(15_000);
+    }
+
+    private void makeRoom() {
+        for (Machine machine : site.world.machines()) machine.disk().capacityBytes = 1L << 40;
+        site.world.runUntil(() -> state(2).notStoring().isEmpty(), Duration.ofSeconds(10));
     }
 
     @Test

@@ -7,10 +7,12 @@ import dev.braid.control.catalog.Refusal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 
 /** Passes an operator's orders to trios. They need no placer, so they work at a site that is cut off. */
 final class IngestOrders {
     private static final int MEMBER_SECONDS = 3;
+    private static final int NO_ANSWER = -1;
 
     private final ApiContext context;
     private final RpcForwarder forwarder;
@@ -23,12 +25,16 @@ final class IngestOrders {
     void releaseSite(Call call) {
         Site site = Call.site(context.state().topology(), call.name());
         if (site.trios().isEmpty()) throw new Refusal(409, site.name() + " ingests nothing");
-        release(call, site, 0, 0, 0);
+        release(call, site, 0, 0);
     }
 
     void releaseHere(Call call) {
         Site site = Call.site(context.state().topology(), Objects.requireNonNullElse(call.parameter("site"), ""));
-        call.answer(ApiJson.object().put("sources", context.ingest().release(site.name())));
+        boolean inTouch = context.ingest().trios().stream()
+                .allMatch(trio -> trio.ready() && trio.notStoring().size() < 2);
+        call.answer(ApiJson.object()
+                .put("sources", context.ingest().release(site.name()))
+                .put("in_touch", inTouch));
     }
 
     void stopWaiting(Call call) {
@@ -53,16 +59,29 @@ final class IngestOrders {
         call.confirm("trio " + String.join(", ", trios) + " has given up its earlier windows, and takes batches again");
     }
 
-    /** Trio by trio, through the first member of each that answers. */
-    private void release(Call call, Site site, int trio, int member, int sources) {
-        if (trio == site.trios().size()) {
+    /** Trio by trio. */
+    private void release(Call call, Site site, int trio, int sources) {
+        if (trio == site.trios().size())
             call.confirm(site.name() + " has stopped waiting for " + sources + (sources == 1 ? " source" : " sources"));
+        else
+            ask(
+                    call,
+                    site,
+                    site.trios().get(trio).members(),
+                    0,
+                    NO_ANSWER,
+                    more -> release(call, site, trio + 1, sources + more));
+    }
+
+    /** Member by member, until one answers that can tell its peers. */
+    private void ask(Call call, Site site, List<NodeId> members, int member, int sources, IntConsumer done) {
+        if (member == members.size()) {
+            if (sources == NO_ANSWER)
+                throw new Refusal(
+                        503, "none of " + members + " answers; if the site is cut off, ask one of them with --at");
+            done.accept(sources);
             return;
         }
-        List<NodeId> members = site.trios().get(trio).members();
-        if (member == members.size())
-            throw new Refusal(
-                    503, "none of " + members + " answers; if the site is cut off, ask one of them with --at");
         var order = new Control.Request(
                 "POST",
                 List.of("nodes", members.get(member).name(), "release"),
@@ -72,12 +91,12 @@ final class IngestOrders {
                 () -> members.get(member),
                 order,
                 MEMBER_SECONDS,
-                answer -> call.attempt(() -> release(
-                        call,
-                        site,
-                        trio + 1,
-                        0,
-                        sources + ApiJson.parse(answer.json()).path("sources").asInt())),
-                () -> call.attempt(() -> release(call, site, trio, member + 1, sources)));
+                answer -> call.attempt(() -> {
+                    var json = ApiJson.parse(answer.json());
+                    int most = Math.max(sources, json.path("sources").asInt(NO_ANSWER));
+                    if (json.path("in_touch").asBoolean(false)) done.accept(most);
+                    else ask(call, site, members, member + 1, most, done);
+                }),
+                () -> call.attempt(() -> ask(call, site, members, member + 1, sources, done)));
     }
 }

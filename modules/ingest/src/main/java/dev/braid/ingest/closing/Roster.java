@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -223,11 +224,19 @@ public final class Roster {
 
     /** Stops waiting for every source that is not sending now, and returns how many those are. */
     public int releaseSilent(long nowMillis) {
+        return release(source -> isSending(source, nowMillis), nowMillis);
+    }
+
+    /** Stops waiting for every source that is behind, however hard it is trying. */
+    public void releaseAll(long nowMillis) {
+        release(_ -> false, nowMillis);
+    }
+
+    private int release(Predicate<Source> spared, long nowMillis) {
         int released = 0;
         for (Source source : awaited) {
-            if (source.isCurrent(nowMillis)
-                    || source.hasFinished(ledger.judgedBefore())
-                    || isSending(source, nowMillis)) continue;
+            if (source.isCurrent(nowMillis) || source.hasFinished(ledger.judgedBefore()) || spared.test(source))
+                continue;
             source.releasedThroughWindow = Windows.of(nowMillis);
             released++;
         }
@@ -368,13 +377,18 @@ public final class Roster {
         return gapMillis > 0 && gapMillis <= source.stream.graceMillis() + source.periodMillis;
     }
 
-    /** A source with a backlog sends as its uplink allows, so its batches' length says nothing of its pauses. */
+    /**
+     * A source with a backlog sends as its uplink allows, so its batches' length says nothing of its pauses. Time in which
+     * this member could save nothing is no pause, and adds to the backlog.
+     */
     private boolean isSending(Source source, long nowMillis) {
         if (source.idle.isHeld()) return true;
-        if (source.sentAt == ReadThrough.NEVER) return false;
-        long behindMillis = source.sentAt - at(source.progress(ledger.judgedBefore()), nowMillis);
+        long triedAt = Math.max(source.sentAt, source.refusedAt);
+        if (triedAt == ReadThrough.NEVER) return false;
+        long silentMillis = availability.uptimeMillisSince(triedAt);
+        long behindMillis = nowMillis - source.progress(ledger.judgedBefore()) - silentMillis;
         long pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, Math.max(source.periodMillis, behindMillis));
-        return availability.nowAt() - source.sentAt <= pauseMillis + source.stream.graceMillis();
+        return silentMillis <= pauseMillis + source.stream.graceMillis();
     }
 
     private boolean isLeftBehind(Source source, long window) {

@@ -6,7 +6,7 @@ public enum Rule {
     DECLARED_FAILOVER("grace and its declared failover time, because a member is out or has dropped requests"),
     FAILOVER_GRACE("failover_grace, because a member that it may have used has failed or refused it"),
     OUTAGE_GRACE("outage_grace, because half of the sources are missing"),
-    RELEASED("no more time, because an operator has released the site");
+    RELEASED("no more time, because the site is released, by an operator or by its full disks");
 
     private final String allowance;
 

@@ -45,7 +45,9 @@ public enum Item {
     /** The endorsement of these batches is on the sender's disk. */
     ENDORSED(false),
     /** The digest of the request body that a batch came from. */
-    PARSED(false);
+    PARSED(false),
+    /** The sender's full disk can make room only if the held windows are sealed without their sources. */
+    RELEASE_ALL(false);
 
     private static final Item[] ALL = values();
 
