@@ -1,5 +1,6 @@
 package dev.braid.gateway;
 
+import java.util.HashMap;
 import dev.braid.frame.Batch;
 import dev.braid.frame.ExportLine;
 import dev.braid.frame.Schema;
@@ -32,8 +33,11 @@ final class ExportEndpoint {
     private final Doorkeeper doorkeeper;
     private final Loop loop;
 
-    /** A page's size is known only once it is here, and it may be one batch of the largest size. */
-    private final ExportBudget fetches = new ExportBudget(2);
+    /**
+ * A page's size is known only once it is here, and it may be one batch of the largest size. Each site has its own places,
+ * since a fetch keeps one for as long as it waits for a dead trio.
+ */
+private final Map<String, ExportBudget> fetchesBySite = new HashMap<>();
 
     private final ExportBudget pageBytes = new ExportBudget(32 << 20);
 
@@ -61,7 +65,8 @@ final class ExportEndpoint {
         String sealed = parameters.getOrDefault("sealed", "false");
         if (!sealed.equals("true") && !sealed.equals("false")) throw new Refusal(400, "sealed must be true or false");
         if (running == MOST_AT_ONCE) throw new Refusal(429, "this node is running " + running + " exports already");
-        var export = new Export(exchange, pass, target.stream().schema());
+        ExportBudget fetches = fetchesBySite.computeIfAbsent(target.site(), _ -> new ExportBudget(2));
+var export = new Export(exchange, pass, target.stream().schema(), fetches);
         Consumer<ExportOutcome> begin =
                 outcome -> export.begin(sealed.equals("true") ? ifSealed(outcome, last) : outcome);
         loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, begin));
@@ -76,7 +81,7 @@ final class ExportEndpoint {
 
     private final class Export implements ReplyStream.Listener {
         private final Doorkeeper.Pass pass;
-        private final Schema schema;
+        private final Schema schema; private final ExportBudget fetches;
         private final ReplyStream reply;
         private final Queue<ExportOutcome.SavedBatch> page = new ArrayDeque<>();
         private ExportOutcome.@Nullable Pages pages;
@@ -90,8 +95,7 @@ final class ExportEndpoint {
         private boolean working;
         private boolean closed;
 
-        Export(Exchange exchange, Doorkeeper.Pass pass, Schema schema) {
-            this.pass = pass;
+        Export(Exchange exchange, Doorkeeper.Pass pass, Schema schema, ExportBudget fetches) { this.fetches = fetches; this.pass = pass;
             this.schema = schema;
             running++;
             reply = exchange.stream("application/x-ndjson", this);
@@ -201,7 +205,7 @@ final class ExportEndpoint {
         }
 
         private void encodeSome() {
-            loop.offload(Loop.Priority.BACKGROUND, this::encode, pieces -> {
+            loop.offload(Loop.Priority.EXPORT, this::encode, pieces -> {
                 pieces.forEach(reply::write);
                 reply.flush();
                 carryOn();

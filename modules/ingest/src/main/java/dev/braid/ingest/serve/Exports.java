@@ -143,7 +143,7 @@ public final class Exports {
                 if (entries.size() == PAGE_BATCHES) break;
             }
             loop.defer(() ->
-                    store.preload(entries, PAGE_BYTES, Loop.Priority.BACKGROUND, () -> fill(page, failed, sinceNanos)));
+                    store.preload(entries, PAGE_BYTES, Loop.Priority.EXPORT, () -> fill(page, failed, sinceNanos)));
         }
 
         private void fill(Consumer<List<ExportOutcome.SavedBatch>> page, Consumer<String> failed, long sinceNanos) {
