@@ -1,6 +1,5 @@
 package dev.braid.gateway;
 
-import java.util.HashMap;
 import dev.braid.frame.Batch;
 import dev.braid.frame.ExportLine;
 import dev.braid.frame.Schema;
@@ -11,6 +10,7 @@ import dev.braid.ingest.ExportOutcome;
 import dev.braid.platform.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -34,10 +34,10 @@ final class ExportEndpoint {
     private final Loop loop;
 
     /**
- * A page's size is known only once it is here, and it may be one batch of the largest size. Each site has its own places,
- * since a fetch keeps one for as long as it waits for a dead trio.
- */
-private final Map<String, ExportBudget> fetchesBySite = new HashMap<>();
+     * A page's size is known only once it is here, and it may be one batch of the largest size. Each site has its own places,
+     * since a fetch keeps one for as long as it waits for a dead trio.
+     */
+    private final Map<String, ExportBudget> fetchesBySite = new HashMap<>();
 
     private final ExportBudget pageBytes = new ExportBudget(32 << 20);
 
@@ -66,7 +66,7 @@ private final Map<String, ExportBudget> fetchesBySite = new HashMap<>();
         if (!sealed.equals("true") && !sealed.equals("false")) throw new Refusal(400, "sealed must be true or false");
         if (running == MOST_AT_ONCE) throw new Refusal(429, "this node is running " + running + " exports already");
         ExportBudget fetches = fetchesBySite.computeIfAbsent(target.site(), _ -> new ExportBudget(2));
-var export = new Export(exchange, pass, target.stream().schema(), fetches);
+        var export = new Export(exchange, pass, target.stream().schema(), fetches);
         Consumer<ExportOutcome> begin =
                 outcome -> export.begin(sealed.equals("true") ? ifSealed(outcome, last) : outcome);
         loop.defer(() -> backend.ingest().export(target.site(), streamName, first, last, begin));
@@ -81,7 +81,8 @@ var export = new Export(exchange, pass, target.stream().schema(), fetches);
 
     private final class Export implements ReplyStream.Listener {
         private final Doorkeeper.Pass pass;
-        private final Schema schema; private final ExportBudget fetches;
+        private final Schema schema;
+        private final ExportBudget fetches;
         private final ReplyStream reply;
         private final Queue<ExportOutcome.SavedBatch> page = new ArrayDeque<>();
         private ExportOutcome.@Nullable Pages pages;
@@ -95,7 +96,9 @@ var export = new Export(exchange, pass, target.stream().schema(), fetches);
         private boolean working;
         private boolean closed;
 
-        Export(Exchange exchange, Doorkeeper.Pass pass, Schema schema, ExportBudget fetches) { this.fetches = fetches; this.pass = pass;
+        Export(Exchange exchange, Doorkeeper.Pass pass, Schema schema, ExportBudget fetches) {
+            this.fetches = fetches;
+            this.pass = pass;
             this.schema = schema;
             running++;
             reply = exchange.stream("application/x-ndjson", this);

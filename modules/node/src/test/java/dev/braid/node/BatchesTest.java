@@ -254,19 +254,19 @@ class BatchesTest {
     }
 
     @Test
-void exportsThatWaitForOneSitesTrioHoldUpNoneOfAnotherSite() throws Exception {
-post(batch(2));
-var asked = new AtomicInteger();
-node.member.exportOutcome = (ExportOutcome.Pages) (_, _) -> asked.incrementAndGet();
-try (Wire _ = node.connect().request("GET", EXPORT + "&site=rtm", READ, "");
-Wire _ = node.connect().request("GET", EXPORT + "&site=rtm", READ, "")) {
-TestNode.await("two pages that never come", () -> asked.get() == 2);
-node.member.exportOutcome = pages(3, new AtomicInteger(), null);
-assertThat(node.call("GET", EXPORT, READ, "").body().lines()).hasSize(3);
-}
-}
+    void exportsThatWaitForOneSitesTrioHoldUpNoneOfAnotherSite() throws Exception {
+        post(batch(2));
+        var asked = new AtomicInteger();
+        node.member.exportOutcome = (ExportOutcome.Pages) (_, _) -> asked.incrementAndGet();
+        try (Wire _ = node.connect().request("GET", EXPORT + "&site=rtm", READ, "");
+                Wire _ = node.connect().request("GET", EXPORT + "&site=rtm", READ, "")) {
+            TestNode.await("two pages that never come", () -> asked.get() == 2);
+            node.member.exportOutcome = pages(3, new AtomicInteger(), null);
+            assertThat(node.call("GET", EXPORT, READ, "").body().lines()).hasSize(3);
+        }
+    }
 
-private boolean exportsLastBatch() throws IOException {
+    private boolean exportsLastBatch() throws IOException {
         Batch batch = node.member.saved.getLast();
         var pages = new ArrayDeque<>(
                 List.of(List.of(new ExportOutcome.SavedBatch(batch, List.of())), List.<ExportOutcome.SavedBatch>of()));

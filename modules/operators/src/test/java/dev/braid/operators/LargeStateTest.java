@@ -235,6 +235,46 @@ class LargeStateTest {
     }
 
     @Test
+    void aResultOfManyProducersLongTextsHoldsLittleMoreThanItGives() {
+        Expr text = new Expr.Literal("x".repeat(60_000), Type.VARCHAR);
+        builder.endStage(builder.project(scan, List.of(scan.ref(1), text)), 0, List.of());
+        CompiledQuery query =
+                Engine.compile(builder.endPlan(builder.input(0, false, 0), 0, List.of(new SortKey(0, true, false))));
+        StageRunner runner = query.stageRunner(1, 0);
+        var most = new AtomicLong();
+        runner.meter(bytes -> most.accumulateAndGet(bytes, Math::max));
+        for (int producer = 0; producer < 60; producer++)
+            runner.accept(0, siteFrame(query, 0, 1000L * (producer * 7 % 60), 200));
+        byte[] frame = runner.finish();
+        assertThat(TestRows.boxed(query.resultRows(frame)))
+                .extracting(List::getFirst)
+                .isEqualTo(LongStream.range(0, 70)
+                        .map(rank -> 59_199 - rank)
+                        .boxed()
+                        .toList());
+        assertThat(query.moreRows(frame)).isEqualTo(60 * 200 - 70);
+        assertThat(most.get()).isLessThan(64 << 20);
+    }
+
+    @Test
+    void aSnapshotIsWrittenWithoutCopiesOfItselfOrOfItsTable() {
+        builder.endStage(builder.project(scan, List.of(scan.ref(1), scan.ref(2))), 0, List.of());
+        Rel input = builder.input(0, false, 0);
+        CompiledQuery query =
+                end(builder.add(new Operator.Latest(input.index(), List.of(0), List.of(), null), input.types(), null));
+        StageRunner runner = query.stageRunner(1, 0);
+        runner.accept(0, siteFrame(query, 0, 0, 300_000));
+        runner.advance();
+        FrozenState state = runner.freeze();
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        byte[] snapshot = state.encode(0, 1);
+        long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+        assertThat(allocated).isLessThan(runner.stateBytes());
+        assertThat(query.restore(1, List.of(snapshot)).finish()).isEqualTo(runner.finish());
+    }
+
+    @Test
     void rowsPastTheLimitOnJsonAreNotWritten() {
         builder.endStage(builder.project(scan, List.of(scan.ref(1))), 0, List.of());
         QueryPlan plan = builder.endPlan(builder.input(0, false, 0), 0, List.of());

@@ -19,8 +19,8 @@ public interface Loop {
         /** Live windows that take long. They let the cheap ones go first, but are not held to a share of the machine. */
         COSTLY_QUERY,
         /** Has the background's share of the machine, or half of it if that has work too. A client waits, so it doesn't queue there. */
-EXPORT,
-/** Replay and history. They get the share of the machine that nothing else uses. */
+        EXPORT,
+        /** Replay and history. They get the share of the machine that nothing else uses. */
         BACKGROUND
     }
 

@@ -69,7 +69,7 @@ public final class RunQueue<T> {
     private final List<Running<T>> running = new ArrayList<>();
     private double backgroundCores;
     private double creditNanos = QUANTUM_NANOS;
-private double exportCreditNanos = QUANTUM_NANOS;
+    private double exportCreditNanos = QUANTUM_NANOS;
     private long creditedAtNanos;
     private long backgroundNanos;
     private long measuredAtNanos;
@@ -91,7 +91,7 @@ private double exportCreditNanos = QUANTUM_NANOS;
             Queue<T> queue = waiting.get(priority.ordinal());
             if (queue.isEmpty()) continue;
             if (hasCoreFor(priority, nowNanos) && hasCredit(priority, nowNanos)) return start(priority, nowNanos);
-if (priority != Priority.EXPORT) return null;
+            if (priority != Priority.EXPORT) return null;
         }
         return null;
     }
@@ -99,7 +99,8 @@ if (priority != Priority.EXPORT) return null;
     public void finished(Running<T> task, long cpuNanos) {
         running.remove(task);
         if (task.priority.compareTo(Priority.EXPORT) < 0) return;
-if (task.priority == Priority.EXPORT) exportCreditNanos = Math.max(exportCreditNanos - (double) cpuNanos, -MOST_DEBT_NANOS * backgroundCores);
+        if (task.priority == Priority.EXPORT)
+            exportCreditNanos = Math.max(exportCreditNanos - (double) cpuNanos, -MOST_DEBT_NANOS * backgroundCores);
         creditNanos = Math.max(creditNanos - (double) cpuNanos, -MOST_DEBT_NANOS * backgroundCores);
         backgroundNanos += cpuNanos;
     }
@@ -129,7 +130,8 @@ if (task.priority == Priority.EXPORT) exportCreditNanos = Math.max(exportCreditN
 
     /** Sets the background's budget from the machine's load since the last call, which includes the background's own. */
     public void measured(double load, long nowNanos) {
-        addCredit(nowNanos); double ownCores = (double) backgroundNanos / (double) Math.max(1, nowNanos - measuredAtNanos);
+        addCredit(nowNanos);
+        double ownCores = (double) backgroundNanos / (double) Math.max(1, nowNanos - measuredAtNanos);
         backgroundCores = Math.clamp(
                 (TARGET_LOAD - load) * cores + ownCores, LEAST_BACKGROUND_SHARE * cores, TARGET_LOAD * cores);
         backgroundNanos = 0;
@@ -155,16 +157,16 @@ if (task.priority == Priority.EXPORT) exportCreditNanos = Math.max(exportCreditN
     }
 
     private boolean hasCredit(Priority priority, long nowNanos) {
-if (priority.compareTo(Priority.EXPORT) < 0) return true;
-addCredit(nowNanos);
-return (priority == Priority.EXPORT ? exportCreditNanos : creditNanos) >= 0;
-}
+        if (priority.compareTo(Priority.EXPORT) < 0) return true;
+        addCredit(nowNanos);
+        return (priority == Priority.EXPORT ? exportCreditNanos : creditNanos) >= 0;
+    }
 
-private void addCredit(long nowNanos) {
-double earned = (double) (nowNanos - creditedAtNanos) * backgroundCores;
-boolean shared = !waiting.get(Priority.BACKGROUND.ordinal()).isEmpty();
-creditNanos = Math.min(QUANTUM_NANOS, creditNanos + earned);
-exportCreditNanos = Math.min(QUANTUM_NANOS, exportCreditNanos + (shared ? earned / 2 : earned));
-creditedAtNanos = nowNanos;
+    private void addCredit(long nowNanos) {
+        double earned = (double) (nowNanos - creditedAtNanos) * backgroundCores;
+        boolean shared = !waiting.get(Priority.BACKGROUND.ordinal()).isEmpty();
+        creditNanos = Math.min(QUANTUM_NANOS, creditNanos + earned);
+        exportCreditNanos = Math.min(QUANTUM_NANOS, exportCreditNanos + (shared ? earned / 2 : earned));
+        creditedAtNanos = nowNanos;
     }
 }

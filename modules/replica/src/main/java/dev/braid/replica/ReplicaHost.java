@@ -39,6 +39,7 @@ import dev.braid.replica.table.TableHost;
 import dev.braid.replica.table.TableName;
 import dev.braid.replica.transfer.SnapshotFetches;
 import dev.braid.replica.transfer.SnapshotShelf;
+import dev.braid.wire.Rope;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -401,7 +402,7 @@ public final class ReplicaHost implements Replicas {
         context.shelf().serve(to, ask, entry -> {
             if (checkpointsOf(ask.partition()) instanceof Checkpoints files
                     && files.read(ask.name().window()) instanceof byte[] state)
-                entry.fill(ask.name().window(), state);
+                entry.fill(ask.name().window(), new Rope().add(state));
             else {
                 entry.refuse();
                 keptCheckpoints.lost(new Kept(ask.partition(), ask.name().window()));

@@ -262,11 +262,11 @@ final class ToyQuery implements CompiledQuery {
             if (touched) throw new AssertionError("a snapshot in the middle of a window");
             long frozenWindow = window;
             List<long[]> frozen = List.copyOf(past);
-            return (slice, slices, _) -> {
+            return (slice, slices, _, rope) -> {
                 var out = new WireWriter()
                         .varint(frozenWindow)
                         .list(frozen, (item, values) -> item.bytes(encode(share(values, slice, slices), 0)));
-                return Arrays.copyOf(out.toBytes(), Math.max(out.size(), (int) stateBytes() / slices));
+                rope.add(Arrays.copyOf(out.toBytes(), Math.max(out.size(), (int) stateBytes() / slices)));
             };
         }
 

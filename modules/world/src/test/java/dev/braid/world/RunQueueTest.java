@@ -1,12 +1,12 @@
 package dev.braid.world;
 
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Loop.Priority;
 import dev.braid.platform.RunQueue;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RunQueueTest {
@@ -75,33 +75,35 @@ class RunQueueTest {
     }
 
     @Test
-void anExportDoesNotQueueBehindCatchUpsNorStarveThem() {
-assertThat(stepsInTenSeconds(Priority.BACKGROUND).get("export")).as("in the background's queue").isNull();
-Map<String, Integer> steps = stepsInTenSeconds(Priority.EXPORT);
-assertThat(steps.get("export")).isBetween(80, 140);
-assertThat(steps.get("catch-up")).isBetween(10, 18);
-}
+    void anExportDoesNotQueueBehindCatchUpsNorStarveThem() {
+        assertThat(stepsInTenSeconds(Priority.BACKGROUND).get("export"))
+                .as("in the background's queue")
+                .isNull();
+        Map<String, Integer> steps = stepsInTenSeconds(Priority.EXPORT);
+        assertThat(steps.get("export")).isBetween(80, 140);
+        assertThat(steps.get("catch-up")).isBetween(10, 18);
+    }
 
-/** An export's steps of 10 ms and 200 catch-ups' of 100 ms, on a full machine. Each asks for its next as one ends. */
-private static Map<String, Integer> stepsInTenSeconds(Priority export) {
-var queue = new RunQueue<String>(1, 0);
-queue.measured(1, 0);
-for (int i = 0; i < 200; i++) queue.add(Priority.BACKGROUND, "catch-up");
-queue.add(export, "export");
-var steps = new HashMap<String, Integer>();
-for (long now = 0; now < 10_000 * MILLI; now += MILLI) {
-RunQueue.Running<String> turn = queue.next(now);
-if (turn == null) continue;
-long nanos = (turn.task().equals("export") ? 10 : 100) * MILLI;
-now += nanos;
-queue.finished(turn, nanos);
-queue.add(turn.priority(), turn.task());
-steps.merge(turn.task(), 1, Integer::sum);
-}
-return steps;
-}
+    /** An export's steps of 10 ms and 200 catch-ups' of 100 ms, on a full machine. Each asks for its next as one ends. */
+    private static Map<String, Integer> stepsInTenSeconds(Priority export) {
+        var queue = new RunQueue<String>(1, 0);
+        queue.measured(1, 0);
+        for (int i = 0; i < 200; i++) queue.add(Priority.BACKGROUND, "catch-up");
+        queue.add(export, "export");
+        var steps = new HashMap<String, Integer>();
+        for (long now = 0; now < 10_000 * MILLI; now += MILLI) {
+            RunQueue.Running<String> turn = queue.next(now);
+            if (turn == null) continue;
+            long nanos = (turn.task().equals("export") ? 10 : 100) * MILLI;
+            now += nanos;
+            queue.finished(turn, nanos);
+            queue.add(turn.priority(), turn.task());
+            steps.merge(turn.task(), 1, Integer::sum);
+        }
+        return steps;
+    }
 
-/** Runs tasks of 10 ms for ten seconds, beside other work, and returns their share of the last second. */
+    /** Runs tasks of 10 ms for ten seconds, beside other work, and returns their share of the last second. */
     private static double backgroundShare(double otherLoad) {
         var queue = new RunQueue<String>(1, 0);
         for (int i = 0; i < 1000; i++) queue.add(Priority.BACKGROUND, "replay");

@@ -48,6 +48,13 @@ public final class FrameWriter implements Sink {
         return frame;
     }
 
+    /** What has been written of the frame since the last call, for one that is too large to be held in one array. */
+    public byte[] takePiece() {
+        byte[] piece = out.toBytes();
+        out.clear();
+        return piece;
+    }
+
     /** The same frame, saying that it leaves out some rows of a result: an empty first block, then their number. */
     public static byte[] withMoreRows(byte[] frame, long rows) {
         return new WireWriter(frame.length + 16)

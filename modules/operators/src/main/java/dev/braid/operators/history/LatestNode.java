@@ -185,11 +185,10 @@ public final class LatestNode extends OperatorNode implements Lookup {
     }
 
     private Consumer<StateWriter> frozen(BitSet chosen) {
-        var copy = new Table(shape.blankColumns());
         int[] rows = chosen.stream().toArray();
+        Table copy = new Table(shape.blankColumns()).reserve(rows.length);
         selector.send(held, rows, rows.length, copy::append);
-        return out -> out.sorted(
-                shape, sink -> new Selector().send(copy.rows(), Chunk.everyRow(copy.size()), copy.size(), sink));
+        return out -> out.sorted(copy.rows());
     }
 
     private void empty() {

@@ -29,6 +29,8 @@ public final class TopNode extends OperatorNode {
     private final int[] chosen = new int[Chunk.ROWS];
     private Table rows;
     private int keptByPruning;
+    /** Rows that come after this much weight are of no use. */
+    private long usefulWeight = Long.MAX_VALUE;
 
     public TopNode(Shape shape, Operator.TopN top) {
         this.shape = shape;
@@ -52,12 +54,20 @@ public final class TopNode extends OperatorNode {
         return new TopNode(shape, new Operator.TopN(0, List.of(), order, 0, rows, Operator.Ranking.NONE));
     }
 
+    /** The rows that a {@link ResultLimitNode} may pass on, and perhaps some more. */
+    public static TopNode ofResult(Shape shape, List<SortKey> order, int shownColumns) {
+        TopNode top = first(Limits.RESULT_ROWS, shape, order);
+        top.usefulWeight = shownColumns == 0 ? Limits.RESULT_BYTES : Limits.SORTED_RESULT_BYTES;
+        return top;
+    }
+
     @Override
     public void push(Chunk chunk) {
         rows.append(groups.isEmpty() && lastRank > 0 && keptByPruning == lastRank ? contenders(chunk) : chunk);
         // How many tied rows survive pruning depends on their order, and whether a limit is reached must not.
         if (ranksCanTie || lastRank > Integer.MAX_VALUE) Limits.checkTable(rows.weight(), "the rows to sort");
-        else if (rows.size() >= Math.max(LEAST_ROWS_TO_PRUNE, 2 * keptByPruning)) prune();
+        else if (rows.size() >= Math.max(LEAST_ROWS_TO_PRUNE, 2 * keptByPruning) || rows.weight() / 2 > usefulWeight)
+            prune();
     }
 
     @Override
@@ -121,9 +131,19 @@ public final class TopNode extends OperatorNode {
     private void prune() {
         Ranked ranked = rank();
         var kept = new Table(shape.types());
-        selector.send(rows.rows(), ranked.rows(), ranked.count(), kept::append);
+        selector.send(rows.rows(), ranked.rows(), useful(ranked), kept::append);
         rows = kept;
         keptByPruning = kept.size();
+    }
+
+    /** Later input can only put more weight before a row, so the result doesn't depend on when rows are pruned. */
+    private int useful(Ranked ranked) {
+        if (rows.weight() <= usefulWeight) return ranked.count();
+        Chunk all = rows.rows();
+        int count = 0;
+        for (long before = 0; count < ranked.count() && before <= usefulWeight; count++)
+            before += all.weight(ranked.rows()[count], ranked.rows()[count] + 1);
+        return count;
     }
 
     /** The rows up to the last rank of each group. */

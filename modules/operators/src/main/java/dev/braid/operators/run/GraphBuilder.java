@@ -35,7 +35,6 @@ import dev.braid.operators.plan.Operator;
 import dev.braid.operators.plan.Partitioning;
 import dev.braid.operators.plan.SortKey;
 import dev.braid.operators.vector.Chunk;
-import dev.braid.operators.vector.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -96,7 +95,7 @@ final class GraphBuilder {
         OperatorNode rows = shape.aggregation() != null && order.isEmpty() ? merged(index) : node(index);
         var limit = new ResultLimitNode(shownColumns);
         rows.feed(chunk -> limit.count(chunk.size()));
-        add(limit, add(TopNode.first(Limits.RESULT_ROWS, shape, order), rows));
+        add(limit, add(TopNode.ofResult(shape, order, shownColumns), rows));
         return new FrameOutput(
                 inFinalStage ? limit : add(TopNode.sorting(shape, List.of()), limit), limit, Coding.DENSE);
     }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition of a stage, running. */
 final class Pipeline implements StageRunner {
+    /** Such a frame may have too few rows to be measured by their count. */
+    private static final int LARGE_FRAME_BYTES = 256 << 10;
+
     final List<FrameOutput> outputs;
     final Snapshots snapshots;
 
@@ -89,6 +92,7 @@ final class Pipeline implements StageRunner {
         List<byte[]> sections = bundled ? Bundles.split(inputFrame) : List.of();
         for (InputNode node : readers) node.accept(bundled ? sections.get(node.section) : inputFrame);
         if (!bundled) outputs.getFirst().leaveOut(FrameReader.moreRows(inputFrame));
+        if (inputFrame.length >= LARGE_FRAME_BYTES) measure();
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.braid.operators.node.StateWriter;
 import dev.braid.operators.node.WindowContext;
 import dev.braid.operators.plan.Program;
 import dev.braid.wire.MalformedException;
+import dev.braid.wire.Rope;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.List;
@@ -69,11 +70,10 @@ final class Snapshots {
         List<Consumer<StateWriter>> states =
                 chosen.stream().map(OperatorNode::freeze).toList();
         List<int @Nullable []> keys = chosen.stream().map(sliceKeys::get).toList();
-        return (slice, slices, pause) -> {
-            WireWriter out = new WireWriter().u8(SNAPSHOT).signedVarint(window);
+        return (slice, slices, pause, out) -> {
+            out.add(new WireWriter().u8(SNAPSHOT).signedVarint(window).toBytes());
             for (int i = 0; i < states.size(); i++)
                 states.get(i).accept(new StateWriter(out, keys.get(i), slice, slices, pause));
-            return out.toBytes();
         };
     }
 
@@ -110,11 +110,12 @@ final class Snapshots {
     private record Checkpoint(FrozenState others, List<Consumer<StateWriter>> changes, boolean isIncrement)
             implements FrozenState {
         @Override
-        public byte[] encode(int slice, int slices, Runnable pause) {
+        public void write(int slice, int slices, Runnable pause, Rope out) {
             if (slices != 1) throw new IllegalArgumentException("a checkpoint is not divided");
-            WireWriter out = new WireWriter().u8(CHECKPOINT).bytes(others.encode(0, 1, pause));
+            var rest = new Rope();
+            others.write(0, 1, pause, rest);
+            out.add(new WireWriter().u8(CHECKPOINT).toBytes()).addWithLength(rest);
             for (Consumer<StateWriter> table : changes) table.accept(new StateWriter(out, null, 0, 1, pause));
-            return out.toBytes();
         }
     }
 }

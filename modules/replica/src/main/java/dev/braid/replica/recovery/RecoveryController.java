@@ -202,6 +202,7 @@ public final class RecoveryController {
         snapshots.add(1);
         LOG.info("{} goes on from a snapshot of window {}", assignment, snapshot.window());
         live = StageRun.from(snapshot, copy.prefetch, assignment, listener);
+        live.onceLoaded(copy.loan::close);
     }
 
     /** Ends the live run. The next call of {@link #steer} starts another. */
@@ -270,7 +271,9 @@ public final class RecoveryController {
         long replayCost = restartPoints.reaches(target)
                 ? target - restartPoints.startFor(target) + (assignment.tables.isEmpty() ? 0 : SEED_WINDOWS)
                 : Long.MAX_VALUE;
-        List<TwinStatus.Donor> donors = loop.nanos() - snapshotsFromNanos >= 0 ? twins.donors() : List.of();
+        List<TwinStatus.Donor> donors = loop.nanos() - snapshotsFromNanos >= 0 && !assignment.lacksRoomForSnapshots()
+                ? twins.donors()
+                : List.of();
         // Waiting for the twin's next window and then fetching takes about as long as replaying a few.
         long snapshotCost = donors.stream()
                 .mapToLong(donor -> SLACK_WINDOWS + donor.cost() + Math.max(0, target - donor.next()))

@@ -2,6 +2,7 @@ package dev.braid.replica.recovery;
 
 import dev.braid.catalog.Partition;
 import dev.braid.replica.protocol.ReplicaMessage;
+import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.run.Assignment;
 import dev.braid.replica.run.Prefetch;
 import dev.braid.replica.run.Snapshot;
@@ -19,16 +20,23 @@ final class StateCopy {
     /** The input that follows the state. Whoever takes the snapshot takes this too. */
     final Prefetch prefetch;
 
+    /** For the snapshot, and as much again for the state that it becomes. Whoever takes the snapshot closes it. */
+    final MemoryBudget.Loan loan;
+
     private final List<SnapshotFetches.Fetch> fetches = new ArrayList<>();
 
     /** {@code ended} runs whenever one donor has given or refused its part. */
     StateCopy(Assignment assignment, List<TwinStatus.Donor> donors, Runnable ended, Consumer<String> disputed) {
         Partition own = assignment.partition;
+        loan = assignment.context.memory().lend();
         long window = donors.stream().mapToLong(TwinStatus.Donor::next).max().orElseThrow()
                 + (donors.size() > 1 ? LEAD_WINDOWS : 0);
         for (TwinStatus.Donor donor : donors) {
             var name = new ReplicaMessage.StateName(donor.partition(), window, false, own.slice(), own.slices());
-            fetches.add(assignment.context.fetches().start(donor.node(), name, false, ended));
+            fetches.add(assignment
+                    .context
+                    .fetches()
+                    .start(donor.node(), name, false, bytes -> assignment.borrow(loan, 2 * bytes), ended));
         }
         int cost = donors.stream().mapToInt(TwinStatus.Donor::cost).max().orElseThrow();
         prefetch = new Prefetch(assignment, window, cost, disputed);
@@ -57,6 +65,7 @@ final class StateCopy {
     void close() {
         fetches.forEach(SnapshotFetches.Fetch::close);
         prefetch.close();
+        loan.close();
     }
 
     private boolean isOfOneWindow() {

@@ -36,21 +36,30 @@ public final class MemoryBudget {
 
     private final Loop loop;
     private final long limitBytes;
+    /** What runners and snapshots may hold together. */
+    private final long loanLimitBytes;
+
     private final Evictor evictor;
     private final List<Account> accounts = new ArrayList<>();
     private final List<Runnable> dueEvictions = new ArrayList<>();
     private long heldBytes;
+    private long lentBytes;
 
     public MemoryBudget(Loop loop, long heapBytes, Evictor evictor) {
         this.loop = loop;
         this.evictor = evictor;
         limitBytes = heapBytes / HEAP_SHARE;
+        loanLimitBytes = heapBytes / 3 * 2;
     }
 
     public synchronized Account open(Partition partition, QueryCode code) {
         var account = new Account(partition, code);
         accounts.add(account);
         return account;
+    }
+
+    public Loan lend() {
+        return new Loan();
     }
 
     public synchronized long heldBytes() {
@@ -151,6 +160,29 @@ public final class MemoryBudget {
                 + " MiB for all its queries";
         for (Account account : List.copyOf(accounts)) if (account.partition.equals(chosen.partition)) close(account);
         dueEvictions.add(() -> evictor.evict(chosen.partition, bytes, reason));
+    }
+
+    /** The room of a snapshot that is being given or taken. It pauses no partition, since a replay can take its place. */
+    public final class Loan {
+        private long bytes;
+
+        private Loan() {}
+
+        /** False if that is too much. It counts all the same, until it is closed. */
+        public boolean grow(long more) {
+            synchronized (MemoryBudget.this) {
+                bytes += more;
+                lentBytes += more;
+                return heldBytes + lentBytes <= loanLimitBytes;
+            }
+        }
+
+        public void close() {
+            synchronized (MemoryBudget.this) {
+                lentBytes -= bytes;
+                bytes = 0;
+            }
+        }
     }
 
     /** One runner's meter, which also lets more urgent work go first. It throws once the runner's partition must pause. */

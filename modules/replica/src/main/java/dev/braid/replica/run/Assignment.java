@@ -6,7 +6,6 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
-import dev.braid.operators.FrozenState;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.Failure;
@@ -15,16 +14,19 @@ import dev.braid.replica.flow.Horizons;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.output.FrameCache;
 import dev.braid.replica.output.Outlets;
+import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /** A partition that this node was told to run: what the catalog says of it, and what its runs share. */
 public final class Assignment {
     private static final int SHORT_HISTORY_WINDOWS = 120;
+    private static final long NO_ROOM_NANOS = 600_000_000_000L;
 
     public final StageContext context;
     public final Partition partition;
@@ -40,6 +42,9 @@ public final class Assignment {
 
     private Dataflow dataflow;
     private Query query;
+    private long noRoomNanos;
+    private boolean hadNoRoom;
+    private volatile boolean refusedLoan;
 
     public Assignment(
             StageContext context,
@@ -85,10 +90,27 @@ public final class Assignment {
         return (query.name() + " stage " + partition.stage() + " " + partition.zone()).strip() + slice;
     }
 
-    /** Encodes a slice of some state beside the live work. The time doesn't count as a window's, and a failure costs only this. */
-    public void encode(FrozenState state, int slice, int slices, Runnable failed, Consumer<byte[]> done) {
+    /** Encodes some state beside the live work, with a way to pause. The time doesn't count as a window's, and a failure costs only this. */
+    public <T> void encode(Function<Runnable, T> encoder, Runnable failed, Consumer<T> done) {
         new Worker(context.meter(), code, _ -> failed.run())
-                .run(false, () -> state.encode(slice, slices, context.loop()::yieldCpu), done);
+                .run(false, () -> encoder.apply(context.loop()::yieldCpu), done);
+    }
+
+    /** Takes room for some of a snapshot, on any thread. With unbounded history no replay can take its place, so it always may. */
+    public boolean borrow(MemoryBudget.Loan loan, long bytes) {
+        if (loan.grow(bytes) || unbounded()) return true;
+        refusedLoan = true;
+        return false;
+    }
+
+    /** Whether a snapshot has lately found no room here. Another try would only undo the replay that took its place. */
+    public boolean lacksRoomForSnapshots() {
+        if (refusedLoan) {
+            refusedLoan = false;
+            hadNoRoom = true;
+            noRoomNanos = context.loop().nanos();
+        }
+        return hadNoRoom && context.loop().nanos() - noRoomNanos < NO_ROOM_NANOS;
     }
 
     /** The tables of its stage that go on from an earlier version's checkpoints. */

@@ -107,7 +107,7 @@ public final class RestartPoints {
     private void write(long window, long previous, FrozenState state) {
         if (encoding) return;
         encoding = true;
-        assignment.encode(state, 0, 1, () -> encoding = false, bytes -> {
+        assignment.encode(pause -> state.encode(0, 1, pause), () -> encoding = false, bytes -> {
             encoding = false;
             // The frames before a checkpoint can't be computed from it, so they must be on disk first.
             spool.sync(() -> checkpoints.write(new Checkpoints.Checkpoint(window, bytes), previous, this::thin));

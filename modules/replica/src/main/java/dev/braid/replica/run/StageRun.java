@@ -64,6 +64,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private final List<Freeze> freezes = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private @Nullable Prefetch prefetch;
+    private Runnable loaded = () -> {};
     private Pace pace = Pace.LIVE;
     private Set<Integer> optionalEdges = Set.of();
     private boolean needsOptionalEdges;
@@ -121,6 +122,11 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         pace(pace);
         connect();
         perform(Goal.UPKEEP);
+    }
+
+    /** Calls back once a new run has read its origin, or has ended. */
+    public void onceLoaded(Runnable task) {
+        loaded = task;
     }
 
     /** The first window that it has not finished. */
@@ -239,6 +245,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         assignment.context.budget().paceChanged(pace, Pace.LIVE);
         closed = true;
         memory.close();
+        endLoading();
         cancelTimer();
         seeds.close();
         inputs.forEach(ZoneInput::close);
@@ -388,6 +395,7 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
 
     private void performed(Computation.Result result, List<Freeze> due, boolean finished) {
         if (closed) return;
+        endLoading();
         assignment.stateBytes = result.stateBytes();
         assignment.dividesState = result.dividesState();
         optionalEdges = result.optionalEdges();
@@ -417,6 +425,11 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
         windowBytes = 0;
         if (frame != null) listener.produced(frame, Objects.requireNonNull(result.digest()));
         for (ZoneInput input : inputs) allow(input, false);
+    }
+
+    private void endLoading() {
+        loaded.run();
+        loaded = () -> {};
     }
 
     private void cancelTimer() {

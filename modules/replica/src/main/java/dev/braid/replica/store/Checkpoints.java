@@ -6,6 +6,7 @@ import dev.braid.platform.DiskFile;
 import dev.braid.platform.DiskFullException;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
+import dev.braid.wire.Rope;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ public final class Checkpoints {
 
     /** A whole state and its increments up to a window, in one array. Null if there is none, or it is damaged, and then it is deleted. */
     public byte @Nullable [] read(long window) {
-        var all = new WireWriter();
+        var all = new Rope();
         for (long part : chain(window)) {
             String name = Objects.requireNonNull(links.get(part)).file();
             Checkpoint found = !disk.exists(name) ? null : name.equals(formerName) ? readFormer() : read(name);
@@ -100,7 +101,7 @@ public final class Checkpoints {
                         .toList());
                 return null;
             }
-            all.raw(found.state());
+            all.add(found.state());
         }
         return links.containsKey(window) ? all.toBytes() : null;
     }

@@ -9,6 +9,7 @@ import dev.braid.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 
 /**
  * Pulls snapshots a few pieces at a time, so that no queue on the way ever holds much of one. What the catch-up lane hasn't
@@ -34,7 +35,12 @@ public final class SnapshotFetches {
 
     /** {@code ended} runs once the snapshot is whole, or the donor has refused it. */
     public Fetch start(NodeId donor, StateName name, boolean hurried, Runnable ended) {
-        var fetch = new Fetch(donor, name, hurried, ended);
+        return start(donor, name, hurried, _ -> true, ended);
+    }
+
+    /** It also ends, as if refused, if {@code room} says no to the snapshot's size. */
+    public Fetch start(NodeId donor, StateName name, boolean hurried, LongPredicate room, Runnable ended) {
+        var fetch = new Fetch(donor, name, hurried, room, ended);
         fetches.add(fetch);
         fetch.awaited.add(0);
         fetch.ask(0);
@@ -54,6 +60,7 @@ public final class SnapshotFetches {
         public final NodeId donor;
 
         private final StateName name;
+        private final LongPredicate room;
         private final Runnable ended;
         private final TreeSet<Integer> awaited = new TreeSet<>();
         private final long startNanos = loop.nanos();
@@ -66,7 +73,8 @@ public final class SnapshotFetches {
         private boolean hurried;
         private boolean refused;
 
-        private Fetch(NodeId donor, StateName name, boolean hurried, Runnable ended) {
+        private Fetch(NodeId donor, StateName name, boolean hurried, LongPredicate room, Runnable ended) {
+            this.room = room;
             this.donor = donor;
             this.name = name;
             this.hurried = hurried;
@@ -106,6 +114,11 @@ public final class SnapshotFetches {
 
         private void receive(ReplicaMessage.Piece piece) {
             if (id == 0 && piece.offset() == 0) {
+                if (!room.test(piece.totalBytes())) {
+                    refused = true;
+                    end();
+                    return;
+                }
                 id = piece.snapshotId();
                 window = piece.window();
                 bytes = new byte[piece.totalBytes()];

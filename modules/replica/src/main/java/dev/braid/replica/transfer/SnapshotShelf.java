@@ -6,8 +6,9 @@ import dev.braid.platform.Loop;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.replica.protocol.ReplicaMessage.AskPiece;
 import dev.braid.replica.protocol.ReplicaMessage.StateName;
-import java.util.Arrays;
+import dev.braid.wire.Rope;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -42,7 +43,8 @@ public final class SnapshotShelf {
 
     /** Frees the snapshots that nobody is fetching. */
     public void tidy() {
-        entries.values().removeIf(entry -> !entry.encoding && loop.nanos() - entry.usedNanos > KEEP_NANOS);
+        for (Entry entry : List.copyOf(entries.values()))
+            if (!entry.encoding && loop.nanos() - entry.usedNanos > KEEP_NANOS) entry.remove();
     }
 
     private void send(NodeId to, Messenger.Priority priority, ReplicaMessage message) {
@@ -54,7 +56,8 @@ public final class SnapshotShelf {
         private final StateName name;
         private final Map<NodeId, AskPiece> waiting = new TreeMap<>();
         private final long id = loop.random().nextLong() | 1;
-        private byte @Nullable [] bytes;
+        private @Nullable Rope bytes;
+        private Runnable release = () -> {};
         private long window;
         private long usedNanos = loop.nanos();
         private boolean encoding;
@@ -63,23 +66,30 @@ public final class SnapshotShelf {
             this.name = name;
         }
 
-        /** From now on it is sure to be filled or refused. */
-        public void encoding() {
+        /** From now on it is sure to be filled or refused. {@code removed} runs once it has left the shelf. */
+        public void encoding(Runnable removed) {
+            release = removed;
             encoding = true;
         }
 
-        public void fill(long snapshotWindow, byte[] snapshot) {
+        public void fill(long snapshotWindow, Rope snapshot) {
             encoding = false;
             window = snapshotWindow;
             bytes = snapshot;
             waiting.forEach(this::answer);
             waiting.clear();
+            if (!equals(entries.get(name))) remove();
         }
 
         public void refuse() {
-            entries.remove(name, this);
+            remove();
             for (NodeId node : waiting.keySet())
                 send(node, Messenger.Priority.CONTROL, new ReplicaMessage.NoPiece(name, false));
+        }
+
+        private void remove() {
+            entries.remove(name, this);
+            release.run();
         }
 
         private void answer(NodeId to, AskPiece ask) {
@@ -89,11 +99,11 @@ public final class SnapshotShelf {
                 return;
             }
             int offset = ask.offset();
-            if (offset > bytes.length) return;
+            if (offset > bytes.size()) return;
             usedNanos = loop.nanos();
-            byte[] part = Arrays.copyOfRange(bytes, offset, offset + Math.min(PIECE_BYTES, bytes.length - offset));
+            byte[] part = bytes.read(offset, Math.min(PIECE_BYTES, bytes.size() - offset));
             Messenger.Priority priority = ask.hurried() ? Messenger.Priority.LIVE : Messenger.Priority.CATCH_UP;
-            send(to, priority, new ReplicaMessage.Piece(name, id, window, bytes.length, offset, part));
+            send(to, priority, new ReplicaMessage.Piece(name, id, window, bytes.size(), offset, part));
         }
     }
 }
