@@ -20,3 +20,6 @@ It was written after the fix, and not run without it.
 **Cost.** Two small writes for each chunk of rows that calls a function. A call may no longer take over a minute. A function that crashes still ends each node that runs it up to three times.
 A sound query is stopped if its node is killed inside its function three times in a row, each within ten minutes of the start.
 Java can't end a thread, so a call that ignores the interrupt keeps its thread, its memory and any CPU that it burns until the node is restarted.
+
+**A bug in the fix.** To give its signs of life, a thread now remembered its whole task, and went on doing so while idle, with all that the task referred to. A heap dump from `LimitsTest` showed 50 MB held that way.
+`SchedulerTest.anIdleThreadKeepsNothingOfItsLastTask` covers it.

@@ -141,6 +141,8 @@ final class Scheduler {
         current.set(turn);
         yieldCpu();
         turn.task().run();
+        // An idle thread would keep all that the task refers to.
+        current.remove();
     }
 
     private synchronized @Nullable Running<Runnable> finish(Running<Runnable> turn, long cpuNanos) {

@@ -3,6 +3,7 @@ package dev.braid.node.shell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.platform.Loop.Priority;
+import java.lang.ref.WeakReference;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -49,5 +50,23 @@ class SchedulerTest {
         done.add("loop");
         scheduler.tick(System.nanoTime() + HOUR_NANOS);
         assertThat(done.take() + " " + done.take()).isEqualTo("loop query");
+    }
+
+    @Test
+    void anIdleThreadKeepsNothingOfItsLastTask() throws InterruptedException {
+        scheduler.tick(System.nanoTime() + HOUR_NANOS);
+        WeakReference<byte[]> input = runWithInput();
+        done.take();
+        for (int tries = 0; tries < 200 && input.get() != null; tries++) {
+            Thread.sleep(20);
+            System.gc();
+        }
+        assertThat(input.get()).isNull();
+    }
+
+    private WeakReference<byte[]> runWithInput() {
+        var input = new byte[16];
+        scheduler.execute(Priority.INGEST, () -> done.add("parsed " + input.length));
+        return new WeakReference<>(input);
     }
 }
