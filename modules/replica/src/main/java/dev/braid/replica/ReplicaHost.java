@@ -190,6 +190,11 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
+    public boolean isCopyingTables() {
+        return tables.isCopying();
+    }
+
+    @Override
     public List<Kept> keptCheckpoints() {
         return keptCheckpoints.onDisk();
     }

@@ -59,6 +59,11 @@ public interface Replicas {
         return List.of();
     }
 
+    /** Whether it has yet to copy a trio's share of some table from the other members. */
+    default boolean isCopyingTables() {
+        return false;
+    }
+
     List<Warning> warnings();
 
     /** The query that has most likely filled the heap, if one may have. Any thread may ask. */

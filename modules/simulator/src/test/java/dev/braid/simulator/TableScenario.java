@@ -65,7 +65,10 @@ CREATE VIEW counted AS SELECT MAX(ts) AS ts, target FROM measurements GROUP BY t
     }
 
     void startScript(String sql, Planner planner) {
-        Topology topology = DrawnGeography.draw(3, world.forkRandom());
+        startScript(sql, planner, DrawnGeography.draw(3, world.forkRandom()));
+    }
+
+    void startScript(String sql, Planner planner, Topology topology) {
         var file = ClusterFile.of(topology, new byte[32], STREAMS + sql);
         cluster = new SimulatedCluster(world, file, planner, 150);
         world.machines().forEach(Machine::start);

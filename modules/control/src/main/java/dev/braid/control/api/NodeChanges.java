@@ -1,5 +1,7 @@
 package dev.braid.control.api;
 
+import dev.braid.control.lifecycle.CheckpointHolders;
+import dev.braid.catalog.Query;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.cluster.Names;
 import dev.braid.cluster.Node;
@@ -92,7 +94,7 @@ final class NodeChanges {
                                 || report.version() < state.catalog().version()))
                     throw new Refusal(
                             409,
-                            node + " is still merging or copying its trio's batches, so " + old
+                            node + " is still merging or copying its trio's batches and tables, so " + old
                                     + " may hold their only other copy; wait, or force it if " + old
                                     + " is gone for good");
             }
@@ -125,6 +127,9 @@ final class NodeChanges {
                         throw new Refusal(
                                 409,
                                 node + " still has replicas or a seat among the catalog's members; drain it first");
+                    if (!call.isForced() && new CheckpointHolders(context.view(), state).dependentOn(node) instanceof Query query)
+                        throw new Refusal(409, node + " has the only copy of a LATEST table of " + query.name()
+                                + " that can be reached; wait until another node has fetched it, or force it to lose the table");
                     Site site = draft.topology.siteOf(node);
                     if (site.consoles() && !call.isForced()) {
                         List<Node> leaving = List.of(draft.topology.node(node));

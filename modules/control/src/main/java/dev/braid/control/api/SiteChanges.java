@@ -87,13 +87,15 @@ final class SiteChanges {
                             .toList();
                     if (!hopeful.isEmpty() && hopeful.stream().allMatch(query -> obstacle(call, query) != null))
                         throw new Refusal(409, Objects.requireNonNull(obstacle(call, hopeful.getFirst())));
-                    if (call.isForced()) context.placer().handovers().force();
                 },
-                () -> context.await(
+                () -> {
+                    if (call.isForced() && context.placer().isPlacer()) context.placer().handovers().force(sites);
+                    context.await(
                         call,
                         () -> stillCounting(sites).stream().allMatch(query -> obstacle(call, query) != null),
                         SUSPEND_SECONDS,
-                        () -> reportSuspension(call, readers)));
+                        () -> reportSuspension(call, readers));
+                });
     }
 
     private @Nullable String obstacle(Call call, Query query) {

@@ -107,7 +107,7 @@ final class StopCheck {
                     objections.add("the trio " + trio.name() + " would be left with one node, since " + member
                             + (stopping.contains(member) ? " would stop too" : " does not answer"));
                 else if (!report.settled())
-                    objections.add(member + " is still merging or copying the batches of " + trio.name());
+                    objections.add(member + " is still merging or copying the batches or tables of " + trio.name());
                 else
                     for (NodeId unsound : report.notStoring())
                         if (trio.members().contains(unsound) && remaining(unsound) != null)

@@ -62,6 +62,15 @@ public final class Lag {
         return window;
     }
 
+    /** The oldest window that some member reports to have, or 0 if none tells. */
+    public static long keptFrom(ClusterView view, Trio trio) {
+        return trio.members().stream()
+                .map(member -> view.report(member) instanceof NodeReport report ? report.keptFrom().get(trio.name()) : null)
+                .filter(Objects::nonNull)
+                .min(Long::compare)
+                .orElse(0L);
+    }
+
     /** How many ended windows of a version the site's foremost gateway lacks. */
     public static OptionalLong resultsBehind(ClusterView view, Site site, Query query) {
         LongStream.Builder behind = LongStream.builder();

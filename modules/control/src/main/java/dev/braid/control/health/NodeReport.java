@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What a node says of itself.
  *
  * @param version the catalog version that all the rest reflects
- * @param settled whether its trios' batches all have their copies
+ * @param settled whether its trios' batches and tables all have their copies
  * @param fenced the members that its trios have fenced off
  * @param logFitsFromWindow its logs are about to outgrow their size unless earlier windows go, or 0
  * @param sealedBefore for each of its trios
@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param roomForSiteStages see {@link Replicas#roomForSiteStages}
  * @param level the newest {@link dev.braid.catalog.Level} that its release knows
  * @param notStoring the members of its trios that can't take a copy as far as it knows, itself included
+ * @param keptFrom the oldest window that it has of each trio whose log it has merged
  */
 public record NodeReport(
         long version,
@@ -48,7 +49,8 @@ public record NodeReport(
         List<Testimony> testimonies,
         int roomForSiteStages,
         int level,
-        List<NodeId> notStoring) {
+        List<NodeId> notStoring,
+ SortedMap<String, Long> keptFrom) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;

@@ -1,5 +1,6 @@
 package dev.braid.control.health;
 
+import dev.braid.ingest.SealedLog;
 import dev.braid.catalog.Level;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -92,7 +93,8 @@ public final class ReportBuilder {
 
     public NodeReport report(boolean detailed) {
         var sealedBefore = new TreeMap<String, Long>();
-        boolean settled = true;
+        var keptFrom = new TreeMap<String, Long>();
+        boolean settled = !replicas.isCopyingTables();
         var fenced = new ArrayList<NodeId>();
         var notStoring = new ArrayList<NodeId>();
         long logFitsFrom = 0;
@@ -100,6 +102,8 @@ public final class ReportBuilder {
             // A member that is still merging knows less than its trio has sealed.
             sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
             settled &= trio.ready() && trio.whole();
+            if (trio.ready() && ingest.sealedLog(trio.trio()) instanceof SealedLog log)
+ keptFrom.put(trio.trio(), log.oldestKept());
             fenced.addAll(trio.fenced());
             notStoring.addAll(trio.notStoring());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
@@ -135,7 +139,7 @@ public final class ReportBuilder {
                 witness.testimonies(),
                 replicas.roomForSiteStages(),
                 Level.NEWEST,
-                notStoring);
+notStoring, keptFrom);
     }
 
     private NodeReport.Details details() {

@@ -51,6 +51,18 @@ public final class CheckpointHolders {
                 .anyMatch(checkpoint -> isOnOneDisk(checkpoint) && spareFor(checkpoint) != null);
     }
 
+    /** A query that could not be mended or resumed whole without this node's checkpoints, if there is one. */
+    public @Nullable Query dependentOn(NodeId node) {
+        List<Checkpoint> kept = state.catalog().keptCheckpoints();
+        for (Query query : state.catalog().queries())
+            if (Stream.of(query.savedTables(), query.leftOutSites().isEmpty() ? null : query.tableOrigin())
+                    .filter(Objects::nonNull)
+                    .flatMap(origin -> origin.checkpoints().stream())
+                    .anyMatch(checkpoint -> kept.contains(checkpoint) && checkpoint.holders().contains(node)
+                            && confirmed(checkpoint).stream().allMatch(node::equals))) return query;
+        return null;
+    }
+
     public boolean canBeFetched(Checkpoint checkpoint) {
         return !confirmed(checkpoint).isEmpty();
     }

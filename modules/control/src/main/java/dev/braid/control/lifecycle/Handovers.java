@@ -66,14 +66,14 @@ public final class Handovers {
     /** Doubles with each planned renewal that is given up, or a site would never open where versions travel slowly. */
     private long renewalPatienceNanos = PATIENCE_NANOS;
 
-    private long forcedUntilNanos;
+    /** By site. */
+    private final Map<String, Long> forcedUntilNanos = new HashMap<>();
 
     public Handovers(Loop loop, ClusterView view, Sharing sharing) {
         this.sharing = sharing;
         this.loop = loop;
         this.view = view;
         cutovers = new Cutovers(view);
-        forcedUntilNanos = loop.nanos();
         retryAtNanos = loop.nanos();
     }
 
@@ -168,11 +168,16 @@ public final class Handovers {
 
     /** Goes on with the draft's sites, from far enough ahead that the successor gathers its history as it happens. */
     void renewAhead(ClusterState state, Draft draft, Query query, List<String> admits) {
-        long lead = LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Horizons.lookBack(query.plan()));
+        long lead = leadOf(query);
         // The consoles are not held up for the longer wait.
         lead += Seconds.toMillis(renewalPatienceNanos - PATIENCE_NANOS) / Windows.LENGTH_MILLIS;
         long end = Math.max(Windows.of(view.millis()) + lead, query.firstWindow());
         hold(state, draft, Handover.planned(query, end, admits, draft.version));
+    }
+
+    /** How far ahead a planned change of sites takes effect, at least. */
+    static long leadOf(Query query) {
+        return LEAD_WINDOWS + Math.min(MOST_WARM_UP_WINDOWS, Horizons.lookBack(query.plan()));
     }
 
     /** Has a version's text go on with the draft's sites from its first window that is held up. */
@@ -189,7 +194,7 @@ public final class Handovers {
         Handover handover = renewal(state, draft, version);
         // A version that has all its input needs its replicas, and not other sites.
         if (cut(state, version.name()) >= version.endWindow()
-                || obstacle(state, draft, handover, isForced(handover)) != null) return false;
+                || obstacle(state, draft, handover, isForced(state, handover)) != null) return false;
         hold(state, draft, handover);
         return true;
     }
@@ -277,7 +282,7 @@ public final class Handovers {
         List<Handover> hopeless = group.stream()
                 .filter(handover -> !handover.urgent()
                         || (handover.isReplacement() && heldNanos > PAUSED_PATIENCE_NANOS)
-                        || obstacle(state, draft, handover, isForced(handover)) != null)
+                        || obstacle(state, draft, handover, isForced(state, handover)) != null)
                 .toList();
         for (Handover handover : group)
             if (hopeless.contains(handover) || (handover.isReplacement() && !hopeless.isEmpty()))
@@ -335,29 +340,32 @@ public final class Handovers {
                                     + " or force this if a later suspension may show those consoles other rows than the rest");
     }
 
-    /** An operator accepts that consoles may disagree about the windows at the cuts that are made now. */
-    public void force() {
-        forcedUntilNanos = loop.nanos() + FORCED_NANOS;
+    /** An operator accepts that consoles may disagree about the windows at the cuts that leave these sites out, and that tables keep their rows. */
+    public void force(List<String> sites) {
+        for (String site : sites) forcedUntilNanos.put(site, loop.nanos() + FORCED_NANOS);
     }
 
     /** Only an operator's suspension can be forced, and never a query's own choice to leave a site out. */
-    private boolean isForced(Handover handover) {
-        return isForcing() && handover.silentSites().isEmpty();
+    private boolean isForced(ClusterState state, Handover handover) {
+        List<String> forced = forcedSites();
+        return handover.silentSites().isEmpty()
+                && state.chain(handover.name()).stream().anyMatch(version -> QuerySites.counts(state, version, forced));
     }
 
-    private boolean isForcing() {
-        return loop.nanos() - forcedUntilNanos < 0;
+    private List<String> forcedSites() {
+        forcedUntilNanos.values().removeIf(until -> loop.nanos() - until >= 0);
+        return List.copyOf(forcedUntilNanos.keySet());
     }
 
     /** Why an urgent handover can't go ahead with the draft's sites, or null if it can. */
     @Nullable
     String obstacle(ClusterState state, Draft draft, Handover handover, boolean forced) {
-        return obstacle(state, draft, handover, forced, isForcing());
+        return obstacle(state, draft, handover, forced, forcedSites());
     }
 
-    /** The same, for an order that has not been given yet, and may or may not let tables keep the rows of suspended sites. */
+    /** The same, for an order that has not been given yet, and lets tables keep the rows of these sites. */
     @Nullable
-    String obstacle(ClusterState state, Draft draft, Handover handover, boolean forced, boolean mayKeepRows) {
+    String obstacle(ClusterState state, Draft draft, Handover handover, boolean forced, List<String> mayKeepRows) {
         String name = handover.name();
         var leaving = new ArrayList<>(handover.silentSites());
         leaving.addAll(draft.suspendedSites);
@@ -436,7 +444,7 @@ public final class Handovers {
         if (!cutovers.isConfirmed(state, chain, handover, awaitedSites(state, chain, handover.silentSites())))
             return OptionalLong.empty();
         boolean doubted = handover.urgent()
-                && !isForced(handover)
+                && !isForced(state, handover)
                 && doubt(state, handover.name(), handover.successor() != null) != null;
         if (doubted && handover.successor() != null) return OptionalLong.empty();
         // An end that is still ahead needs nobody's memory. A planned hold may have been published after its window.
@@ -460,7 +468,7 @@ public final class Handovers {
     }
 
     private Successors successors(ClusterState state, Draft draft, Handover handover, long end) {
-        return new Successors(view, state, draft, handover, end, isForcing());
+        return new Successors(view, state, draft, handover, end, forcedSites());
     }
 
     private void conclude(ClusterState state, Draft draft, Handover handover, long agreedEnd) {

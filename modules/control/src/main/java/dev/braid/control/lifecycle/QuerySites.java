@@ -1,5 +1,6 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.replica.flow.Horizons;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
@@ -35,7 +36,7 @@ public final class QuerySites {
         var leaving = new ArrayList<>(sites);
         leaving.addAll(silent);
         Handover handover = handovers.renewal(state, draft, version.leavingOut(silent));
-        return handovers.obstacle(state, draft, handover, forced || !waitsFor(view, state, version, leaving), forced);
+        return handovers.obstacle(state, draft, handover, forced || !waitsFor(view, state, version, leaving), forced ? sites : List.of());
     }
 
     /** Starts new versions of each query whose sites or streams should change. */
@@ -44,9 +45,11 @@ public final class QuerySites {
             if (!query.isOpen() || Handovers.isChanging(state, draft, query.name()) || freeEarlier(state, draft, query))
                 continue;
             List<String> silent = silentSites(state, query);
-            List<String> wanted = draft.triosFor(query.plan(), silent);
+            var absent = new ArrayList<>(silent);
+            absent.addAll(withoutHistory(view, state, query, Windows.of(view.millis()) + Handovers.leadOf(query)));
+            List<String> wanted = draft.triosFor(query.plan(), absent);
             if (wanted.isEmpty()) continue;
-            boolean outdated = !wanted.equals(query.trios()) || missesAStream(state, query, wanted);
+            boolean outdated = !wanted.equals(query.trios()) || missesAStream(state, query, wanted) || omitsASuspendedSite(state, query);
             if (outdated && handovers.mayPlan(state, query) && keepUp(state, wanted, query))
                 handovers.renewAhead(state, draft, query.leavingOut(silent), List.of());
             else if (!wanted.containsAll(query.trios())) handovers.renewAtOnce(state, draft, query.leavingOut(silent));
@@ -94,6 +97,29 @@ public final class QuerySites {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** The sites that a version leaves out, and that have given up some of the input that a window looks back on. */
+    static List<String> withoutHistory(ClusterView view, ClusterState state, Query version, long window) {
+        if (version.leftOutSites().isEmpty()) return List.of();
+        long needed = Math.max(version.inputFromWindow(), window - Horizons.lookBack(version.plan()));
+        List<String> read = Zones.trios(state.topology(), version.plan());
+        return state.catalog().feeds().stream()
+                .filter(feed -> read.contains(feed.trio())
+                        && Lag.keptFrom(view, state.topology().trio(feed.trio())) > Math.max(needed, feed.firstWindow()))
+                .map(feed -> state.topology().trio(feed.trio()).site())
+                .filter(version.leftOutSites()::contains)
+                .toList();
+    }
+
+    /** One that has gained a stream takes it only once the windows name it as left out. */
+    private static boolean omitsASuspendedSite(ClusterState state, Query query) {
+        return missesAStream(state, query, Zones.trios(state.topology(), query.plan()).stream()
+                .filter(trio -> {
+                    String site = state.topology().trio(trio).site();
+                    return state.suspendedSites().contains(site) && !query.leftOutSites().contains(site);
+                })
+                .toList());
     }
 
     private static boolean missesAStream(ClusterState state, Query query, List<String> trios) {

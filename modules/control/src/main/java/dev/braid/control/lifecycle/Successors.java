@@ -48,7 +48,9 @@ final class Successors {
     private final Draft draft;
     private final Handover handover;
     private final long cut;
-    private final boolean forced;
+    private final List<String> forcedSites;
+    private final ClusterView view;
+    private final ClusterState state;
     private final List<Query> chain;
     private final TableSuccession succession;
     private final List<Next> versions = new ArrayList<>();
@@ -56,8 +58,10 @@ final class Successors {
     /** By their models' ids, for the versions that can't leave out the sites that they should. */
     private final Map<Long, List<String>> countedTrios = new HashMap<>();
 
-    Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut, boolean forced) {
-        this.forced = forced;
+    Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut, List<String> forcedSites) {
+        this.forcedSites = forcedSites;
+ this.view = view;
+ this.state = state;
         this.draft = draft;
         this.handover = handover;
         this.cut = cut;
@@ -184,6 +188,7 @@ final class Successors {
             if (renewed.id() == version.id()) silent.clear();
             if (differOnlyInSites(renewed, version)) silent.addAll(handover.silentSites());
         }
+        silent.addAll(QuerySites.withoutHistory(view, state, version, Math.max(cut, version.firstWindow())));
         if (!versions.isEmpty()
                 && versions.getLast() instanceof Next last
                 && last.model().id() != version.id()
@@ -217,18 +222,19 @@ final class Successors {
                 .filter(trio -> !trios.contains(trio))
                 .map(trio -> draft.topology.trio(trio).site())
                 .distinct()
-                .filter(site -> !(forced && draft.suspendedSites.contains(site))
+                .filter(site -> !(forcedSites.contains(site) && draft.suspendedSites.contains(site))
                         && origin.mayHaveRowsOf(draft.topology.site(site), draft.topology, start.plan(), trios))
                 .toList();
         if (kept.isEmpty()) return outcome;
-        if (onlyLeavesSitesOut(last, trios))
+        // Any other change goes ahead, and the query goes on counting those sites.
+        var counted = new TreeSet<>(last.trios());
+        counted.retainAll(Zones.trios(draft.topology, version.plan()));
+        counted.removeIf(trio -> !kept.contains(draft.topology.trio(trio).site()));
+        counted.addAll(trios);
+        if (onlyLeavesSitesOut(last, trios) && counted.containsAll(last.trios()))
             return new TableSuccession.Obstacle(
                     "a LATEST table of " + version.name() + " has rows of " + String.join(", ", kept)
                             + " whose input has expired, so they can't be taken out; wait for the site, or force a suspension if the table may keep them");
-        // Any other change goes ahead, and the query goes on counting its sites.
-        var counted = new TreeSet<>(last.trios());
-        counted.retainAll(Zones.trios(draft.topology, version.plan()));
-        counted.addAll(trios);
         countedTrios.put(version.id(), List.copyOf(counted));
         return tablesAtTheCut(version.plan(), List.copyOf(counted));
     }

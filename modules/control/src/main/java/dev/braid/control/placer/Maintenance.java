@@ -108,7 +108,7 @@ final class Maintenance {
     /** The oldest window of input that these versions or their successors may need, or 0 if that isn't known. */
     private long neededFrom(ClusterState state, Predicate<Query> counts, long keepWindows, long fitsFrom) {
         List<Query> running = state.running().stream()
-                .filter(query -> counts.test(query) && !Retirement.isBrokenOff(state, query))
+                .filter(query -> counts.test(query) && !retirement.isBrokenOff(state, query))
                 .toList();
         long safe = Windows.of(view.millis());
         for (Query query : running)

@@ -1,5 +1,7 @@
 package dev.braid.control.placer;
 
+import dev.braid.replica.Failure;
+import java.util.stream.Stream;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableOrigin;
@@ -23,6 +25,9 @@ import java.util.Objects;
 
 /** Takes the replicas of versions that have ended away, and later the versions themselves. */
 final class Retirement {
+    /** Console nodes sync every ten seconds, but those with full disks never do. */
+    private static final long LONGEST_SYNC_NANOS = Seconds.nanos(30);
+
     private final Loop loop;
     private final ClusterView view;
     private final Map<Long, Long> endedNanos = new HashMap<>();
@@ -48,7 +53,7 @@ final class Retirement {
                     && isDelivered(state, query)
                     && setTablesAside(state, draft, query)) {
                 draft.removeReplicas(query.id());
-                if (isDropped(state, query) && readsSuspendedSite(state, query))
+                if (isDropped(state, query) && (readsSuspendedSite(state, query) || hasFailed(state, query)))
                     endWhereItBrokeOff(state, draft, query);
             }
         }
@@ -80,9 +85,20 @@ final class Retirement {
     }
 
     /** Whether a version will give no more windows, though it may not have reached its end. */
-    static boolean isBrokenOff(ClusterState state, Query query) {
+    boolean isBrokenOff(ClusterState state, Query query) {
         if (query.stoppedBecause() != null) return true;
-        return isDropped(state, query) && (query.pausedBecause() != null || readsSuspendedSite(state, query));
+        return isDropped(state, query) && (query.pausedBecause() != null || readsSuspendedSite(state, query) || hasFailed(state, query));
+    }
+
+    /** Nothing stops a version that has been dropped, so the catalog doesn't tell. */
+    private boolean hasFailed(ClusterState state, Query query) {
+        return standings(state, query).anyMatch(standing -> standing.failure() != null)
+                || state.topology().nodes().stream()
+                        .map(node -> view.report(node.id()))
+                        .filter(Objects::nonNull)
+                        .flatMap(report -> report.replicas().stream())
+                        .anyMatch(replica -> replica.partition().query() == query.id()
+                                && replica.failure() instanceof Failure failure && failure.kind() == Failure.Kind.BROKEN);
     }
 
     private static boolean readsSuspendedSite(ClusterState state, Query query) {
@@ -92,9 +108,7 @@ final class Retirement {
 
     /** Its consoles would wait for the suspended site's nodes to say that they lack the rest. No other rows take those windows' place. */
     private void endWhereItBrokeOff(ClusterState state, Draft draft, Query dropped) {
-        gateways(state).stream()
-                .map(node -> view.report(node.id()) instanceof NodeReport report ? report.standing(dropped.id()) : null)
-                .filter(Objects::nonNull)
+        standings(state, dropped)
                 .mapToLong(Results.Standing::nextWindow)
                 .max()
                 .ifPresent(end -> draft.queries.set(
@@ -118,8 +132,10 @@ final class Retirement {
 
     /** Whether the gateways need its replicas no more. One that is away fetches the rest from the others. */
     private boolean isDelivered(ClusterState state, Query query) {
-        if (isBrokenOff(state, query))
-            return loop.nanos() - endedNanos.computeIfAbsent(query.id(), _ -> loop.nanos()) > Seconds.nanos(5);
+        if (isBrokenOff(state, query)) {
+            long waited = loop.nanos() - endedNanos.computeIfAbsent(query.id(), _ -> loop.nanos());
+            return waited > LONGEST_SYNC_NANOS || (waited > Seconds.nanos(5) && areGivenWindowsSafe(state, query));
+        }
         // Versions go in order, so that those which run have no gap between them.
         if (state.running().stream().anyMatch(earlier -> follows(query, earlier))) return false;
         int gateways = 0;
@@ -137,6 +153,18 @@ final class Retirement {
         if (gateways == 0) return sinceEnd > 0;
         // Its replicas hold back every log, so they don't wait for a second copy of results that are past their time.
         return safe >= (sinceEnd > state.catalog().keepWindows() ? 1 : Math.min(2, gateways));
+    }
+
+    private boolean areGivenWindowsSafe(ClusterState state, Query query) {
+        List<Results.Standing> standings = standings(state, query).toList();
+        long given = standings.stream().mapToLong(Results.Standing::nextWindow).max().orElse(0);
+        return standings.stream().filter(standing -> standing.safeBeforeWindow() >= given).count() >= Math.min(2, standings.size());
+    }
+
+    private Stream<Results.Standing> standings(ClusterState state, Query query) {
+        return gateways(state).stream()
+                .map(node -> view.report(node.id()) instanceof NodeReport report ? report.standing(query.id()) : null)
+                .filter(Objects::nonNull);
     }
 
     private static List<Node> gateways(ClusterState state) {

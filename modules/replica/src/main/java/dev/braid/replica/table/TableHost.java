@@ -110,6 +110,10 @@ public final class TableHost {
         return null;
     }
 
+    public boolean isCopying() {
+        return tables.values().stream().anyMatch(TrioTable::awaitsCopy);
+    }
+
     public FrameStreams.@Nullable Source open(StreamKey key, FrameStreams.Outlet outlet) {
         for (Map.Entry<TableName, TrioTable> table : tables.entrySet()) {
             long window = table.getKey().windowOf(key);

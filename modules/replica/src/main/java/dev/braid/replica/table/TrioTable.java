@@ -84,6 +84,11 @@ final class TrioTable {
         return failure;
     }
 
+    /** Whether it could not give the table without its mates, but will once it has copied it. */
+    boolean awaitsCopy() {
+        return failure == null && baseFor(Long.MAX_VALUE) == NONE;
+    }
+
     /** The window from which the log must be kept, so that the table can be given as of {@code wish} and later. */
     long logNeededFrom(long wish) {
         if (failure != null) return wish;

@@ -1,0 +1,226 @@
+package dev.braid.simulator;
+
+import java.util.Map;
+import dev.braid.operators.plan.Stage;
+import dev.braid.catalog.Replica;
+import java.util.Collections;
+import java.util.ArrayList;
+import dev.braid.cluster.Topology;
+import dev.braid.cluster.Site;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.TableOrigin;
+import dev.braid.cluster.Node;
+import dev.braid.cluster.NodeId;
+import dev.braid.control.Control;
+import dev.braid.simulator.client.Console;
+import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** An operator's repairs of sites and nodes cost no table and no window. */
+class SiteRepairTest extends TableScenario {
+    private static final NodeId ASKED = new NodeId("s1-1");
+
+    @Test
+    void theOnlyMemberWithATableKeepsItsSeatUntilTheOthersHaveCopiedIt() {
+        start(TABLE);
+        long keys = fillAndExpire();
+        NodeId heir = add("s0", 11);
+        run(10);
+        List<NodeId> members = site("s0").trios().getFirst().members();
+        NodeId last = members.getLast();
+        // As for a large table, it takes seconds to give it.
+        cluster.machine(last).workNanos = 4_000_000_000L;
+        for (NodeId member : members.subList(0, 2)) {
+            Machine machine = cluster.machine(member);
+            machine.kill();
+            Map<String, byte[]> files = machine.disk().copy();
+            files.keySet().removeIf(name -> name.startsWith("tables/"));
+            machine.disk().restore(files);
+            machine.start();
+        }
+        insist("POST nodes/" + last + "/replace", "{\"with\": \"" + heir + "\"}");
+        cluster.machine(last).workNanos = 1_000_000;
+        run(30);
+        assertThat(newest().stoppedBecause()).isNull();
+        request("POST queries", query("m", TABLE));
+        follow();
+        assertThat(keysAfter(10)).isEqualTo(keys);
+    }
+
+    @Test
+    void aSiteThatLostItsDisksCountsAgainOnlyWhenItHasTheQuerysHistory() {
+        start("HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '200' SECOND)");
+        feed("s0");
+        keysAfter(10);
+        loseAndReopen("s2");
+        keysAfter(150);
+        assertThat(deliveries.of("q").lastEntry().getValue().leftOutSites()).containsExactly("s2");
+        keysAfter(70);
+        assertThat(deliveries.of("q").lastEntry().getValue().leftOutSites()).isEmpty();
+        assertThat(deliveries.of("q")).hasSize((int) (console.nextWindow() - deliveries.of("q").firstKey()));
+    }
+
+    @Test
+    void aFeedThatLostItsTableEndsAndHoldsNoInput() {
+        String text = query("n", TABLE).replace(" q AS", " q WITH (regional_feeds = 'always') AS");
+        Topology topology = DrawnGeography.draw(2, world.forkRandom());
+        startScript(text, PLANNER, topology.with(withoutConsoles(topology.site("s1"))));
+        feed("s1");
+        keysAfter(10);
+        request("PUT retention", "{\"retention_s\": 60}");
+        sources.forEach(source -> source.die());
+        loseAndReopen("s1");
+        await(() -> newest().stoppedBecause() != null, 40);
+        run(10);
+        request("POST queries", text);
+        long mended = Windows.of(world.millis());
+        await(() -> oldestKept() > mended, 150);
+    }
+
+    @Test
+    void forcingOneSitesSuspensionLeavesAnothersRowsCounted() {
+        start(DERIVED_TABLE);
+        fillAndExpire();
+        request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
+        run(5);
+        request("POST sites/s0/suspend", "");
+        run(10);
+        assertThat(newest().leftOutSites()).isEmpty();
+        request("POST sites/s2/suspend?force=true", "");
+        run(20);
+        assertThat(newest().leftOutSites()).containsExactly("s2");
+    }
+
+    @Test
+    void aSuspendedSiteThatGainsAStreamTakesIt() {
+        start("route_changes");
+        request("POST sites/s0/suspend", "");
+        run(10);
+        var site = site("s0");
+        var nodes = site.nodes().stream().map(SiteRepairTest::json).toList();
+        request("POST sites", "{\"name\": \"s0\", \"region\": \"%s\", \"consoles\": true, \"location\": [%s, %s], \"streams\": [\"measurements\", \"route_changes\"], \"nodes\": %s}".formatted(site.region(), site.location().latitude(), site.location().longitude(), nodes));
+        await(() -> cluster.catalog().topology().site("s0").streams().contains("route_changes"), 30);
+        run(2);
+        assertThat(newest().leftOutSites()).containsExactly("s0");
+    }
+
+    @Test
+    void aStoppedQuerysWindowsAreOnDiskBeforeItsReplicasGo() {
+        Topology topology = DrawnGeography.draw(3, world.forkRandom());
+        for (Site site : topology.sites())
+            topology = topology.with(withoutConsoles(site));
+        var office = new Site("s3", "r0", topology.site("s0").location(), List.of(), true, List.of(DrawnGeography.node("s3", 1)), List.of());
+        startScript(query("n", "measurements"), PLANNER, topology.with(office));
+        for (int round = 0; round < 6; round++) {
+            keysAfter(13 + round);
+            stopQuery();
+            long given = deliveries.of("q").lastKey();
+            world.machines().forEach(Machine::losePower);
+            world.machines().forEach(Machine::start);
+            run(15);
+            var again = new Console(cluster, office, 0, "q", given - 3, deliveries);
+            run(10);
+            assertThat(again.nextWindow()).as("%s", again).isGreaterThan(given);
+            request("POST queries", query("n", "measurements"));
+            follow();
+        }
+    }
+
+    @Test
+    void theLastNodeWithAStoppedQuerysTableIsNotRemoved() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        List<NodeId> spares = List.of(add("s0", 11), add("s1", 11));
+        run(10);
+        List<NodeId> others = cluster.catalog().topology().nodes().stream().map(Node::id).filter(node -> !spares.contains(node)).toList();
+        // Only a node without a seat can be removed, so the table must come to lie on the two spares.
+        List<NodeId> drained = new ArrayList<>();
+        while (!spares.containsAll(tableHosts())) {
+            NodeId host = tableHosts().stream().filter(others::contains).findFirst().orElseThrow();
+            request("POST nodes/" + host + "/drain", "");
+            await(() -> !tableHosts().contains(host), 200);
+            drained.add(host);
+        }
+        for (NodeId node : drained) request("POST nodes/" + node + "/undrain", "");
+        stopQuery();
+        for (NodeId spare : spares) request("POST nodes/" + spare + "/drain", "");
+        await(() -> Collections.disjoint(cluster.catalog().members(), spares), 60);
+        for (NodeId spare : spares) {
+            insist("DELETE nodes/" + spare, "");
+            cluster.machine(spare).kill();
+        }
+        run(10);
+        request("POST queries", query("m", DERIVED_TABLE));
+        follow();
+        assertThat(keysAfter(30)).isEqualTo(keys);
+    }
+
+    private List<NodeId> tableHosts() {
+        Query query = newest();
+        return cluster.catalog().placement().ofQuery(query.id()).stream()
+                .filter(replica -> query.plan().stages().get(replica.partition().stage()).historyWindows() == Stage.UNBOUNDED)
+                .map(Replica::node)
+                .toList();
+    }
+
+    private void loseAndReopen(String name) {
+        List<Machine> lost = site(name).trios().getFirst().members().stream().map(cluster::machine).toList();
+        for (Machine machine : lost) {
+            machine.losePower();
+            machine.disk().wipe();
+        }
+        lost.forEach(Machine::start);
+        run(15);
+        request("POST sites/" + name + "/suspend", "");
+        request("POST nodes/" + lost.getFirst().name() + "/accept-loss?force=true", "");
+        request("POST sites/" + name + "/resume", "");
+    }
+
+    private NodeId add(String site, int number) {
+        Node node = DrawnGeography.node(site, number);
+        cluster.startMachines(site(site).withNodes(Stream.concat(site(site).nodes().stream(), Stream.of(node)).toList()));
+        request("POST nodes", json(node));
+        return node.id();
+    }
+
+    private static Site withoutConsoles(Site site) {
+        return new Site(site.name(), site.region(), site.location(), site.streams(), false, site.nodes(), site.trios());
+    }
+
+    private static String json(Node node) {
+        return "{\"name\": \"%s\", \"site\": \"%s\", \"peer\": \"%s\", \"http\": \"%s\"}"
+                .formatted(node.id(), node.site(), node.peer(), node.http());
+    }
+
+    private void insist(String line, String body) {
+        for (int tries = 0; tries < 90; tries++) {
+            if (send(line, body) == 200) return;
+            run(1);
+        }
+        request(line, body);
+    }
+
+    private void request(String line, String body) {
+        Requests.ok(cluster, ASKED, line, body);
+    }
+
+    private void run(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+
+    private void await(BooleanSupplier condition, int seconds) {
+        assertThat(world.runUntil(condition, Duration.ofSeconds(seconds)))
+                .as(cluster::complaints)
+                .isTrue();
+    }
+}
