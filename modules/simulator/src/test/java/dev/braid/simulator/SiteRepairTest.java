@@ -1,28 +1,24 @@
 package dev.braid.simulator;
 
-import java.util.Map;
-import dev.braid.operators.plan.Stage;
-import dev.braid.catalog.Replica;
-import java.util.Collections;
-import java.util.ArrayList;
-import dev.braid.cluster.Topology;
-import dev.braid.cluster.Site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
-import dev.braid.catalog.TableOrigin;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
-import dev.braid.control.Control;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.operators.plan.Stage;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -67,7 +63,8 @@ class SiteRepairTest extends TableScenario {
         assertThat(deliveries.of("q").lastEntry().getValue().leftOutSites()).containsExactly("s2");
         keysAfter(70);
         assertThat(deliveries.of("q").lastEntry().getValue().leftOutSites()).isEmpty();
-        assertThat(deliveries.of("q")).hasSize((int) (console.nextWindow() - deliveries.of("q").firstKey()));
+        assertThat(deliveries.of("q"))
+                .hasSize((int) (console.nextWindow() - deliveries.of("q").firstKey()));
     }
 
     @Test
@@ -108,7 +105,14 @@ class SiteRepairTest extends TableScenario {
         run(10);
         var site = site("s0");
         var nodes = site.nodes().stream().map(SiteRepairTest::json).toList();
-        request("POST sites", "{\"name\": \"s0\", \"region\": \"%s\", \"consoles\": true, \"location\": [%s, %s], \"streams\": [\"measurements\", \"route_changes\"], \"nodes\": %s}".formatted(site.region(), site.location().latitude(), site.location().longitude(), nodes));
+        request(
+                "POST sites",
+                "{\"name\": \"s0\", \"region\": \"%s\", \"consoles\": true, \"location\": [%s, %s], \"streams\": [\"measurements\", \"route_changes\"], \"nodes\": %s}"
+                        .formatted(
+                                site.region(),
+                                site.location().latitude(),
+                                site.location().longitude(),
+                                nodes));
         await(() -> cluster.catalog().topology().site("s0").streams().contains("route_changes"), 30);
         run(2);
         assertThat(newest().leftOutSites()).containsExactly("s0");
@@ -117,9 +121,15 @@ class SiteRepairTest extends TableScenario {
     @Test
     void aStoppedQuerysWindowsAreOnDiskBeforeItsReplicasGo() {
         Topology topology = DrawnGeography.draw(3, world.forkRandom());
-        for (Site site : topology.sites())
-            topology = topology.with(withoutConsoles(site));
-        var office = new Site("s3", "r0", topology.site("s0").location(), List.of(), true, List.of(DrawnGeography.node("s3", 1)), List.of());
+        for (Site site : topology.sites()) topology = topology.with(withoutConsoles(site));
+        var office = new Site(
+                "s3",
+                "r0",
+                topology.site("s0").location(),
+                List.of(),
+                true,
+                List.of(DrawnGeography.node("s3", 1)),
+                List.of());
         startScript(query("n", "measurements"), PLANNER, topology.with(office));
         for (int round = 0; round < 6; round++) {
             keysAfter(13 + round);
@@ -142,11 +152,15 @@ class SiteRepairTest extends TableScenario {
         long keys = fillAndExpire();
         List<NodeId> spares = List.of(add("s0", 11), add("s1", 11));
         run(10);
-        List<NodeId> others = cluster.catalog().topology().nodes().stream().map(Node::id).filter(node -> !spares.contains(node)).toList();
+        List<NodeId> others = cluster.catalog().topology().nodes().stream()
+                .map(Node::id)
+                .filter(node -> !spares.contains(node))
+                .toList();
         // Only a node without a seat can be removed, so the table must come to lie on the two spares.
         List<NodeId> drained = new ArrayList<>();
         while (!spares.containsAll(tableHosts())) {
-            NodeId host = tableHosts().stream().filter(others::contains).findFirst().orElseThrow();
+            NodeId host =
+                    tableHosts().stream().filter(others::contains).findFirst().orElseThrow();
             request("POST nodes/" + host + "/drain", "");
             await(() -> !tableHosts().contains(host), 200);
             drained.add(host);
@@ -168,13 +182,16 @@ class SiteRepairTest extends TableScenario {
     private List<NodeId> tableHosts() {
         Query query = newest();
         return cluster.catalog().placement().ofQuery(query.id()).stream()
-                .filter(replica -> query.plan().stages().get(replica.partition().stage()).historyWindows() == Stage.UNBOUNDED)
+                .filter(replica ->
+                        query.plan().stages().get(replica.partition().stage()).historyWindows() == Stage.UNBOUNDED)
                 .map(Replica::node)
                 .toList();
     }
 
     private void loseAndReopen(String name) {
-        List<Machine> lost = site(name).trios().getFirst().members().stream().map(cluster::machine).toList();
+        List<Machine> lost = site(name).trios().getFirst().members().stream()
+                .map(cluster::machine)
+                .toList();
         for (Machine machine : lost) {
             machine.losePower();
             machine.disk().wipe();
@@ -188,7 +205,9 @@ class SiteRepairTest extends TableScenario {
 
     private NodeId add(String site, int number) {
         Node node = DrawnGeography.node(site, number);
-        cluster.startMachines(site(site).withNodes(Stream.concat(site(site).nodes().stream(), Stream.of(node)).toList()));
+        cluster.startMachines(site(site)
+                .withNodes(Stream.concat(site(site).nodes().stream(), Stream.of(node))
+                        .toList()));
         request("POST nodes", json(node));
         return node.id();
     }

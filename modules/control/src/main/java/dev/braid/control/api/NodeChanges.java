@@ -1,8 +1,7 @@
 package dev.braid.control.api;
 
-import dev.braid.control.lifecycle.CheckpointHolders;
-import dev.braid.catalog.Query;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.braid.catalog.Query;
 import dev.braid.cluster.Names;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -14,6 +13,7 @@ import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.consensus.Members;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.CheckpointHolders;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -127,9 +127,12 @@ final class NodeChanges {
                         throw new Refusal(
                                 409,
                                 node + " still has replicas or a seat among the catalog's members; drain it first");
-                    if (!call.isForced() && new CheckpointHolders(context.view(), state).dependentOn(node) instanceof Query query)
-                        throw new Refusal(409, node + " has the only copy of a LATEST table of " + query.name()
-                                + " that can be reached; wait until another node has fetched it, or force it to lose the table");
+                    if (!call.isForced()
+                            && new CheckpointHolders(context.view(), state).dependentOn(node) instanceof Query query)
+                        throw new Refusal(
+                                409,
+                                node + " has the only copy of a LATEST table of " + query.name()
+                                        + " that can be reached; wait until another node has fetched it, or force it to lose the table");
                     Site site = draft.topology.siteOf(node);
                     if (site.consoles() && !call.isForced()) {
                         List<Node> leaving = List.of(draft.topology.node(node));

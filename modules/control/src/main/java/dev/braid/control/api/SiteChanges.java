@@ -89,12 +89,13 @@ final class SiteChanges {
                         throw new Refusal(409, Objects.requireNonNull(obstacle(call, hopeful.getFirst())));
                 },
                 () -> {
-                    if (call.isForced() && context.placer().isPlacer()) context.placer().handovers().force(sites);
+                    if (call.isForced() && context.placer().isPlacer())
+                        context.placer().handovers().force(sites);
                     context.await(
-                        call,
-                        () -> stillCounting(sites).stream().allMatch(query -> obstacle(call, query) != null),
-                        SUSPEND_SECONDS,
-                        () -> reportSuspension(call, readers));
+                            call,
+                            () -> stillCounting(sites).stream().allMatch(query -> obstacle(call, query) != null),
+                            SUSPEND_SECONDS,
+                            () -> reportSuspension(call, readers));
                 });
     }
 

@@ -65,7 +65,9 @@ public final class Lag {
     /** The oldest window that some member reports to have, or 0 if none tells. */
     public static long keptFrom(ClusterView view, Trio trio) {
         return trio.members().stream()
-                .map(member -> view.report(member) instanceof NodeReport report ? report.keptFrom().get(trio.name()) : null)
+                .map(member -> view.report(member) instanceof NodeReport report
+                        ? report.keptFrom().get(trio.name())
+                        : null)
                 .filter(Objects::nonNull)
                 .min(Long::compare)
                 .orElse(0L);

@@ -50,7 +50,7 @@ public record NodeReport(
         int roomForSiteStages,
         int level,
         List<NodeId> notStoring,
- SortedMap<String, Long> keptFrom) {
+        SortedMap<String, Long> keptFrom) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;

@@ -1,6 +1,5 @@
 package dev.braid.control.health;
 
-import dev.braid.ingest.SealedLog;
 import dev.braid.catalog.Level;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
@@ -12,6 +11,7 @@ import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.witness.Witness;
 import dev.braid.ingest.Ingest;
+import dev.braid.ingest.SealedLog;
 import dev.braid.ingest.TrioState;
 import dev.braid.overlay.Routes;
 import dev.braid.platform.Platform;
@@ -103,7 +103,7 @@ public final class ReportBuilder {
             sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
             settled &= trio.ready() && trio.whole();
             if (trio.ready() && ingest.sealedLog(trio.trio()) instanceof SealedLog log)
- keptFrom.put(trio.trio(), log.oldestKept());
+                keptFrom.put(trio.trio(), log.oldestKept());
             fenced.addAll(trio.fenced());
             notStoring.addAll(trio.notStoring());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
@@ -139,7 +139,8 @@ public final class ReportBuilder {
                 witness.testimonies(),
                 replicas.roomForSiteStages(),
                 Level.NEWEST,
-notStoring, keptFrom);
+                notStoring,
+                keptFrom);
     }
 
     private NodeReport.Details details() {

@@ -53,7 +53,9 @@ final class ReportCodec {
         for (Results.Standing standing : report.standings()) out.varint(standing.safeBeforeWindow());
         for (Replicas.Kept kept : report.keptCheckpoints()) out.varint(kept.window());
         out.list(report.notStoring(), Fields::writeNode);
-        out.list(report.keptFrom().entrySet(), (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
+        out.list(
+                report.keptFrom().entrySet(),
+                (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
         return out.toBytes();
     }
 
@@ -90,7 +92,8 @@ final class ReportCodec {
                 .map(partition -> new Replicas.Kept(partition, in.remaining() > 0 ? in.varint() : Replicas.Kept.UNTOLD))
                 .toList();
         List<NodeId> notStoring = in.remaining() > 0 ? in.list(Fields::readNode) : List.of();
-        SortedMap<String, Long> keptFrom = in.remaining() > 0 ? readMap(in, WireReader::text, WireReader::varint) : new TreeMap<>();
+        SortedMap<String, Long> keptFrom =
+                in.remaining() > 0 ? readMap(in, WireReader::text, WireReader::varint) : new TreeMap<>();
         return new NodeReport(
                 version,
                 wallMillis,
@@ -112,7 +115,8 @@ final class ReportCodec {
                 testimonies,
                 room,
                 level,
-notStoring, keptFrom);
+                notStoring,
+                keptFrom);
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

@@ -58,7 +58,8 @@ public final class CheckpointHolders {
             if (Stream.of(query.savedTables(), query.leftOutSites().isEmpty() ? null : query.tableOrigin())
                     .filter(Objects::nonNull)
                     .flatMap(origin -> origin.checkpoints().stream())
-                    .anyMatch(checkpoint -> kept.contains(checkpoint) && checkpoint.holders().contains(node)
+                    .anyMatch(checkpoint -> kept.contains(checkpoint)
+                            && checkpoint.holders().contains(node)
                             && confirmed(checkpoint).stream().allMatch(node::equals))) return query;
         return null;
     }

@@ -1,6 +1,5 @@
 package dev.braid.control.lifecycle;
 
-import dev.braid.replica.flow.Horizons;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
@@ -11,6 +10,7 @@ import dev.braid.control.catalog.Handover;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.QueryOptions;
+import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,8 @@ public final class QuerySites {
         var leaving = new ArrayList<>(sites);
         leaving.addAll(silent);
         Handover handover = handovers.renewal(state, draft, version.leavingOut(silent));
-        return handovers.obstacle(state, draft, handover, forced || !waitsFor(view, state, version, leaving), forced ? sites : List.of());
+        return handovers.obstacle(
+                state, draft, handover, forced || !waitsFor(view, state, version, leaving), forced ? sites : List.of());
     }
 
     /** Starts new versions of each query whose sites or streams should change. */
@@ -49,7 +50,9 @@ public final class QuerySites {
             absent.addAll(withoutHistory(view, state, query, Windows.of(view.millis()) + Handovers.leadOf(query)));
             List<String> wanted = draft.triosFor(query.plan(), absent);
             if (wanted.isEmpty()) continue;
-            boolean outdated = !wanted.equals(query.trios()) || missesAStream(state, query, wanted) || omitsASuspendedSite(state, query);
+            boolean outdated = !wanted.equals(query.trios())
+                    || missesAStream(state, query, wanted)
+                    || omitsASuspendedSite(state, query);
             if (outdated && handovers.mayPlan(state, query) && keepUp(state, wanted, query))
                 handovers.renewAhead(state, draft, query.leavingOut(silent), List.of());
             else if (!wanted.containsAll(query.trios())) handovers.renewAtOnce(state, draft, query.leavingOut(silent));
@@ -106,7 +109,8 @@ public final class QuerySites {
         List<String> read = Zones.trios(state.topology(), version.plan());
         return state.catalog().feeds().stream()
                 .filter(feed -> read.contains(feed.trio())
-                        && Lag.keptFrom(view, state.topology().trio(feed.trio())) > Math.max(needed, feed.firstWindow()))
+                        && Lag.keptFrom(view, state.topology().trio(feed.trio()))
+                                > Math.max(needed, feed.firstWindow()))
                 .map(feed -> state.topology().trio(feed.trio()).site())
                 .filter(version.leftOutSites()::contains)
                 .toList();
@@ -114,12 +118,16 @@ public final class QuerySites {
 
     /** One that has gained a stream takes it only once the windows name it as left out. */
     private static boolean omitsASuspendedSite(ClusterState state, Query query) {
-        return missesAStream(state, query, Zones.trios(state.topology(), query.plan()).stream()
-                .filter(trio -> {
-                    String site = state.topology().trio(trio).site();
-                    return state.suspendedSites().contains(site) && !query.leftOutSites().contains(site);
-                })
-                .toList());
+        return missesAStream(
+                state,
+                query,
+                Zones.trios(state.topology(), query.plan()).stream()
+                        .filter(trio -> {
+                            String site = state.topology().trio(trio).site();
+                            return state.suspendedSites().contains(site)
+                                    && !query.leftOutSites().contains(site);
+                        })
+                        .toList());
     }
 
     private static boolean missesAStream(ClusterState state, Query query, List<String> trios) {

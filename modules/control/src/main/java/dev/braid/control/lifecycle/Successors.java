@@ -58,10 +58,11 @@ final class Successors {
     /** By their models' ids, for the versions that can't leave out the sites that they should. */
     private final Map<Long, List<String>> countedTrios = new HashMap<>();
 
-    Successors(ClusterView view, ClusterState state, Draft draft, Handover handover, long cut, List<String> forcedSites) {
+    Successors(
+            ClusterView view, ClusterState state, Draft draft, Handover handover, long cut, List<String> forcedSites) {
         this.forcedSites = forcedSites;
- this.view = view;
- this.state = state;
+        this.view = view;
+        this.state = state;
         this.draft = draft;
         this.handover = handover;
         this.cut = cut;

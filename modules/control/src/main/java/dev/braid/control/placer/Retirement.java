@@ -1,7 +1,5 @@
 package dev.braid.control.placer;
 
-import dev.braid.replica.Failure;
-import java.util.stream.Stream;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.catalog.TableOrigin;
@@ -16,12 +14,14 @@ import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
+import dev.braid.replica.Failure;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Takes the replicas of versions that have ended away, and later the versions themselves. */
 final class Retirement {
@@ -87,7 +87,8 @@ final class Retirement {
     /** Whether a version will give no more windows, though it may not have reached its end. */
     boolean isBrokenOff(ClusterState state, Query query) {
         if (query.stoppedBecause() != null) return true;
-        return isDropped(state, query) && (query.pausedBecause() != null || readsSuspendedSite(state, query) || hasFailed(state, query));
+        return isDropped(state, query)
+                && (query.pausedBecause() != null || readsSuspendedSite(state, query) || hasFailed(state, query));
     }
 
     /** Nothing stops a version that has been dropped, so the catalog doesn't tell. */
@@ -98,7 +99,8 @@ final class Retirement {
                         .filter(Objects::nonNull)
                         .flatMap(report -> report.replicas().stream())
                         .anyMatch(replica -> replica.partition().query() == query.id()
-                                && replica.failure() instanceof Failure failure && failure.kind() == Failure.Kind.BROKEN);
+                                && replica.failure() instanceof Failure failure
+                                && failure.kind() == Failure.Kind.BROKEN);
     }
 
     private static boolean readsSuspendedSite(ClusterState state, Query query) {
@@ -157,8 +159,12 @@ final class Retirement {
 
     private boolean areGivenWindowsSafe(ClusterState state, Query query) {
         List<Results.Standing> standings = standings(state, query).toList();
-        long given = standings.stream().mapToLong(Results.Standing::nextWindow).max().orElse(0);
-        return standings.stream().filter(standing -> standing.safeBeforeWindow() >= given).count() >= Math.min(2, standings.size());
+        long given =
+                standings.stream().mapToLong(Results.Standing::nextWindow).max().orElse(0);
+        return standings.stream()
+                        .filter(standing -> standing.safeBeforeWindow() >= given)
+                        .count()
+                >= Math.min(2, standings.size());
     }
 
     private Stream<Results.Standing> standings(ClusterState state, Query query) {
