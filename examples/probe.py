@@ -27,7 +27,9 @@ TRIO_CHECK_SECONDS = 60
 COMPLAINT_SECONDS = 5
 TIMEOUT_SECONDS = 3
 SLOWEST_BYTES_PER_SECOND = 4000
-REFUSALS_IN_A_ROW = 20  # a proxy has several nodes behind one address
+# A proxy has several nodes behind one address.
+REFUSALS_IN_A_ROW = 20
+PROXY_RETRIES = 5
 
 
 def now_ms():
@@ -155,7 +157,7 @@ class Probe:
         """
         replies, asked, failing, hedge_at = queue.SimpleQueue(), {}, set(), 0.0
         tried, refusing, blaming, verdict = set(), set(), set(), None
-        began = time.monotonic()
+        began, retries = time.monotonic(), 0
         while True:
             now = time.monotonic()
             free = [node for node in self.nodes if node not in asked and node.not_before <= now]
@@ -192,6 +194,8 @@ class Probe:
                 # One node may have an old catalog or a wrong clock.
                 if 2 * len(blaming) > len(self.nodes) or (refusing.issuperset(self.given) and self.refusals_in_a_row >= REFUSALS_IN_A_ROW):
                     return status, reply
+            if status != 429 and node.url == self.given[0].url == self.given[-1].url and self.joined.is_set() and retries < PROXY_RETRIES:
+                node.not_before, retries = 0.0, retries + 1
             if status not in (429, 503):
                 failing.add(node)
             if self.nodes[0] not in self.given and failing.issuperset(self.nodes):

@@ -9,3 +9,5 @@
 **Test.** `SinkTest.assertALostTailLeavesNoGap`. Its first form rolled back the whole broker, and passed with no fix: the coordinator had lost its state too, and refused the producer. It now rolls back only the topic, and failed before the fix.
 
 **Cost.** None: the commit waited for the record anyway.
+
+**Rerun.** The script holds.

@@ -9,3 +9,5 @@
 **Test.** `ClientTest.oneNodesRefusalBehindAProxyEndsNeitherAWriterNorAReader`, which failed before.
 
 **Cost.** A wrong token or stream is reported after some seconds, not at once. The first refusals are logged meanwhile.
+
+**Rerun.** The script holds.

@@ -9,3 +9,5 @@
 **Test.** The end of `SinkTest.postgresGetsEachWindowOnce`, which failed before.
 
 **Cost.** One lookup by primary key for each window.
+
+**Rerun.** The script holds.

@@ -9,3 +9,5 @@
 **Test.** `ConnectionTest.aChangeGoesPastANodeThatHasNoCatalog`, which failed before.
 
 **Cost.** One more request for each change.
+
+**Rerun.** The script holds.

@@ -18,8 +18,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URI;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,8 +134,7 @@ public final class AgentCommand implements Tool {
         Nodes reached = nodes();
         Schema schema = input.schema();
         Schema sent = schema;
-        Path directory = spool.resolve(URLEncoder.encode(
-                input.stream() + " " + name + " " + nodes.getFirst().getAuthority(), StandardCharsets.UTF_8));
+        Path directory = SpoolDirectories.find(spool, input.stream(), name, nodes);
         if (schema.equals(RouteChanges.SCHEMA)) {
             sent = RouteChanges.upToPeer(columns(reached, name, directory));
             if (sent.equals(RouteChanges.WITHOUT_PEER)) schema = sent;

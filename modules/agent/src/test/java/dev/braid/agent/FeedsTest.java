@@ -24,6 +24,7 @@ import java.io.StringReader;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -246,7 +248,8 @@ class FeedsTest {
                     for (int row = 0; row < rows.size(); row++)
                         saved.add(new String(JsonRows.object(rows, row), StandardCharsets.UTF_8)
                                 .replaceAll(
-                                        ".*\"prefix\":\"(.*?)\",\"kind\":\"(.*?)\".*\"peer\":\"(.*?)\".*", "$2 $1 $3"));
+                                        ".*\"prefix\":\"(.*?)\",\"kind\":\"(.*?)\".*\"(?i:peer)\":\"(.*?)\".*",
+                                        "$2 $1 $3"));
                     return "{\"saved\": " + rows.size() + ", \"open_from\": 0}";
                 },
                 List.of(texts));
@@ -258,9 +261,31 @@ class FeedsTest {
     }
 
     @Test
-    void aPeerColumnIsFoundAfterOtherAddedColumns() throws Exception {
+    void aSpoolIsFoundAgainWhenTheFirstAddressIsReplaced() throws Exception {
+        Path first = SpoolDirectories.find(directory, "m", "p", addresses(1, 2, 3));
+        assertThat(SpoolDirectories.find(directory, "m", "p", addresses(4, 2, 3)))
+                .isEqualTo(first);
+        assertThat(SpoolDirectories.find(directory, "m", "p", addresses(4, 5, 6)))
+                .isEqualTo(first);
+        assertThat(SpoolDirectories.find(directory, "m", "p", addresses(7, 8))).isNotEqualTo(first);
+        assertThat(SpoolDirectories.find(directory, "m", "p q", addresses(4))).isNotEqualTo(first);
+        Path released = Files.createDirectory(directory.resolve("m+old+127.0.0.1%3A2"));
+        assertThat(SpoolDirectories.find(directory, "m", "old", addresses(1, 2)))
+                .isEqualTo(released);
+    }
+
+    private static List<URI> addresses(int... ports) {
+        return IntStream.of(ports)
+                .mapToObj(port -> URI.create("http://127.0.0.1:" + port))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"peer", "PEER"})
+    void aPeerColumnIsFoundAfterOtherAddedColumns(String peer) throws Exception {
         assertThat(savedRoutes(
-                        Schema.parse(RouteChanges.WITHOUT_PEER.describe() + ", note VARCHAR, n BIGINT, peer VARCHAR"),
+                        Schema.parse(RouteChanges.WITHOUT_PEER.describe() + ", note VARCHAR, n BIGINT, " + peer
+                                + " VARCHAR"),
                         "BGP4MP|1171158060|A|::1|1|10.0.0.0/8|1 9|IGP~BGP4MP|1171158060|STATE|::1|1|6|1"))
                 .containsOnly("announce 10.0.0.0/8 ::1", "withdraw 10.0.0.0/8 ::1");
     }

@@ -24,12 +24,20 @@ public final class SendSchedule<N, B> {
     public static final int MOST_FAILOVER_MILLIS = 5000;
 
     public static final int MOST_IN_FLIGHT = 4;
+    static final int MOST_IN_FLIGHT_ON_A_LONG_PATH = 16;
     public static final long NEVER = Long.MAX_VALUE;
 
     private static final double HEDGES_PER_RECEIPT = 0.1;
     private static final long FIRST_BACKOFF_MILLIS = 50;
     private static final long MOST_BACKOFF_MILLIS = 400;
     private static final long HOME_RETRY_MILLIS = 10_000;
+    private static final int PROXY_RETRIES = 5;
+
+    /** Four batches in flight carry four a second only while receipts take under a second. */
+    private static final long SLOW_RECEIPT_MILLIS = 750;
+
+    /** Too little to jam a narrow link, whose receipts are slow too. */
+    private static final long MOST_BYTES_ON_A_LONG_PATH = 32 << 10;
 
     /**
      * One request. Report its outcome once, to {@link #saved} or {@link #failed}.
@@ -145,7 +153,8 @@ public final class SendSchedule<N, B> {
             Target target = choose(batch, nowMillis);
             if (target == null) continue;
             boolean triesHome = triesHome(batch, nowMillis);
-            long due = triesHome ? nowMillis : Math.max(dueMillis(batch, place), target.notBeforeMillis);
+            boolean hasPlace = place < inFlightLimit || fitsALongPath(batch, place, bytesInFlight + reservedBytes);
+            long due = triesHome ? nowMillis : Math.max(dueMillis(batch, hasPlace), target.notBeforeMillis);
             if (due > nowMillis) {
                 wakeMillis = Math.min(wakeMillis, due);
                 continue;
@@ -205,6 +214,8 @@ public final class SendSchedule<N, B> {
         else if (savedMeanwhile && targets.size() == 1) return;
         if (!(targetOf(offer) instanceof Target target)) return;
         long backoff = Math.min(MOST_BACKOFF_MILLIS, FIRST_BACKOFF_MILLIS << Math.min(target.failures++, 8));
+        // Behind a proxy that has been giving receipts, the next try may reach a sound node.
+        if (targets.size() == 1 && !overloaded && meanReceiptMillis >= 0 && target.failures <= PROXY_RETRIES) return;
         // The random part keeps sources that were refused together from coming back together.
         long pause = Math.max(backoff, retryAfterMillis) + random.nextLong(1 + Math.min(backoff, 200));
         target.notBeforeMillis = Math.max(target.notBeforeMillis, nowMillis + pause);
@@ -217,10 +228,20 @@ public final class SendSchedule<N, B> {
             if (batch.open.contains(offer)) uplink.timedOut(batch.bytes, offer.patienceMillis());
     }
 
-    private long dueMillis(Pending batch, int place) {
+    /** For a batch whose size is known. Those beyond the usual number get no early hedge. */
+    private boolean fitsALongPath(Pending batch, int place, long bytesInFlight) {
+        return batch.open.isEmpty()
+                && batch.bytes > 0
+                && place < MOST_IN_FLIGHT_ON_A_LONG_PATH
+                && inFlightLimit == mostInFlight
+                && meanReceiptMillis > SLOW_RECEIPT_MILLIS
+                && bytesInFlight <= MOST_BYTES_ON_A_LONG_PATH;
+    }
+
+    private long dueMillis(Pending batch, boolean hasPlace) {
         long promised = batch.offers == 1 ? batch.firstOfferMillis + failover.latestHedgeMillis() : NEVER;
         if (batch.open.size() > 1) return NEVER;
-        if (place >= inFlightLimit) return promised;
+        if (!hasPlace) return promised;
         if (batch.open.isEmpty()) return Long.MIN_VALUE;
         boolean paid = batch.offers > 1 || hedgeBudget >= 1;
         return batch.open.getFirst().atMillis() + (paid ? hedgeMillis() : failover.latestHedgeMillis());

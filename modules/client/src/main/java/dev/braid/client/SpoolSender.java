@@ -33,7 +33,7 @@ final class SpoolSender implements AutoCloseable {
     }
 
     void start() {
-        for (int i = 0; i < SendSchedule.MOST_IN_FLIGHT; i++) threads.execute(this::deliverAll);
+        for (int i = 0; i < SendSchedule.MOST_IN_FLIGHT_ON_A_LONG_PATH; i++) threads.execute(this::deliverAll);
     }
 
     /** Why a batch was set aside, the listener failed, or sending has stopped. */

@@ -3,6 +3,7 @@ package dev.braid.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.client.SendSchedule.Offer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +48,37 @@ class SendScheduleTest {
         assertThat(schedule.wakeMillis()).isEqualTo(SendSchedule.NEVER);
         schedule.remove(offer.batch());
         return now - offer.atMillis();
+    }
+
+    @Test
+    void oneBadNodeBehindAProxyPausesNothingButAnOutageDoes() {
+        var proxy = new SendSchedule<String, Integer>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
+        for (int batch = 0; batch < 10; batch++) {
+            proxy.add(batch, batch);
+            if (batch > 0) proxy.failed(proxy.next(0), 0, false, 1000);
+            assertThat(proxy.next(0)).isNotNull().satisfies(offer -> proxy.saved(offer, 0));
+        }
+        proxy.add(10, 10);
+        int tries = 0;
+        for (; tries < 100 && proxy.next(0) instanceof Offer<String, Integer> offer; tries++)
+            proxy.failed(offer, 0, false, 1000);
+        assertThat(tries).isLessThan(10);
+        assertThat(proxy.wakeMillis()).isGreaterThanOrEqualTo(1000);
+    }
+
+    @Test
+    void aSourceKeepsUpThoughReceiptsTakeTwoSeconds() {
+        var open = new ArrayDeque<Offer<String, Integer>>();
+        int newestSaved = 0;
+        for (; now < 120_000; now += 50) {
+            if (now % 250 == 0) schedule.add(made++, now, 200);
+            open.addAll(due());
+            while (!open.isEmpty() && now - open.peek().atMillis() >= 2000) {
+                newestSaved = Math.max(newestSaved, open.peek().batch());
+                schedule.saved(open.remove(), now);
+            }
+        }
+        assertThat(made - newestSaved).isLessThan(12);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.braid.sink;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.client.WindowReader;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class PostgresTable implements Destination {
     private static final String COLUMNS = """
             query text NOT NULL, window_number bigint NOT NULL, window_start timestamptz NOT NULL,
             missing_sources integer NOT NULL, left_out_sites json, more_rows bigint NOT NULL, rows json NOT NULL,
+            kept_in_tables json,
             PRIMARY KEY (query, window_number)""";
 
     private final Connection connection;
@@ -87,9 +89,13 @@ final class PostgresTable implements Destination {
     /** Only while the last window is still there, since a restore may take it and leave the connection open. */
     @Override
     public void write(WindowReader.Window window) throws IOException {
+        JsonNode kept = window.event().get("kept_in_tables");
+        if (kept != null) addColumnForKeptSites();
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table
-                + " (query, window_number, window_start, missing_sources, left_out_sites, more_rows, rows)"
-                + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json WHERE ? OR EXISTS (SELECT FROM " + table
+                + " (query, window_number, window_start, missing_sources, left_out_sites, more_rows, rows"
+                + (kept == null ? ")" : ", kept_in_tables)")
+                + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json" + (kept == null ? "" : ", ?::json")
+                + " WHERE ? OR EXISTS (SELECT FROM " + table
                 + " WHERE query = ? AND window_number = ?) ON CONFLICT DO NOTHING")) {
             insert.setString(1, query);
             insert.setLong(2, window.window());
@@ -98,15 +104,29 @@ final class PostgresTable implements Destination {
             insert.setString(5, Objects.toString(window.event().get("left_out_sites"), null));
             insert.setLong(6, window.event().path("more_rows").asLong());
             insert.setString(7, window.rows().toString());
-            insert.setBoolean(8, last.isEmpty());
-            insert.setString(9, query);
-            insert.setLong(10, last.orElse(0));
+            int next = 8;
+            if (kept != null) insert.setString(next++, kept.toString());
+            insert.setBoolean(next++, last.isEmpty());
+            insert.setString(next++, query);
+            insert.setLong(next, last.orElse(0));
             if (insert.executeUpdate() > 0) last = OptionalLong.of(window.window());
             // Otherwise another sink may have been first.
             else if (resume().orElse(Long.MIN_VALUE) < window.window())
                 throw new IOException("PostgreSQL: the table has lost its newest windows");
         } catch (SQLException e) {
             throw failure(e);
+        }
+    }
+
+    /** A table that release 0.3 made lacks it. It is added only when needed, since that takes the owner's rights. */
+    private void addColumnForKeptSites() throws IOException {
+        try (Statement statement = connection.createStatement();
+                ResultSet none = statement.executeQuery("SELECT * FROM " + table + " LIMIT 0")) {
+            for (int column = none.getMetaData().getColumnCount(); column > 0; column--)
+                if (none.getMetaData().getColumnName(column).equals("kept_in_tables")) return;
+            statement.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS kept_in_tables json");
+        } catch (SQLException e) {
+            throw failure(new SQLException("adding the column kept_in_tables: " + e.getMessage(), e.getSQLState(), e));
         }
     }
 

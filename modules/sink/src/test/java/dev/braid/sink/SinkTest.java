@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.client.WindowReader;
 import dev.braid.platform.FreePorts;
 import dev.braid.wire.MalformedException;
@@ -105,6 +106,16 @@ class SinkTest {
                         .as("after a restore that ended no connection")
                         .isInstanceOf(IOException.class);
                 assertThat(table.resume()).hasValue(next);
+                statement.execute("ALTER TABLE braid_windows DROP COLUMN kept_in_tables");
+                try (var owner = new PostgresTable(url, null, "braid_windows", "forced")) {
+                    WindowReader.Window forced = window(1);
+                    ((ObjectNode) forced.event()).putArray("kept_in_tables").add("fra");
+                    owner.resume();
+                    owner.write(forced);
+                    var kept =
+                            statement.executeQuery("SELECT kept_in_tables FROM braid_windows WHERE query = 'forced'");
+                    assertThat(kept.next() ? kept.getString(1) : "").isEqualTo("[\"fra\"]");
+                }
                 admin.setAutoCommit(false);
                 statement.execute("LOCK braid_windows");
                 assertThatThrownBy(table::resume).as("a reason to wait").isInstanceOf(IOException.class);

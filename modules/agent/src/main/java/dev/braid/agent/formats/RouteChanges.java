@@ -12,6 +12,8 @@ import dev.braid.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,8 @@ public final class RouteChanges {
             "ts TIMESTAMP NOT NULL, prefix CIDR NOT NULL, kind VARCHAR NOT NULL, origin_as BIGINT, as_path VARCHAR");
     public static final Schema SCHEMA = Schema.parse(WITHOUT_PEER.describe() + ", peer VARCHAR");
 
+    private static final Pattern PEER = Pattern.compile(", (peer) ", Pattern.CASE_INSENSITIVE);
+
     private final @Nullable SessionRoutes sessions;
     private final Rows checked;
 
@@ -35,14 +39,14 @@ public final class RouteChanges {
 
     /** The columns to send to a stream with these. It may have no {@code peer}, or have gained other columns before it. */
     public static Schema upToPeer(String columns) {
-        int peer = columns.indexOf(", peer ");
-        if (peer < 0) return WITHOUT_PEER;
-        if (!columns.startsWith(", peer VARCHAR", peer))
+        Matcher peer = PEER.matcher(columns);
+        if (!peer.find()) return WITHOUT_PEER;
+        if (!columns.startsWith("VARCHAR", peer.end()))
             throw new MalformedException("the stream's column peer must be a VARCHAR");
-        List<Field> before = Schema.parse(columns.substring(0, peer)).fields();
+        List<Field> before = Schema.parse(columns.substring(0, peer.start())).fields();
         var fields = new ArrayList<>(WITHOUT_PEER.fields());
         before.stream().skip(fields.size()).forEach(fields::add);
-        fields.add(SCHEMA.fields().getLast());
+        fields.add(Schema.parse(peer.group(1) + " VARCHAR").field(0));
         return new Schema(List.copyOf(fields));
     }
 

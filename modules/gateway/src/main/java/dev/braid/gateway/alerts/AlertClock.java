@@ -2,20 +2,23 @@ package dev.braid.gateway.alerts;
 
 import dev.braid.platform.Loop;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * The node's clock, moved ahead if windows prove it slow. Alertmanager resolves an alert whose lease ends in the past,
- * whatever other nodes have sent.
+ * whatever other nodes have sent. It also keeps the longest lease, so a clock that is ahead of its own is moved back.
  */
 final class AlertClock {
     /** A proof outlasts a stall and the old windows that follow it, but the steady clock's drift must not add up. */
     private static final long PROOF_LASTS_MILLIS = 900_000;
 
     private final Loop loop;
+    private final LongSupplier latestMillis;
     private long provenMillis;
     private long provenAtSteadyMillis;
 
-    AlertClock(Loop loop) {
+    AlertClock(Loop loop, LongSupplier latestMillis) {
+        this.latestMillis = latestMillis;
         this.loop = loop;
         provenAtSteadyMillis = steadyMillis();
     }
@@ -29,7 +32,9 @@ final class AlertClock {
     }
 
     long millis() {
-        return Math.max(loop.wallMillis(), provenMillis + steadyMillis() - provenAtSteadyMillis);
+        return Math.max(
+                Math.min(loop.wallMillis(), latestMillis.getAsLong()),
+                provenMillis + steadyMillis() - provenAtSteadyMillis);
     }
 
     /** For intervals, which no step of the clock may stretch. */

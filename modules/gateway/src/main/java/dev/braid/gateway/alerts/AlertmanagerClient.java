@@ -10,6 +10,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class AlertmanagerClient implements FiringAlerts.Destination {
     private static final Logger LOG = LoggerFactory.getLogger(AlertmanagerClient.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration CLOCK_INTERVAL = Duration.ofMinutes(1);
 
     private final Loop loop;
     private final Executor onLoop;
@@ -31,6 +34,8 @@ final class AlertmanagerClient implements FiringAlerts.Destination {
     private final HttpRequest.Builder request;
     private final String address;
     private @Nullable Warning warning;
+    private long latestMillis = Long.MAX_VALUE;
+    private long latestAtNanos;
 
     /** A user and password in the URL become a header, and stay out of messages. */
     AlertmanagerClient(Loop loop, Executor onLoop, HttpClient http, String url) {
@@ -63,6 +68,27 @@ final class AlertmanagerClient implements FiringAlerts.Destination {
                     else warning = null;
                     taken.accept(warning == null);
                 }));
+    }
+
+    /** Reads Alertmanager's clock, now and once a minute, so that even an alert's first lease is right. */
+    void watchClock() {
+        loop.schedule(CLOCK_INTERVAL.toNanos(), this::watchClock);
+        HttpRequest question =
+                request.copy().uri(URI.create(address + "/-/healthy")).build();
+        var _ = http.sendAsync(question, HttpResponse.BodyHandlers.discarding())
+                .thenApply(response -> ZonedDateTime.parse(
+                        response.headers().firstValue("Date").orElseThrow(), DateTimeFormatter.RFC_1123_DATE_TIME))
+                .thenAccept(date -> onLoop.execute(() -> {
+                    // The header is rounded down to a second.
+                    latestMillis = date.plusSeconds(1).toInstant().toEpochMilli();
+                    latestAtNanos = loop.nanos();
+                }));
+    }
+
+    @Override
+    public long latestMillis() {
+        if (latestMillis == Long.MAX_VALUE) return latestMillis;
+        return latestMillis + TimeUnit.NANOSECONDS.toMillis(loop.nanos() - latestAtNanos);
     }
 
     List<Warning> warnings() {

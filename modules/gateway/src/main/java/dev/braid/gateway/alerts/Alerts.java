@@ -31,6 +31,7 @@ public final class Alerts {
         clients = settings.urls().stream()
                 .map(url -> new AlertmanagerClient(loop, onLoop, http, url))
                 .toList();
+        clients.forEach(AlertmanagerClient::watchClock);
         for (AlertmanagerClient client : clients) for (String query : settings.queries()) follow(query, client);
     }
 

@@ -26,9 +26,17 @@ final class FiringAlerts implements WindowSubscriber {
     /** No news is not good news, but a node that is cut off mustn't hold alerts for ever. Twice the outage grace. */
     private static final long HOLD_WHILE_STALE_MILLIS = 600_000;
 
+    /** By its own clock, a fast node finds every window stale. */
+    private static final long OVERDUE_MILLIS = 2_500;
+
     /** Posts a body, and says whether it was taken. */
     interface Destination {
         void post(byte[] json, Consumer<Boolean> taken);
+
+        /** A time that its clock has not passed yet. */
+        default long latestMillis() {
+            return Long.MAX_VALUE;
+        }
     }
 
     private static final class Firing {
@@ -61,7 +69,7 @@ final class FiringAlerts implements WindowSubscriber {
     private long retryAtSteadyMillis = Long.MIN_VALUE;
 
     FiringAlerts(Loop loop, String query, Destination destination, Metrics.Counter skipped, Runnable ended) {
-        clock = new AlertClock(loop);
+        clock = new AlertClock(loop, destination::latestMillis);
         this.query = query;
         this.destination = destination;
         this.skipped = skipped;
@@ -131,6 +139,7 @@ final class FiringAlerts implements WindowSubscriber {
      */
     private boolean isHeld(Firing alert, long now, long steady) {
         return stale
+                && now - newestEndMillis > OVERDUE_MILLIS
                 && alert.isLeased(steady)
                 && isRecent(alert.seenMillis, newestEndMillis)
                 && now - alert.seenMillis <= HOLD_WHILE_STALE_MILLIS;

@@ -128,6 +128,30 @@ class FiringAlertsTest {
     }
 
     @Test
+    void norDoesItLengthenTheLease() {
+        node.stepClock(40_000);
+        var feed = new MemoryFeed(loop, FIRST);
+        var alertmanager = new FiringAlerts.Destination() {
+            @Override
+            public void post(byte[] json, Consumer<Boolean> taken) {
+                receive(json, taken);
+            }
+
+            @Override
+            public long latestMillis() {
+                return world.millis() + 1000;
+            }
+        };
+        new WindowSubscriptions(loop)
+                .subscribe(feed, FIRST, new FiringAlerts(loop, "incidents", alertmanager, _ -> {}, () -> {}));
+        run(feed, 5, row(1));
+        run(feed, 55, "[]");
+        assertThat(firing()).isOne();
+        run(feed, 22, "[]");
+        assertThat(firing()).isZero();
+    }
+
+    @Test
     void eachColumnKeepsALabelOfItsOwn() {
         run(sender(), 2, """
                 [{"город":"Oslo","линия":"L1","a b":null,"a-b":"dash","a_b":"plain","alertname":"x","braid_row":"y"}]""");
