@@ -35,6 +35,9 @@ public final class DataDirectory implements Disk, AutoCloseable {
     /** File systems refuse writes a little before they report no room at all. */
     private static final long NEARLY_FULL_BYTES = 1 << 20;
 
+    /** The room of a volume that reports no size, or fails to. Its writes tell when it is full. */
+    private static final long UNMEASURED_BYTES = 1L << 50;
+
     private final Path root;
     private final NettyLoop loop;
     private final FileChannel lock;
@@ -116,12 +119,14 @@ public final class DataDirectory implements Disk, AutoCloseable {
 
     @Override
     public long freeBytes() {
-        return root.toFile().getUsableSpace();
+        return freeBytes("");
     }
 
     @Override
     public long freeBytes(String directory) {
-        return root.resolve(directory).toFile().getUsableSpace();
+        File volume = root.resolve(directory).toFile();
+        long free = volume.getUsableSpace();
+        return free == 0 && volume.getTotalSpace() == 0 ? UNMEASURED_BYTES : free;
     }
 
     /** Call once the loop has stopped. */

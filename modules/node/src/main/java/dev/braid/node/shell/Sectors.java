@@ -16,18 +16,23 @@ final class Sectors {
         int read(ByteBuffer into, long position) throws IOException;
     }
 
+    /** Throws unless the device takes a write, which no cache can answer for. */
+    interface Probe {
+        void run() throws IOException;
+    }
+
     private Sectors() {}
 
     /** Throws if the whole disk seems to be out, since a store would discard all that it took for damaged. */
-    static int read(Source file, long size, ByteBuffer into, long position) throws IOException {
+    static int read(Source file, Probe disk, long size, ByteBuffer into, long position) throws IOException {
         try {
             return file.read(into, position);
         } catch (IOException _) {
-            return readOne(file, size, into, position);
+            return readOne(file, disk, size, into, position);
         }
     }
 
-    private static int readOne(Source file, long size, ByteBuffer into, long position) throws IOException {
+    private static int readOne(Source file, Probe disk, long size, ByteBuffer into, long position) throws IOException {
         if (position >= size) return -1;
         int length = (int) Math.min(Math.min(into.remaining(), BYTES - position % BYTES), size - position);
         int from = into.position();
@@ -35,7 +40,12 @@ final class Sectors {
             return file.read(into.limit(from + length), position);
         } catch (IOException cause) {
             if (cause instanceof ClosedChannelException) throw cause;
-            if (size > LARGEST_RECORD_BYTES && !isReadable(file, 0) && !isReadable(file, size - 1)) throw cause;
+            if (!isReadable(file, 0) && !isReadable(file, size - 1)) {
+                if (size > LARGEST_RECORD_BYTES) throw cause;
+                disk.run();
+            }
+            // The disk answers now, which it may not have done a moment ago.
+            if (isReadable(file, position)) return file.read(into.position(from), position);
             into.put(from, new byte[length]);
             return length;
         }

@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,7 +48,7 @@ final class SyncedFile implements DiskFile {
         try {
             while (done < length) {
                 int count = Sectors.read(
-                        channel::read, size(), piece(buffer, offset + done, length - done), position + done);
+                        channel::read, this::touch, size(), piece(buffer, offset + done, length - done), position + done);
                 if (count < 0) break;
                 done += count;
             }
@@ -99,6 +102,12 @@ final class SyncedFile implements DiskFile {
         if (!path.equals(from)) return;
         path = to;
         nameSynced = false;
+    }
+
+    /** Needs no room, and leaves nothing behind. */
+    private void touch() throws IOException {
+        Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
+        channel.force(true);
     }
 
     private void advance() {

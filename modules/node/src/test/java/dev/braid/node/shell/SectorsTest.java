@@ -27,6 +27,26 @@ class SectorsTest {
         assertThatThrownBy(() -> readAll(0, content.length)).isInstanceOf(IOException.class);
     }
 
+    @Test
+    void aSmallFileIsTakenForDamagedOnlyWhileItsDiskAnswers() throws IOException {
+        boolean[] out = {true};
+        Sectors.Source file = (into, _) -> {
+            if (out[0]) throw new IOException("Input/output error");
+            into.put((byte) 7);
+            return 1;
+        };
+        Sectors.Probe dead = () -> {
+            throw new IOException("Input/output error");
+        };
+        byte[] read = {1};
+        assertThatThrownBy(() -> Sectors.read(file, dead, 1, ByteBuffer.wrap(read), 0))
+                .isInstanceOf(IOException.class);
+        Sectors.read(file, () -> {}, 1, ByteBuffer.wrap(read), 0);
+        assertThat(read).containsExactly(0);
+        Sectors.read(file, () -> out[0] = false, 1, ByteBuffer.wrap(read), 0);
+        assertThat(read).containsExactly(7);
+    }
+
     private byte[] readAll(int badFrom, int badUntil) throws IOException {
         Sectors.Source file = (into, position) -> {
             int count = (int) Math.min(into.remaining(), content.length - position);
@@ -38,7 +58,7 @@ class SectorsTest {
         Arrays.fill(read, (byte) 1);
         for (int done = 0; done < read.length; )
             done += Sectors.read(
-                    file, content.length, ByteBuffer.wrap(read, done, Math.min(10_000, read.length - done)), done);
+                    file, () -> {}, content.length, ByteBuffer.wrap(read, done, Math.min(10_000, read.length - done)), done);
         return read;
     }
 }

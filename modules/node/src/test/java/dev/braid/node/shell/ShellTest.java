@@ -193,6 +193,13 @@ class ShellTest {
     }
 
     @Test
+    void aVolumeThatGivesNoSizeIsNotFull() throws IOException {
+        try (var disk = new DataDirectory(directory, SELF, loop, Metrics.NONE)) {
+            assertThat(disk.freeBytes("unmeasurable")).isGreaterThan(1L << 30);
+        }
+    }
+
+    @Test
     void aDirectoryGoesWithItsLastFileEvenDuringASync() throws Exception {
         try (var disk = new DataDirectory(directory, SELF, loop, Metrics.NONE)) {
             loop.execute(() -> {
