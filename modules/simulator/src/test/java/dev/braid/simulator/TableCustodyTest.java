@@ -10,6 +10,10 @@ import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
 import java.time.Duration;
+import java.nio.charset.StandardCharsets;
+import dev.braid.wire.Digest;
+import dev.braid.frame.BatchParser;
+import dev.braid.frame.Batch;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -309,6 +313,30 @@ class TableCustodyTest extends TableScenario {
         var window = deliveries.of("q").lastEntry().getValue();
         assertThat(window.leftOutSites()).isEmpty();
         assertThat(window.tablesLackSites()).containsExactly("s1");
+    }
+
+    @Test
+    void aStoppedTableKeepsItsInputThroughABurstThatLeavesTheDisksRoom() {
+        start(DERIVED_TABLE);
+        fillAndExpire();
+        stopQuery();
+        long stopped = newest().endWindow();
+        for (NodeId member : cluster.ingestNodes(site("s0"))) cluster.machine(member).disk().capacityBytes = 1200L << 20;
+        var node = cluster.running(new NodeId("s0-1"));
+        var parser = new BatchParser(cluster.catalog().findStream("route_changes").schema());
+        for (int second = 0; second < 100; second++) {
+            String rows = IntStream.range(0, 300)
+                    .mapToObj(row -> "{\"prefix\":\"10.0.0.0/8\",\"kind\":\"" + "x".repeat(1000) + row + "\"}")
+                    .collect(Collectors.joining(","));
+            byte[] body = ("{\"source\":\"burst\",\"rows\":[" + rows + "]}").getBytes(StandardCharsets.UTF_8);
+            Batch batch = parser.request(body, null, new Digest(1, second), 0).batch();
+            node.loop().schedule(0, () -> node.member().ingest().save("s0", "route_changes", batch, 0, _ -> {}));
+            world.runFor(Duration.ofSeconds(1));
+        }
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(oldestKept()).isLessThan(stopped);
+        assertThat(node.member().ingest().warnings().toString()).contains("ingest-disk-filling");
+        assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(200);
     }
 
     private ResultWindow lastWindow() {

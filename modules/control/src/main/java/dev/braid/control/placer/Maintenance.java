@@ -22,6 +22,7 @@ import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import dev.braid.platform.Warning;
 import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
@@ -30,7 +31,7 @@ import java.util.function.Predicate;
 /** Slow tasks: trios' seats, versions that have ended, and how much input must be kept. */
 final class Maintenance {
     private static final long LONGEST_STEP_WINDOWS = 300;
-    private static final List<String> DISK_WARNINGS = List.of("ingest-disk-filling", "ingest-disk-full");
+    private static final long LEAST_FREE_BYTES = 1L << 30;
 
     private final ClusterView view;
     private final NodeFitness fitness;
@@ -145,9 +146,16 @@ final class Maintenance {
     private boolean isSomeTrioFillingUp(ClusterState state) {
         return state.topology().trios().stream()
                 .anyMatch(trio -> trio.members().stream()
-                                .filter(member -> view.details(member).warnings().stream()
-                                        .anyMatch(warning -> DISK_WARNINGS.contains(warning.code())))
+                                .filter(this::isRunningOutOfRoom)
                                 .count()
                         >= Math.min(2, trio.members().size()));
+    }
+
+    /** A forecast alone may come from one burst, and what is let go is gone for good. */
+    private boolean isRunningOutOfRoom(NodeId member) {
+        boolean low = view.report(member) instanceof NodeReport report && report.freeDiskBytes() < LEAST_FREE_BYTES;
+        return view.details(member).warnings().stream()
+                .map(Warning::code)
+                .anyMatch(code -> code.equals("ingest-disk-full") || (low && code.equals("ingest-disk-filling")));
     }
 }
