@@ -34,5 +34,31 @@ In the second run they have promised to go on, and in the first they must not. O
 
 The wait ends when A starts, on any disk, or is replaced. `stop-waiting --force` is step 3, taken by an operator who knows that A will not return as it was.
 
-**Tests.** `ModelTest.aFenceIsUnsafeWithout` finds the path. `FencingTest.liftingAFenceAloneCanLoseAnAcknowledgedBatch` walks it on the real code, through the operator's override.
+## A restart within 10 s of a death
+
+B dies, and A restarts before a fence stands. To go on, A must merge from C alone. `FenceModel` allows that without `EXCUSED_ONLY_BY_A_FENCE`, and its shortest path is:
+
+| Step | A | B | C |
+| --- | --- | --- | --- |
+| 1. A and B acknowledge a batch | has it | has it | lacks it |
+| 2. A restarts on an old or empty disk, and B is silent | lacks it | has it | lacks it |
+| 3. A merges from C alone, and is ready | lacks it | has it | lacks it |
+
+A and C see just the same if step 1 never happened and A's disk is current, so they can't go on in that run either. Only a note on C's disk, that A had stopped talking to B, tells the runs apart, and that is the fence.
+Making it sooner would shorten these 10 s, but every ordinary restart would then raise a fence, and expose the trio to the wait above.
+
+## A peer dies while a member refills its disk
+
+A has lost its disk, and has merged the live windows but not yet the history when B dies. A batch that reaches back into that history holds its windows until B is back. To go on, A must confirm it without having merged from B.
+`OverlapModel` allows that without `MERGE_BEFORE_CONFIRMING`. Its shortest path, for two overlapping batches X and Y, is:
+
+| Step | A | B | C |
+| --- | --- | --- | --- |
+| 1. A and B hold both, with no endorsement, and so may settle on X | X, Y | X, Y | neither |
+| 2. A restarts on a disk that has only Y, and B is silent | Y | X, Y | neither |
+| 3. A and C confirm, endorse and acknowledge Y | Y counts | Y has lost | Y counts |
+
+Again A and C see the same as in a run with no X. The wait ends when B starts, on any disk, or is replaced.
+
+**Tests.** `ModelTest.aFenceIsUnsafeWithout` finds the first two paths, and `overlappingBatchesGoWrongWithout` the third. `FencingTest.liftingAFenceAloneCanLoseAnAcknowledgedBatch` walks it on the real code, through the operator's override.
 `FencingTest.twoLiveMembersGoOnWithoutADeadFencerIsExpectedToFail` shows the wait.

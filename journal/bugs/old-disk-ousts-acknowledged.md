@@ -16,6 +16,7 @@ other Y, either may be the one with the old disk.
 **Tests.** `OverlapTest.anAcknowledgedBatchBeatsARivalOnADiskThatComesBack`. In `OverlapModel`, one member may now find any part of all that it
 has ever written, at any number of restarts. The model holds, and fails with the three-copies rule put back. It also showed that safety no longer
 needs a member to refuse a rival of what it holds, so that is no longer among the rules that the test drops in turn.
+A reviewer noticed that the model still assumed that rule. It no longer does: a member may take any batch at any time, even before its merge, and the model holds.
 
 **Cost.** A round trip and a sync more for each receipt, and a small record for each pass that gives receipts. A member with no room for
 that record can no longer answer a resend, or export unsealed windows. Receipts that members of 0.3 gave have no endorsement, and stay exposed

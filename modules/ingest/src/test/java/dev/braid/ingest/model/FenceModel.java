@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 final class FenceModel {
     /** A condition of the protocol, which the model can drop to show that it is needed. */
     enum Rule {
+        /** A start does without a peer only if a fence shuts that one out. */
+        EXCUSED_ONLY_BY_A_FENCE,
         COPY_BEFORE_PREPARING,
         /** A copy counts only if its source has not talked to the third since. */
         COPY_DURING_THE_ABSENCE,
@@ -193,7 +195,7 @@ final class FenceModel {
     }
 
     private void merge(Member me, int self, Member peer, int side, int third) {
-        boolean excused = phase(me.fence) == STANDING && shutOut(me.fence) == third;
+        boolean excused = (phase(me.fence) == STANDING && shutOut(me.fence) == third) || !has(Rule.EXCUSED_ONLY_BY_A_FENCE);
         step(next -> {
             Member merging = next.members[self];
             merging.holds |= peer.holds;

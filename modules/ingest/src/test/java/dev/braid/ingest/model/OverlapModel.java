@@ -119,9 +119,8 @@ final class OverlapModel {
     private void act(State state, int self, int bit) {
         Member me = state.members[self];
         if ((me.holds & bit) == 0) {
-            boolean takes = me.holds == 0 && me.isReady();
-            if (takes || ((peer(state, self, 0).holds | peer(state, self, 1).holds) & bit) != 0)
-                step(next -> next.members[self].holds |= bit);
+            // A real member takes no rival of what it holds, and nothing before its merge. Safety needs neither.
+            step(next -> next.members[self].holds |= bit);
             return;
         }
         if (!mayConfirm(me, bit)) return;
