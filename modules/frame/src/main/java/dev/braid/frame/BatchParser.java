@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -78,13 +79,16 @@ public final class BatchParser {
 
         long placeholder = 0;
         for (int row = 0; row < rows.size(); row++)
-            if (!rows.column(0).isNull(row))
+            if (!rows.column(0).isNull(row) && RowSieve.isTime(rows.longs(0).get(row)))
                 placeholder = Math.max(placeholder, rows.longs(0).get(row) + 1);
         cover(header, placeholder);
         Rows good = goodRows(header, sieve);
         Rows sorted = RowOrder.sorted(good);
-        boolean sorts = Windows.of(header.from) >= sortedFromWindow;
         long noTime = placeholder;
+        LongSummaryStatistics times = Arrays.stream(good.longs(0).values(), 0, good.size())
+                .filter(time -> time != noTime)
+                .summaryStatistics();
+        boolean sorts = Windows.of(times.getCount() == 0 ? header.from : times.getMin()) >= sortedFromWindow;
         Rows timed = select(sorts ? sorted : good, time -> time != noTime);
         Rows untimed = select(sorted, time -> time == noTime);
 
@@ -99,7 +103,9 @@ public final class BatchParser {
         }
         Batch toStamp = batchOf(header, untimed).asOneOff(stamping);
         if (timed.size() == 0) return parsed(header, toStamp, null, sieve);
-        header.until = Math.min(header.until, placeholder);
+        // Release 0.3 let rejected rows widen the span, which is part of the identity.
+        if (sorts) header.from = times.getMin();
+        header.until = sorts ? times.getMax() + 1 : Math.min(header.until, placeholder);
         Batch given = batchOf(header, timed).asOneOff(new OneOff(OneOff.Timing.GIVEN, id));
         return parsed(header, given, untimed.size() == 0 ? null : toStamp, sieve);
     }
@@ -231,14 +237,16 @@ public final class BatchParser {
     private void cover(BatchHeader header, long nowMillis) {
         LongColumn times = rows.longs(0);
         header.last = true;
-        header.from = rows.size() == 0 ? nowMillis : Long.MAX_VALUE;
-        header.until = rows.size() == 0 ? nowMillis : 0;
+        header.from = Long.MAX_VALUE;
+        header.until = 0;
         for (int row = 0; row < rows.size(); row++) {
             if (times.isNull(row)) times.values()[row] = nowMillis;
             times.nulls()[row] = false;
+            if (!RowSieve.isTime(times.get(row))) continue;
             header.from = Math.min(header.from, times.get(row));
             header.until = Math.max(header.until, times.get(row) + 1);
         }
+        if (header.until == 0) header.from = header.until = nowMillis;
     }
 
     private void checkRowCount(int count) {

@@ -17,6 +17,11 @@ final class RowSieve {
     private final BitSet unread = new BitSet(0);
     private int sifted;
 
+    /** Whether a batch could span this time, and a later one for its rows that have none. */
+    static boolean isTime(long millis) {
+        return millis >= 0 && millis < LATEST_MILLIS - 1;
+    }
+
     static void checkHeader(String source, long from, long until) {
         if (source.isEmpty() || source.length() > MAX_SOURCE_LENGTH)
             throw new MalformedException("source must have from 1 to " + MAX_SOURCE_LENGTH + " characters");

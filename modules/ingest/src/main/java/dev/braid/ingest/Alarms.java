@@ -79,8 +79,7 @@ final class Alarms {
             found.add(
                     "ingest-merging",
                     trio,
-                    "This node has just started, and is waiting to merge " + trio + " with "
-                            + member.recovery.waitingFor() + ".",
+                    "This node has just started in " + trio + ", and is " + member.recovery.activity() + ".",
                     "It takes no batches. If a second member is down, the site saves nothing and results are stale.",
                     "Start that member, on an empty disk if need be, or replace it. As a last resort, override the wait:"
                             + " if this node's disk is not current, that can lose acknowledged batches and change a window.");

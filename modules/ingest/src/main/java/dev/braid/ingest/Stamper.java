@@ -10,6 +10,7 @@ import dev.braid.ingest.store.Page;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -24,8 +25,11 @@ import java.util.function.Consumer;
  * Such a request has two ids, one for its rows as they were sent and one for any order, and either may be in a seal.
  */
 final class Stamper {
-    /** How long a key is remembered. A seal is kept for at least so long after its window. */
+    /** How long a key is remembered, from when its window was sealed. A seal is kept for at least so long after its window. */
     private static final long KEY_WINDOWS = Ledger.MARGIN_WINDOWS - 1;
+
+    /** Bounds the seals that a request has to wait for after a long outage. */
+    private static final long MOST_KEY_WINDOWS = 1800;
 
     private static final long POLL_NANOS = 10_000_000;
     private static final long TIMEOUT_NANOS = 2_800_000_000L;
@@ -44,6 +48,9 @@ final class Stamper {
     /** The window that counted each request with a key, oldest first. It is filled only when such a request asks. */
     private final LinkedHashMap<Long, Long> countedIn = new LinkedHashMap<>();
 
+    /** The first unsealed window in each of the last seconds, oldest first. */
+    private final ArrayDeque<Long> frontiers = new ArrayDeque<>();
+
     private long indexedBefore;
     private long anyOrderFromWindow = Long.MAX_VALUE;
 
@@ -57,6 +64,12 @@ final class Stamper {
     /** Before this window a member of release 0.3 may be stamping the same request, and knows only its first id. */
     void configure(long upgradedFromWindow) {
         anyOrderFromWindow = upgradedFromWindow;
+    }
+
+    /** Call it once a second. A request whose window is held gets no receipt, and may be sent again after a burst of seals. */
+    void noteFrontier() {
+        frontiers.add(ledger.sealedBefore());
+        if (frontiers.size() > KEY_WINDOWS) frontiers.remove();
     }
 
     void save(String stream, Batch batch, Saver saver, Consumer<SaveOutcome> reply) {
@@ -99,8 +112,11 @@ final class Stamper {
 
     /** Reads a page's worth of the seals that it hasn't yet, and says whether those were all. */
     private boolean indexSeals() {
-        long oldest =
-                Math.max(Math.max(ledger.firstWindow(), ledger.storedFrom()), ledger.sealedBefore() - KEY_WINDOWS);
+        long remembered = Math.clamp(
+                frontiers.isEmpty() ? Long.MAX_VALUE : frontiers.getFirst(),
+                ledger.sealedBefore() - MOST_KEY_WINDOWS,
+                ledger.sealedBefore() - KEY_WINDOWS);
+        long oldest = Math.max(Math.max(ledger.firstWindow(), ledger.storedFrom()), remembered);
         indexedBefore = Math.max(indexedBefore, oldest);
         while (!countedIn.isEmpty() && countedIn.firstEntry().getValue() < oldest) countedIn.pollFirstEntry();
         for (int read = 0; read < Page.WINDOWS && indexedBefore < ledger.sealedBefore(); read++, indexedBefore++) {

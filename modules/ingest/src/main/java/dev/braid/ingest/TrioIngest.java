@@ -11,12 +11,14 @@ import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.ingest.link.Envelope;
 import dev.braid.ingest.link.Peer;
+import dev.braid.ingest.store.FormerLogs;
 import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Platform;
 import dev.braid.platform.Warning;
 import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Saves batches and seals windows in every trio that this node belongs to. It does nothing until it has a catalog. */
 public final class TrioIngest implements Ingest {
     private static final String NOT_OPENED = "the site opens once its nodes run and the queries are ready to count it";
+    private static final long EXPIRY_NANOS = 60_000_000_000L;
 
     private final Platform platform;
     private final NodeId self;
@@ -41,6 +44,7 @@ public final class TrioIngest implements Ingest {
     private final TreeMap<String, TrioMember> members = new TreeMap<>();
     private final Forwarding forwarding;
     private final Alarms alarms;
+    private final FormerLogs formerLogs;
     private final OptionalLong retentionBytes;
     private @Nullable Catalog catalog;
 
@@ -54,6 +58,7 @@ public final class TrioIngest implements Ingest {
         readThrough = new ReadThrough(platform.loop());
         forwarding = new Forwarding(platform.loop(), calls, readThrough);
         alarms = new Alarms(platform.loop());
+        formerLogs = new FormerLogs(platform.disk());
         messenger.listen(Messenger.Channel.INGEST, this::receive);
     }
 
@@ -70,7 +75,14 @@ public final class TrioIngest implements Ingest {
 
     /** Follows a new version: trios joined and left, members replaced, streams, graces and retention. */
     public void catalog(Catalog next) {
-        if (catalog == null) announceStart(next.topology());
+        if (catalog == null) {
+            announceStart(next.topology());
+            formerLogs.load(next.topology().trios().stream()
+                    .filter(trio -> trio.members().contains(self))
+                    .map(Trio::name)
+                    .toList());
+            expireFormerLogs();
+        }
         catalog = next;
         var current = new HashSet<String>();
         for (Trio trio : next.topology().trios()) {
@@ -83,14 +95,18 @@ public final class TrioIngest implements Ingest {
             TrioMember member = members.get(trio.name());
             if (member != null) member.configure(trio, next);
             else {
+                formerLogs.joined(trio.name());
                 member = new TrioMember(platform, self, messenger, calls, readThrough, trio, next, firstWindow);
                 members.put(trio.name(), member);
                 member.start();
             }
         }
         for (String name : List.copyOf(members.keySet()))
-            if (!current.contains(name))
-                Objects.requireNonNull(members.remove(name)).retire();
+            if (!current.contains(name)) {
+                TrioMember former = Objects.requireNonNull(members.remove(name));
+                former.retire();
+                formerLogs.left(name, former.store);
+            }
         List<Retention> logs =
                 members.values().stream().map(member -> member.retention).toList();
         for (Retention log : logs) log.limitTo(retentionBytes.orElse(Long.MAX_VALUE), logs);
@@ -248,6 +264,14 @@ public final class TrioIngest implements Ingest {
                     member.retention.fitsFromWindow()));
         }
         return states;
+    }
+
+    /** The catalog's word keeps a fast clock from deleting early. */
+    private void expireFormerLogs() {
+        platform.loop().schedule(EXPIRY_NANOS, this::expireFormerLogs);
+        if (catalog == null) return;
+        long present = Windows.of(platform.loop().wallMillis());
+        formerLogs.dropBefore(Math.min(present - catalog.keepWindows(), catalog.safeBeforeWindow()));
     }
 
     /** The members of a trio that isn't would never answer. */

@@ -215,7 +215,7 @@ final class TrioMember implements Peer.Handler {
         }
     }
 
-    /** This node has left the trio. Its log stays on disk. */
+    /** This node has left the trio. */
     void retire() {
         retired = true;
         for (Peer peer : peers) peer.reset();
@@ -432,6 +432,7 @@ final class TrioMember implements Peer.Handler {
         if (retention.isStuck() && isHaltedByFullDisks()) releaseAll();
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();
+        if (recovery.isReady()) stamper.noteFrontier();
         disputes.tidy(ledger.sealedBefore(), ledger.storedFrom());
         scrubber.step(ledger.sealedBefore() - sealed.oldestKept());
         for (Label damaged : store.damaged()) fetcher.want(damaged.firstWindow(), List.of(damaged.key()));
@@ -483,9 +484,8 @@ final class TrioMember implements Peer.Handler {
     }
 
     private String merging() {
-        if (recovery.hasLostHistory())
-            return "this trio has lost disks, and with them perhaps batches that it had saved";
-        return "this node has just started, and is merging with " + recovery.waitingFor();
+        if (recovery.hasLostHistory()) return "this trio has lost disks, and with them perhaps batches that it had saved";
+        return "this node has just started, and is " + recovery.activity();
     }
 
     private Peer newPeer(NodeId member, int slot) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,19 @@ class FencingTest {
         assertThat(site.run(3000).ingest(0).ready()).isTrue();
         assertThat(site.run(5000).ingest(0).trios().getFirst().fenced()).containsExactly(site.ids.get(1));
         Promises.check(site);
+    }
+
+    @Test
+    void aFencerThatHasUsedUpItsReserveStillLetsTheThirdBackIn() {
+        site.follows = false;
+        site.probes.forEach(Probe::leave);
+        site.run(2000).machine(0).disk().capacityBytes = site.machine(0).disk().usedBytes();
+        SealedLog log = site.ingest(1).sealedLog(TestSite.SITE);
+        assertThat(site.world.runUntil(() -> log.sealedBefore() < site.window() - 60, Duration.ofHours(3)))
+                .isTrue();
+        site.machine(2).start();
+        long now = site.run(30_000).world.millis();
+        assertThat(site.save(1, TestSite.batch("new", now, now + 1, true, 1))).isInstanceOf(SaveOutcome.Saved.class);
     }
 
     @Test

@@ -79,7 +79,8 @@ class LostDisksTest {
         assertThat(site.ingest(askedToAccept).acceptLoss()).containsExactly(TestSite.SITE);
         site.run(3000);
         for (int node = 0; node < 3; node++) {
-            assertThat(site.open(node, window, window + 1)).isInstanceOf(ExportOutcome.Gone.class);
+            long oldest = ((ExportOutcome.Gone) site.open(node, window, window + 1)).oldestWindow();
+            assertThat(site.open(node, oldest, oldest)).isInstanceOf(ExportOutcome.Pages.class);
             assertThat(SavingTest.late(site.save(node, batch()))).isEmpty();
         }
     }

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 class MembershipTest {
     @Test
@@ -164,5 +166,28 @@ class MembershipTest {
         assertThat(unopened.save(0, TestSite.batch("a", now - 100, now, true, 1)))
                 .isInstanceOf(SaveOutcome.Unavailable.class);
         assertThat(unopened.world.millis() - now).isLessThan(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatHasLeftATrioDeletesItsLogOnceThatHasExpired(boolean restarts) {
+        var site = new TestSite(1, 4);
+        site.keepWindows = 100;
+        site.start().addProbes(3, false);
+        long left = site.run(10_000).window();
+        site.trios.set(0, site.trio(TestSite.SITE, 0, 1, 3));
+        site.publish();
+        site.run(1000);
+        if (restarts) {
+            site.machine(2).losePower();
+            site.machine(2).start();
+        }
+        assertThat(site.run(90_000).machine(2).disk().copy()).isNotEmpty();
+        site.run(109_000);
+        assertThat(site.ingest(0).sealedLog(TestSite.SITE).oldestKept()).isGreaterThan(left);
+        assertThat(site.machine(2).disk().copy().keySet()).isEmpty();
+        site.trios.set(0, site.trio(TestSite.SITE, 0, 1, 2));
+        site.publish();
+        assertThat(site.run(200_000).warnings(2)).isEmpty();
     }
 }

@@ -166,6 +166,48 @@ class OneOffTest {
         assertThat(counted()).isEqualTo(2);
     }
 
+    @Test
+    void aKeyOutlastsAnOutageThatHoldsItsWindow() {
+        site.addProbe(0, false);
+        site.run(3000).runToPhase(100).probes.getFirst().die();
+        long held = site.window();
+        while (!(site.save(0, oneOff("{}", "a")) instanceof SaveOutcome.Saved) && site.window() < held + 299) {}
+        assertThat(site.windows().lastKey()).isLessThan(held);
+        site.run(10_000);
+        for (int node = 0; node < 3; node++)
+            assertThat(site.save(node, oneOff("{}", "a")))
+                    .isEqualTo(new SaveOutcome.Saved(List.of(), Windows.endMillis(held)));
+    }
+
+    @Test
+    void aOneOffUnderAProbesNameLeavesItsFailoverTimeAlone() {
+        site.addProbes(4, false);
+        Probe probe = site.addProbe(2, false).declare(500);
+        site.run(15_000).runToPhase(300).machine(2).kill();
+        probe.die();
+        long window = site.window();
+        byte[] body = "{\"source\":\"%s\",\"rows\":[{\"ts\":%d}]}"
+                .formatted(probe.name, site.world.millis())
+                .getBytes(StandardCharsets.UTF_8);
+        site.save(0, new BatchParser(SCHEMA).request(body, null, new Digest(1, 1), 0).batch());
+        assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'ts':-5}", "{'ts':5,'n':'x'}", "{'ts':9223372036854775807}", "{'ts':5,'t':'LONG'}", "{'ts':99999999999999,'t':'LONG'}"})
+    void aBadRowsTimeCostsTheOthersNothing(String bad) {
+        var schema = Schema.of(SCHEMA.field(0), SCHEMA.field(1), new Field("t", Type.VARCHAR, true));
+        for (String good : List.of("{}", "{'ts':" + site.world.millis() + "}")) {
+            byte[] body = ("{'source':'me','rows':[" + good + "," + bad.replace("LONG", "x".repeat(70_000)) + "]}")
+                    .replace('\'', '"')
+                    .getBytes(StandardCharsets.UTF_8);
+            var parsed = new BatchParser(schema).request(body, null, new Digest(1, ++requests), 0);
+            assertThat(parsed.rejected()).hasSize(1);
+            assertThat(parsed.batch().rowCount()).isOne();
+            assertThat(SavingTest.late(site.save(0, parsed.batch()))).isEmpty();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void requestsWithKeysThatRaceThroughPausesCountOnce(long seed) {

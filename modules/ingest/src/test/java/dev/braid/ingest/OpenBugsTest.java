@@ -2,24 +2,49 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.frame.Batch;
+import dev.braid.frame.BatchParser;
+import dev.braid.wire.Digest;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test asserts the right behaviour, and is reported once it passes. */
 class OpenBugsTest {
+    private final TestSite site = new TestSite(1).start().run(3000);
+
     @Test
-    @ExpectedToFail("Nothing deletes the log of a trio that the node has left")
-    void aNodeThatHasLeftATrioDeletesItsLogOnceThatHasExpired() {
-        var site = new TestSite(1, 4);
-        site.keepWindows = 60;
-        site.start().addProbes(3, false);
-        long left = site.run(10_000).window();
-        site.trios.set(0, site.trio(TestSite.SITE, 0, 1, 3));
-        site.publish();
-        site.run(200_000);
-        assertThat(site.ingest(0).sealedLog(TestSite.SITE).oldestKept()).isGreaterThan(left);
-        assertThat(site.machine(2).disk().copy().keySet())
-                .as("the former member's files")
-                .isEmpty();
+    @ExpectedToFail("A member on an old disk looks like one that was away")
+    void twoOldDisksNeverPassForAnEmptySecond() {
+        site.follows = false;
+        site.machine(2).kill();
+        var disks = site.world.machines().stream()
+                .map(machine -> machine.disk().copy())
+                .toList();
+        long now = site.run(2000).world.millis();
+        site.save(0, TestSite.batch("a", now, now + 1, true, 1));
+        site.world.machines().forEach(Machine::kill);
+        for (int node = 0; node < 2; node++) site.machine(node).disk().restore(disks.get(node));
+        site.world.machines().forEach(Machine::start);
+        assertThat(site.run(10_000).tryExport(0, Windows.of(now), Windows.of(now)).orElse(1))
+                .isOne();
+    }
+
+    @Test
+    @ExpectedToFail("A node that has not heard of the upgrade leaves a one-off's rows unsorted")
+    void aOneOffCountsOnceThoughItsFirstNodeHeardOfTheUpgradeLate() {
+        long now = site.world.millis();
+        byte[] body = "{\"source\":\"me\",\"rows\":[{\"ts\":%d},{\"ts\":%d}]}"
+                .formatted(now + 1, now)
+                .getBytes(StandardCharsets.UTF_8);
+        for (long sortedFromWindow : new long[] {Long.MAX_VALUE, site.window()}) {
+            Batch batch = new BatchParser(TestSite.SCHEMA)
+                    .request(body, null, new Digest(1, 1), sortedFromWindow)
+                    .batch();
+            site.save(0, batch);
+        }
+        assertThat(site.run(3000).export(0, Windows.of(now), site.window())).hasSize(1);
     }
 }

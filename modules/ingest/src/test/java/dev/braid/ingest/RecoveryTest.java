@@ -69,6 +69,18 @@ class RecoveryTest {
     }
 
     @Test
+    void aStartThatWaitsForItsOwnDiskNamesNoPeer() {
+        site.run(3000).machine(0).kill();
+        site.machine(0).disk().syncNanos = 2_000_000_000;
+        site.machine(0).start();
+        for (int step = 0; step < 100 && !site.run(100).ingest(0).ready(); step++) {
+            assertThat(site.ingest(0).warnings().toString()).doesNotContain("[]");
+            assertThat(site.open(0, site.firstWindow, site.firstWindow).toString())
+                    .doesNotContain("[]");
+        }
+    }
+
+    @Test
     void aBatchLeftWithOneCopyIsCopiedAgain() {
         site.addProbes(6, false);
         site.run(3000).isolate(2);

@@ -22,6 +22,7 @@ final class Wires {
     double garbleShare;
     long messages;
     long bytes;
+    int largestSeenBytes;
 
     /** What some nodes' messages take more. */
     final Map<NodeId, Long> extraNanos = new HashMap<>();
@@ -58,6 +59,7 @@ final class Wires {
             public boolean send(NodeId to, Channel channel, Priority priority, byte[] message) {
                 messages++;
                 bytes += message.length;
+                largestSeenBytes = Math.max(largestSeenBytes, message.length);
                 if (message.length > largestBytes.getOrDefault(self, Integer.MAX_VALUE)) return true;
                 if (random.nextDouble() >= lossShare) carry(self, to, garbled(message), world.nanos());
                 return true;

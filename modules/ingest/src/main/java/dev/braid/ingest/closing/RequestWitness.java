@@ -57,7 +57,7 @@ public final class RequestWitness {
             Consumer<SaveOutcome> reply) {
         availability.heardRequest();
         var id = new SourceId(stream, batch.source());
-        if (id.isOneOff() || !roster.hasRoomFor(id)) return reply;
+        if (batch.oneOff() != null || !roster.hasRoomFor(id)) return reply;
         Source source = roster.source(id);
         if (batch.until() >= source.newestUntil) declare(source, failoverMillis);
         source.heardAt = Math.max(source.heardAt, availability.nowAt());

@@ -51,6 +51,7 @@ final class PeerLink {
     private long peerLife;
     private long peerEpoch;
     private boolean open;
+    private boolean broken;
     private long sent;
     private long received;
     private long bufferedBytes;
@@ -76,6 +77,7 @@ final class PeerLink {
     }
 
     void send(PeerClock clock, Status status, WireWriter items, boolean demandsAnswer) {
+        if (broken) return;
         ackOwed = false;
         boolean onlyStatus = items.size() == 1 && items.array()[0] == Item.STATUS.ordinal();
         WireWriter head = header(onlyStatus ? Envelope.HEARTBEAT : Envelope.SESSION, ++sent)
@@ -87,7 +89,12 @@ final class PeerLink {
         System.arraycopy(items.array(), 0, message, head.size(), items.size());
         unacknowledged.add(new Sent(sent, nanos() + bytes * NANOS_PER_BYTE, demandsAnswer, bytes));
         bufferedBytes += bytes;
-        if (bufferedBytes > MAX_BUFFERED_BYTES || !transmit(message)) reset();
+        if (bufferedBytes <= MAX_BUFFERED_BYTES && transmit(message)) return;
+        // The caller may be in the middle of a list that the session's end empties.
+        broken = true;
+        loop.defer(() -> {
+            if (broken) reset();
+        });
     }
 
     void receive(WireReader in) {
@@ -193,7 +200,7 @@ final class PeerLink {
         sent = received = bufferedBytes = 0;
         unacknowledged.clear();
         early.clear();
-        ackOwed = false;
+        ackOwed = broken = false;
         if (!open) return;
         open = false;
         listener.closed();

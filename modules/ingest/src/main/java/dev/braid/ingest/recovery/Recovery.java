@@ -149,11 +149,13 @@ public final class Recovery {
         return ready;
     }
 
-    /** The peers that the merge is still waiting for. */
-    public List<NodeId> waitingFor() {
+    /** What the merge is waiting for. It completes the sentence "This node is ...". */
+    public String activity() {
+        if (!store.startSynced() || (merged[0] && merged[1])) return "waiting for its own disk";
         var waiting = new ArrayList<NodeId>();
-        for (Peer peer : peers) if (!merged[peer.slot()] && (inherited || !isGreeted(peer))) waiting.add(peer.id());
-        return waiting;
+        for (Peer peer : peers)
+            if (!merged[peer.slot()] && (inherited || !isGreeted(peer) || peer.isSilent())) waiting.add(peer.id());
+        return waiting.isEmpty() ? "comparing its disk with the others'" : "waiting to merge with " + waiting;
     }
 
     /**

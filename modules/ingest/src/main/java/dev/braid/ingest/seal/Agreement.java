@@ -52,6 +52,9 @@ public final class Agreement {
     /** How many windows may be undecided at once, as after an outage. */
     public static final int MAX_UNDECIDED = 256;
 
+    /** A greeting carries the keys of all undecided votes in one message, and a long batch is in each of its windows'. */
+    private static final int MAX_UNDECIDED_KEYS = 400_000;
+
     private static final long STAGGER_NANOS = 15_000_000;
     /** A batch may end 10 s ahead, so an earlier life may have had a part in so many windows after a start. */
     private static final int INHERITED_WINDOWS = 11;
@@ -208,11 +211,16 @@ public final class Agreement {
     public void step() {
         long end = Math.min(ledger.closedBefore(), ledger.sealedBefore() + MAX_UNDECIDED);
         for (long window = ledger.sealedBefore(); window < end; window++) votes.instance(window);
+        long sealedBefore = ledger.sealedBefore();
+        int keys = 0;
         if (!votes.instances.isEmpty())
-            for (Instance instance :
-                    votes.instances.tailMap(ledger.sealedBefore()).values())
+            for (Instance instance : votes.instances.tailMap(sealedBefore).values()) {
                 if (instance.decided == null) step(instance);
+                keys += store.batchesIn(instance.window).size();
+                if (keys > MAX_UNDECIDED_KEYS) break;
+            }
         advance();
+        if (keys > MAX_UNDECIDED_KEYS && ledger.sealedBefore() > sealedBefore) pulse.wake();
     }
 
     /** Moves past the windows whose seals are known. */

@@ -34,6 +34,7 @@ public final class Ledger {
     private long sealedBefore;
     private long settledBefore;
     private long oldestKept;
+    private long trimmedBefore = Long.MIN_VALUE;
     private long marginFrom;
     private long syncedSealsBefore;
     private long syncingSealsBefore;
@@ -111,7 +112,9 @@ public final class Ledger {
      * whose newest minutes fill its disk could free nothing without new seals, and seal nothing without room.
      */
     public void trimMargin(long expiredBefore) {
-        marginFrom = Math.min(expiredBefore, oldestKept - LOOKBACK_WINDOWS);
+        // A longer retention brings back nothing that has gone.
+        trimmedBefore = Math.max(trimmedBefore, Math.min(expiredBefore, oldestKept - LOOKBACK_WINDOWS));
+        marginFrom = trimmedBefore;
         if (marginFrom <= oldestKept - MARGIN_WINDOWS) return;
         for (Entry entry : store.batchesIn(oldestKept))
             marginFrom = Math.min(marginFrom, entry.label().firstWindow());

@@ -107,6 +107,11 @@ public final class Log {
         return room() >= needed || grow(needed) || room() >= needed;
     }
 
+    /** A fence may use some of the slack, or a full fencer would keep out the member that could take its place. */
+    boolean hasRoomForFence() {
+        return hasRoom(0) || room() >= SLACK_BYTES / 2;
+    }
+
     /** Like {@link #barrier}, for what a window is waiting on, and so not to be held back for company. */
     public long urgentBarrier() {
         urgent = true;

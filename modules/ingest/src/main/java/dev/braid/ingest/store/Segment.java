@@ -84,14 +84,17 @@ final class Segment {
 
     /** A number identifies a segment, but names repeat them where release 0.3 overlooked a log and began another. */
     static Segment load(Disk disk, String name, long leastNumber) {
+        if (!isName(name)) throw new MalformedException(name + " is not in a format that this release reads");
         String id = name.substring(name.lastIndexOf('/') + 1);
-        if (!id.endsWith(SUFFIX) || id.length() != 32 + SUFFIX.length())
-            throw new MalformedException(name + " is not in a format that this release reads");
         long number = Math.max(leastNumber, HexFormat.fromHexDigitsToLong(id, 0, 16));
         var segment = new Segment(disk, name, number, HexFormat.fromHexDigitsToLong(id, 16, 32));
         if (segment.readFooter()) segment.close();
         else segment.recover();
         return segment;
+    }
+
+    static boolean isName(String name) {
+        return name.matches(".*/\\p{XDigit}{32}\\" + SUFFIX);
     }
 
     RecordFile records() {

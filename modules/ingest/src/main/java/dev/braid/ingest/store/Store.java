@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A member's batches, seals and votes, found by window. A later record with the same key replaces an earlier one. */
 public final class Store {
+    static final String ROOT = "ingest";
+
     private final Loop loop;
     private final Disk disk;
     private final String directory;
@@ -47,7 +49,7 @@ public final class Store {
         disk = platform.disk();
         damage = platform.metrics()
                 .counter("braid_ingest_damaged_records_total", "Damaged records found in the log", "trio", trio);
-        directory = "ingest/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
+        directory = directory(trio);
         for (String name : disk.list(directory)) segments.add(Segment.load(disk, name, nextNumber()));
         if (segments.isEmpty() || segments.getLast().finished)
             segments.add(Segment.create(
@@ -63,6 +65,15 @@ public final class Store {
 
     public String trio() {
         return trio;
+    }
+
+    static String directory(String trio) {
+        return ROOT + "/trio-" + URLEncoder.encode(trio, StandardCharsets.UTF_8);
+    }
+
+    List<Segment> segments() {
+        if (segments.getLast().number != log.active().number) segments.add(log.active());
+        return List.copyOf(segments);
     }
 
     public Log log() {
@@ -90,7 +101,7 @@ public final class Store {
 
     /** False if there is no room. */
     public boolean note(Fence newer) {
-        if (!log.hasRoom(0)) return false;
+        if (!log.hasRoomForFence()) return false;
         fence = newer;
         log.append(fence);
         return true;

@@ -1,0 +1,13 @@
+# A longer retention made a member count on seals that it had deleted
+
+**Found by** an independent tester of this round's fixes (a model), as a suspicion from reading. A unit test showed the floor going back by 201 windows. I did not show a request that waited for it.
+
+**Cause.** `Ledger.storedFrom` followed the present retention, so lengthening that moved it back below what had gone. A dispute or a request with a key would wait for such a seal.
+
+**Fix.** The trimmed part of the margin never grows again.
+
+**Test.** `LedgerTest` failed before the fix.
+
+**Cost.** None.
+
+**Left.** The floor is not on disk, so a restart within that time moves it back, until the oldest kept window has moved on by five minutes. Only a trio that had been stuck for longer than its retention has such a floor.

@@ -1,0 +1,61 @@
+package dev.braid.ingest.store;
+
+import dev.braid.platform.Disk;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The logs of trios that this node has left. Each stays until all of it has expired, since it may yet be needed as a copy. */
+public final class FormerLogs {
+    private static final Logger LOG = LoggerFactory.getLogger(FormerLogs.class);
+
+    private final Disk disk;
+    private final Map<String, List<Segment>> byDirectory = new TreeMap<>();
+
+    public FormerLogs(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Finds those that an earlier run left behind: all but the logs of these trios. */
+    public void load(Collection<String> ownTrios) {
+        List<String> own = ownTrios.stream().map(Store::directory).toList();
+        for (String name : disk.list(Store.ROOT)) {
+            String directory = name.substring(0, name.lastIndexOf('/'));
+            if (own.contains(directory) || !directory.startsWith(Store.directory("")) || !Segment.isName(name)) continue;
+            Segment segment = Segment.load(disk, name, 0);
+            segment.close();
+            byDirectory.computeIfAbsent(directory, _ -> new ArrayList<>()).add(segment);
+        }
+    }
+
+    public void left(String trio, Store store) {
+        byDirectory.put(Store.directory(trio), store.segments());
+    }
+
+    public void joined(String trio) {
+        List<Segment> segments = byDirectory.remove(Store.directory(trio));
+        if (segments != null) segments.forEach(Segment::close);
+    }
+
+    /** Deletes the logs that hold nothing from this window on. */
+    public void dropBefore(long window) {
+        for (String directory : List.copyOf(byDirectory.keySet())) {
+            List<Segment> segments = byDirectory.getOrDefault(directory, List.of());
+            if (segments.stream().anyMatch(segment -> reaches(segment, window))) continue;
+            LOG.info("This node has left the trio of {}, and deletes that log, which has expired", directory);
+            byDirectory.remove(directory);
+            for (Segment segment : segments) {
+                segment.close();
+                disk.delete(segment.name);
+            }
+        }
+    }
+
+    private static boolean reaches(Segment segment, long window) {
+        return segment.progress.closedBefore() > window || segment.parts.ceilingKey(Page.of(window)) != null;
+    }
+}
