@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Left.** The floor is not on disk, so a restart within that time moves it back, until the oldest kept window has moved on by five minutes. Only a trio that had been stuck for longer than its retention has such a floor.
+**Left.** The floor is not on disk, so a restart within that time moves it back, until the oldest kept window has moved on by five minutes. Only a log that was held back beyond its retention has such a floor.

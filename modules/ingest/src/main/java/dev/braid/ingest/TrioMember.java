@@ -484,7 +484,8 @@ final class TrioMember implements Peer.Handler {
     }
 
     private String merging() {
-        if (recovery.hasLostHistory()) return "this trio has lost disks, and with them perhaps batches that it had saved";
+        if (recovery.hasLostHistory())
+            return "this trio has lost disks, and with them perhaps batches that it had saved";
         return "this node has just started, and is " + recovery.activity();
     }
 

@@ -189,12 +189,21 @@ class OneOffTest {
         byte[] body = "{\"source\":\"%s\",\"rows\":[{\"ts\":%d}]}"
                 .formatted(probe.name, site.world.millis())
                 .getBytes(StandardCharsets.UTF_8);
-        site.save(0, new BatchParser(SCHEMA).request(body, null, new Digest(1, 1), 0).batch());
+        site.save(
+                0,
+                new BatchParser(SCHEMA).request(body, null, new Digest(1, 1), 0).batch());
         assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(1500);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'ts':-5}", "{'ts':5,'n':'x'}", "{'ts':9223372036854775807}", "{'ts':5,'t':'LONG'}", "{'ts':99999999999999,'t':'LONG'}"})
+    @ValueSource(
+            strings = {
+                "{'ts':-5}",
+                "{'ts':5,'n':'x'}",
+                "{'ts':9223372036854775807}",
+                "{'ts':5,'t':'LONG'}",
+                "{'ts':99999999999999,'t':'LONG'}"
+            })
     void aBadRowsTimeCostsTheOthersNothing(String bad) {
         var schema = Schema.of(SCHEMA.field(0), SCHEMA.field(1), new Field("t", Type.VARCHAR, true));
         for (String good : List.of("{}", "{'ts':" + site.world.millis() + "}")) {

@@ -28,7 +28,9 @@ class OpenBugsTest {
         site.world.machines().forEach(Machine::kill);
         for (int node = 0; node < 2; node++) site.machine(node).disk().restore(disks.get(node));
         site.world.machines().forEach(Machine::start);
-        assertThat(site.run(10_000).tryExport(0, Windows.of(now), Windows.of(now)).orElse(1))
+        assertThat(site.run(10_000)
+                        .tryExport(0, Windows.of(now), Windows.of(now))
+                        .orElse(1))
                 .isOne();
     }
 

@@ -6,14 +6,14 @@ import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.frame.Batch;
+import dev.braid.frame.BatchParser;
 import dev.braid.results.ResultWindow;
+import dev.braid.wire.Digest;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
-import java.time.Duration;
 import java.nio.charset.StandardCharsets;
-import dev.braid.wire.Digest;
-import dev.braid.frame.BatchParser;
-import dev.braid.frame.Batch;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -321,9 +321,11 @@ class TableCustodyTest extends TableScenario {
         fillAndExpire();
         stopQuery();
         long stopped = newest().endWindow();
-        for (NodeId member : cluster.ingestNodes(site("s0"))) cluster.machine(member).disk().capacityBytes = 1200L << 20;
+        for (NodeId member : cluster.ingestNodes(site("s0")))
+            cluster.machine(member).disk().capacityBytes = 1200L << 20;
         var node = cluster.running(new NodeId("s0-1"));
-        var parser = new BatchParser(cluster.catalog().findStream("route_changes").schema());
+        var parser =
+                new BatchParser(cluster.catalog().findStream("route_changes").schema());
         for (int second = 0; second < 100; second++) {
             String rows = IntStream.range(0, 300)
                     .mapToObj(row -> "{\"prefix\":\"10.0.0.0/8\",\"kind\":\"" + "x".repeat(1000) + row + "\"}")

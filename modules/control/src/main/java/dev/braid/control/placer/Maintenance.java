@@ -16,13 +16,13 @@ import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.platform.Loop;
+import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import dev.braid.platform.Warning;
 import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
@@ -145,10 +145,9 @@ final class Maintenance {
     /** It takes batches for as long as two members have room. */
     private boolean isSomeTrioFillingUp(ClusterState state) {
         return state.topology().trios().stream()
-                .anyMatch(trio -> trio.members().stream()
-                                .filter(this::isRunningOutOfRoom)
-                                .count()
-                        >= Math.min(2, trio.members().size()));
+                .anyMatch(trio ->
+                        trio.members().stream().filter(this::isRunningOutOfRoom).count()
+                                >= Math.min(2, trio.members().size()));
     }
 
     /** A forecast alone may come from one burst, and what is let go is gone for good. */

@@ -25,7 +25,8 @@ public final class FormerLogs {
         List<String> own = ownTrios.stream().map(Store::directory).toList();
         for (String name : disk.list(Store.ROOT)) {
             String directory = name.substring(0, name.lastIndexOf('/'));
-            if (own.contains(directory) || !directory.startsWith(Store.directory("")) || !Segment.isName(name)) continue;
+            if (own.contains(directory) || !directory.startsWith(Store.directory("")) || !Segment.isName(name))
+                continue;
             Segment segment = Segment.load(disk, name, 0);
             segment.close();
             byDirectory.computeIfAbsent(directory, _ -> new ArrayList<>()).add(segment);

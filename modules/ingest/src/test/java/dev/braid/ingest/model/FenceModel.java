@@ -195,7 +195,8 @@ final class FenceModel {
     }
 
     private void merge(Member me, int self, Member peer, int side, int third) {
-        boolean excused = (phase(me.fence) == STANDING && shutOut(me.fence) == third) || !has(Rule.EXCUSED_ONLY_BY_A_FENCE);
+        boolean excused =
+                (phase(me.fence) == STANDING && shutOut(me.fence) == third) || !has(Rule.EXCUSED_ONLY_BY_A_FENCE);
         step(next -> {
             Member merging = next.members[self];
             merging.holds |= peer.holds;

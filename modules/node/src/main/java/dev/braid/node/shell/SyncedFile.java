@@ -48,7 +48,11 @@ final class SyncedFile implements DiskFile {
         try {
             while (done < length) {
                 int count = Sectors.read(
-                        channel::read, this::touch, size(), piece(buffer, offset + done, length - done), position + done);
+                        channel::read,
+                        this::touch,
+                        size(),
+                        piece(buffer, offset + done, length - done),
+                        position + done);
                 if (count < 0) break;
                 done += count;
             }

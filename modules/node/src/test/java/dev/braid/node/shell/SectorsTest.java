@@ -58,7 +58,11 @@ class SectorsTest {
         Arrays.fill(read, (byte) 1);
         for (int done = 0; done < read.length; )
             done += Sectors.read(
-                    file, () -> {}, content.length, ByteBuffer.wrap(read, done, Math.min(10_000, read.length - done)), done);
+                    file,
+                    () -> {},
+                    content.length,
+                    ByteBuffer.wrap(read, done, Math.min(10_000, read.length - done)),
+                    done);
         return read;
     }
 }
