@@ -11,6 +11,9 @@ final class JoinedExport implements ExportOutcome.Pages {
 
     private long sealedBefore = Long.MAX_VALUE;
 
+    /** The latest start among the parts that lack some of the range, or 0. */
+    private long oldestWindow;
+
     private JoinedExport() {}
 
     /** Opens every part before it replies, so that one that can't vouch refuses the whole. */
@@ -44,14 +47,16 @@ final class JoinedExport implements ExportOutcome.Pages {
 
     private void openRest(Iterator<Consumer<Consumer<ExportOutcome>>> openers, Consumer<ExportOutcome> reply) {
         openers.next().accept(outcome -> {
-            if (!(outcome instanceof ExportOutcome.Pages pages)) {
+            if (outcome instanceof ExportOutcome.Gone(long oldest)) oldestWindow = Math.max(oldestWindow, oldest);
+            else if (outcome instanceof ExportOutcome.Pages pages) {
+                parts.add(pages);
+                sealedBefore = Math.min(sealedBefore, pages.sealedBefore());
+            } else if (oldestWindow == 0) {
                 reply.accept(outcome);
                 return;
             }
-            parts.add(pages);
-            sealedBefore = Math.min(sealedBefore, pages.sealedBefore());
             if (openers.hasNext()) openRest(openers, reply);
-            else reply.accept(this);
+            else reply.accept(oldestWindow == 0 ? this : new ExportOutcome.Gone(oldestWindow));
         });
     }
 }

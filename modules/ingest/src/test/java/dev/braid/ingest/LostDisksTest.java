@@ -132,6 +132,22 @@ class LostDisksTest {
         }
     }
 
+    @Test
+    void theOldestWindowOfASiteIsOneThatAllItsTriosKeep() {
+        var two = new TestSite(1, 6);
+        two.keepWindows = 60;
+        two.trios.add(two.trio("second", 3, 4, 5));
+        two.start().run(100_000);
+        for (int node = 3; node < 5; node++) {
+            two.machine(node).kill();
+            two.machine(node).disk().wipe();
+        }
+        two.world.machines().forEach(Machine::start);
+        assertThat(two.run(10_000).ingest(3).acceptLoss()).containsExactly("second");
+        long oldest = ((ExportOutcome.Gone) two.run(5000).open(0, two.firstWindow, two.firstWindow)).oldestWindow();
+        assertThat(two.open(0, oldest, oldest)).isInstanceOf(ExportOutcome.Pages.class);
+    }
+
     private long saveWithoutTheThird(String third) {
         if (third.equals("dead")) site.machine(2).kill();
         else site.isolate(2);
