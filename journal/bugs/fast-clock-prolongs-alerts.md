@@ -9,3 +9,5 @@
 **Test.** `FiringAlertsTest.norDoesItLengthenTheLease`, which failed before.
 
 **Cost.** A request a minute from each console node to each Alertmanager.
+
+**Rerun.** In the script the alert resolved after 72 s.

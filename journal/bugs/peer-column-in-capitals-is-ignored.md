@@ -9,3 +9,5 @@
 **Test.** A case of `FeedsTest.aPeerColumnIsFoundAfterOtherAddedColumns`, which failed before.
 
 **Cost.** None.
+
+**Rerun.** The script holds.

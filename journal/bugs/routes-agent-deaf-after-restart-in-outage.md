@@ -9,3 +9,5 @@
 **Test.** `FeedsTest.aRestartedAgentDoesNotWaitForTheSiteToTellItsColumns`, which timed out before.
 
 **Cost.** None.
+
+**Rerun.** The script holds.

@@ -9,6 +9,7 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,17 @@ class InitCommandTest {
         assertThat(check()).contains("loopback addresses only", "syd has consoles and one node");
         Files.writeString(directory.resolve("queries.sql"), "\nCREATE QUERY q AS SELECT * FROM nothing;");
         assertThatThrownBy(this::check).hasMessageContaining("queries.sql, line 2");
+    }
+
+    @Test
+    void aClustersFirstScriptCannotAskForFeedsThatCouldNeverRun() throws Exception {
+        run(new InitCommand(), directory.toString());
+        Files.writeString(directory.resolve("queries.sql"), """
+                CREATE VIEW twice AS SELECT ts, target FROM measurements UNION ALL SELECT ts, target FROM measurements;
+                CREATE QUERY q WITH (regional_feeds = 'always') AS
+                SELECT COUNT(*) AS n FROM LATEST(TABLE twice, DESCRIPTOR(ts), DESCRIPTOR(target));
+                """, StandardOpenOption.APPEND);
+        assertThatThrownBy(this::check).hasMessageContaining("can't have regional feeds");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.braid.control;
 
 import dev.braid.cluster.ClusterFile;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.witness.Ceilings;
 import dev.braid.control.witness.GatedStreams;
@@ -52,6 +53,11 @@ public record Member(
             @Override
             public void unlistedBy(NodeId node, long cluster, long version) {
                 control.unlistedBy(node, cluster, version);
+            }
+
+            @Override
+            public void moved(Node node, String address) {
+                overlay.reachAt(node, address);
             }
         });
         control.watch(catalog -> {

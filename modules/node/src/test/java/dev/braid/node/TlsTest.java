@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
+import dev.braid.gateway.http.Certificate;
 import dev.braid.gateway.http.HttpLimits;
 import dev.braid.node.shell.Sockets;
 import dev.braid.platform.FreePorts;
@@ -57,6 +58,19 @@ class TlsTest {
     }
 
     @Test
+    void anExpiredCertificateDoesNotReplaceAGoodOne() throws Exception {
+        var files = new ClusterFile.Tls(directory.resolve("tls.crt"), directory.resolve("tls.key"));
+        KeyStore good = newIdentity(directory, "good", 90);
+        writeCertificate(directory, good);
+        writeKey(directory, good);
+        var certificate = new Certificate(files);
+        KeyStore expired = newIdentity(directory, "expired", -1);
+        writeCertificate(directory, expired);
+        writeKey(directory, expired);
+        assertThatThrownBy(certificate::load).hasMessageContaining("has expired");
+    }
+
+    @Test
     void plainHttpBeyondLoopbackMustBeAskedFor() throws IOException {
         ClusterFile cluster = TestNode.clusterFile(
                 directory, "", "http: '127.0.0.1:%d', http_bind: '0.0.0.0:%<d'".formatted(FreePorts.one()));
@@ -96,8 +110,10 @@ class TlsTest {
         Process keytool = new ProcessBuilder(
                         System.getProperty("java.home") + "/bin/keytool",
                         "-genkeypair",
+                        "-startdate",
+                        "-2d",
                         "-validity",
-                        String.valueOf(days),
+                        String.valueOf(days + 2),
                         "-keyalg",
                         "EC",
                         "-dname",

@@ -1,5 +1,6 @@
 package dev.braid.overlay;
 
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 
 /** Hears of nodes that share this one's secret, but disagree with it about who belongs to the cluster. */
@@ -9,4 +10,7 @@ public interface Identity {
 
     /** The node's catalog, of that cluster and version, doesn't list this node at its address. */
     void unlistedBy(NodeId node, long cluster, long version);
+
+    /** A newer catalog of this cluster lists the node at that address. */
+    void moved(Node node, String address);
 }

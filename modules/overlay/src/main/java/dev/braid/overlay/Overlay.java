@@ -1,6 +1,8 @@
 package dev.braid.overlay;
 
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.overlay.datagram.Keyring;
 import dev.braid.overlay.geography.Geography;
@@ -60,6 +62,16 @@ public final class Overlay implements Messenger, FrameStreams, Routes {
         links.topologyChanged();
         picker.topologyChanged();
         survey.topologyChanged();
+    }
+
+    /** Until the next topology, which a node that missed all its peers' moves could otherwise never fetch. */
+    public void reachAt(Node moved, String address) {
+        Topology known = geography.topology();
+        Site site = known.site(moved.site());
+        var there = new Node(moved.id(), moved.site(), address, moved.http());
+        topology(known.with(site.withNodes(site.nodes().stream()
+                .map(node -> node.equals(moved) ? there : node)
+                .toList())));
     }
 
     /** Names the catalog that the topology comes from. From then on, nodes of other clusters get no session. */

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 class IdentityTest {
     private final World world = new World(1);
     private final Map<Integer, Member> members = new HashMap<>();
+    private final Map<Integer, String> hosts = new HashMap<>();
 
     @Test
     void aNodeOnAnotherClustersDiskTakesNoPartInItsTrio() {
@@ -112,6 +113,26 @@ class IdentityTest {
     }
 
     @Test
+    void nodesThatWereDownWhileAllOthersMovedFindThemAgain() {
+        growToFive();
+        List.of(4, 5).forEach(number -> machine(number).kill());
+        run(30);
+        for (int number = 1; number <= 3; number++) {
+            machine(number).kill();
+            hosts.put(number, "moved-" + number);
+            add(number);
+            install(5, number);
+            awaitReady(number);
+            run(70);
+        }
+        assertThat(status(1, "POST", "revocations", "{\"token\": \"leaked\"}")).isEqualTo(200);
+        List.of(4, 5).forEach(number -> machine(number).start());
+        run(15);
+        assertThat(members.get(4).control().catalog().revokedTokens()).contains("leaked");
+        awaitReady(4, 5);
+    }
+
+    @Test
     void newNodesThatOutnumberTheRunningOnesWaitToBeAdded() {
         install(3, 1, 2, 3);
         awaitReady(1, 2, 3);
@@ -145,8 +166,7 @@ class IdentityTest {
 
     /** Starts machines with a cluster file of so many nodes. */
     private void install(int nodes, int... numbers) {
-        List<Node> all =
-                IntStream.rangeClosed(1, nodes).mapToObj(IdentityTest::node).toList();
+        List<Node> all = IntStream.rangeClosed(1, nodes).mapToObj(this::node).toList();
         var trio = new Trio("ams", "ams", all.stream().limit(3).map(Node::id).toList());
         var site = new Site("ams", "europe", null, List.of("m"), false, all, List.of(trio));
         var file = ClusterFile.of(
@@ -154,7 +174,7 @@ class IdentityTest {
         for (int number : numbers) {
             Node node = node(number);
             world.add(
-                            node.id().name(),
+                            host(number),
                             node.peer(),
                             platform -> members.put(
                                     number,
@@ -163,14 +183,18 @@ class IdentityTest {
         }
     }
 
-    private static Node node(int number) {
-        return new Node(new NodeId("ams-" + number), "ams", "ams-" + number + ":1", "ams-" + number + ":2");
+    private String host(int number) {
+        return hosts.getOrDefault(number, "ams-" + number);
+    }
+
+    private Node node(int number) {
+        return new Node(new NodeId("ams-" + number), "ams", host(number) + ":1", host(number) + ":2");
     }
 
     private void add(int number) {
         String body = """
-                {"name": "ams-%1$d", "site": "ams", "peer": "ams-%1$d:1", "http": "ams-%1$d:2"}""".formatted(number);
-        assertThat(status(1, "POST", "nodes", body)).isEqualTo(200);
+                {"name": "ams-%1$d", "site": "ams", "peer": "%2$s:1", "http": "%2$s:2"}""".formatted(number, host(number));
+        assertThat(status(number == 1 ? 2 : 1, "POST", "nodes", body)).isEqualTo(200);
     }
 
     private int status(int at, String method, String path, String body) {
@@ -196,7 +220,7 @@ class IdentityTest {
     }
 
     private Machine machine(int number) {
-        return world.machine("ams-" + number);
+        return world.machine(host(number));
     }
 
     private void run(int seconds) {

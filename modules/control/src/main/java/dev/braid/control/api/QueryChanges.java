@@ -18,12 +18,12 @@ import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ServedRequest;
 import dev.braid.control.catalog.SliceOrder;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.lifecycle.TableSuccession;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placer.Sizing;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
-import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Stage;
 import java.nio.charset.StandardCharsets;
@@ -200,11 +200,7 @@ final class QueryChanges {
                                             + draft.topology.regions()
                                     : "none ingests it. Declare it in a script of its own, add it to a site's `streams`, and run `braid site add`"));
         }
-        if (query.hasUnboundedHistory() && query.plan().options().regionalFeeds() != QueryOptions.RegionalFeeds.OFF)
-            throw new Refusal(
-                    422,
-                    query.name()
-                            + " can't have regional feeds, since no feed could fill its LATEST table of an aggregate, a join or a union");
+        if (RegionalFeeds.problemWith(declared) instanceof String problem) throw new Refusal(422, problem);
         if (draft.triosFor(query.plan()).isEmpty())
             throw new Refusal(422, "every site that " + query.name() + " reads is suspended");
     }

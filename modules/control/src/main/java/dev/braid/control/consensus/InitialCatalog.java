@@ -10,6 +10,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Definitions;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
+import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
 import dev.braid.control.placement.WorkingPlacement;
@@ -79,7 +80,9 @@ public final class InitialCatalog {
                     declarations.add(declaration);
                     if (!(declaration instanceof Planner.DeclaredQuery query)) {
                         defined.define(declaration, outliner);
-                    } else if (queries.containsKey(query.name()) && !query.replace())
+                    } else if (RegionalFeeds.problemWith(query) instanceof String problem)
+                        throw new MalformedException(script.name() + ": " + problem);
+                    else if (queries.containsKey(query.name()) && !query.replace())
                         throw new MalformedException(
                                 script.name() + ": the query " + query.name() + " is declared twice");
                     else declarations.remove(queries.put(query.name(), query));

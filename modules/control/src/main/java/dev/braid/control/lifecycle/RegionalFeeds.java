@@ -11,8 +11,10 @@ import dev.braid.control.health.Incidents;
 import dev.braid.control.health.Lag;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.operators.plan.LatestTable;
+import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Stage;
 import dev.braid.platform.Loop;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
@@ -160,5 +162,14 @@ public final class RegionalFeeds {
         if (feed.isOpen()) handovers.drop(state, draft, feed);
         else if (feed.stoppedBecause() != null && draft.queries.contains(feed))
             draft.queries.set(draft.queries.indexOf(feed), feed.endingAt(feed.endWindow(), null));
+    }
+
+    /** Why a query can't have the feeds that it asks for, or null. */
+    public static @Nullable String problemWith(Planner.DeclaredQuery query) {
+        if (query.plan().options().regionalFeeds() == QueryOptions.RegionalFeeds.OFF
+                || query.plan().stages().stream().noneMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED))
+            return null;
+        return query.name()
+                + " can't have regional feeds, since no feed could fill its LATEST table of an aggregate, a join or a union";
     }
 }

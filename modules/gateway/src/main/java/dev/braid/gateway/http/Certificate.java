@@ -42,7 +42,10 @@ public final class Certificate {
 
     /** Reads the files again, on any thread. */
     public Loaded load() throws IOException {
-        return load(files);
+        Loaded renewed = load(files);
+        if (renewed.expiresMillis < System.currentTimeMillis())
+            throw new IOException(files.certificate() + " has expired");
+        return renewed;
     }
 
     public void use(Loaded renewed) {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Knows which cluster this node is in, and tells those who call from outside it.
  *
  * <p>A node that isn't listed gets no session, and could not tell that from a cut. So it inquires of silent peers, and
- * gives its address, which they have no other way to know.
+ * gives its address, which they have no other way to know. With a newer catalog than theirs, that also tells them where
+ * it has moved to.
  */
 final class Membership {
     /** The cluster of a node that has no catalog yet. It may talk to any. */
@@ -60,6 +61,11 @@ final class Membership {
         return true;
     }
 
+    /** Zero unless this process is the one that the catalog lists. */
+    private long versionThatListsThisAddress() {
+        return links.geography.self().peer().equals(links.geography.startAddress()) ? version : 0;
+    }
+
     void tick() {
         answers = 0;
         // A node without a catalog may be about to form a cluster, so it asks sooner.
@@ -67,13 +73,25 @@ final class Membership {
         if (listener == null || (++ticks % TICKS_PER_INQUIRY != 0 && !forming)) return;
         for (Peer peer : links.peers())
             if (peer.isSilent(forming ? Links.TICK_NANOS / 2 : Nanos.SECOND))
-                links.transmit(peer.inquiry(), links.body.clear().text(links.geography.startAddress()));
+                links.transmit(
+                        peer.inquiry(),
+                        links.body
+                                .clear()
+                                .text(links.geography.startAddress())
+                                .i64(cluster)
+                                .varint(versionThatListsThisAddress()));
     }
 
     /** Takes an authentic inquiry, which echoes nothing, or the answer to one. */
     void receive(Header header, WireReader in) {
         if (header.echo() == 0) {
-            answer(header, in.text());
+            String address = in.text();
+            Node listed = links.geography.topology().findNode(header.from());
+            boolean isNewer = in.i64() == cluster && in.varint() > version;
+            if (listed != null && listed.peer().equals(address)) return;
+            if (Names.problemWithAddress(address) != null) throw new MalformedException("an inquiry has no address");
+            if (listed != null && isNewer && listener != null) listener.moved(listed, address);
+            else answer(header, address);
             return;
         }
         Peer peer = links.existing(header.from());
@@ -82,10 +100,7 @@ final class Membership {
     }
 
     private void answer(Header inquiry, String address) {
-        Node listed = links.geography.topology().findNode(inquiry.from());
-        if (cluster == NONE || (listed != null && listed.peer().equals(address))) return;
-        if (Names.problemWithAddress(address) != null) throw new MalformedException("an inquiry has no address");
-        if (++answers > MOST_ANSWERS_PER_TICK) return;
+        if (cluster == NONE || ++answers > MOST_ANSWERS_PER_TICK) return;
         if (answeringSession == 0) answeringSession = links.loop.random().nextLong() | 1;
         var header = new Header(
                 Protocol.NEWEST,
