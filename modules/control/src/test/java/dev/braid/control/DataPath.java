@@ -125,7 +125,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                     caughtUp,
                     digests,
                     rig.workNanos.applyAsLong(partition, self),
-                    1000,
+                    rig.inputBytes.applyAsLong(partition),
                     100,
                     rig.failures.containsKey(self) ? 0 : rig.stateBytes / partition.slices(),
                     Math.max(0, next - 30),

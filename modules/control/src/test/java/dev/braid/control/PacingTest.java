@@ -50,6 +50,36 @@ class PacingTest {
                 Duration.ofMillis(stoppedMillis + runningMillis), () -> stutter(machine, stoppedMillis, runningMillis));
     }
 
+    @ParameterizedTest
+    @CsvSource({"200, 2", "600, 4"})
+    void splitsNoFurtherWhenASplitHasGainedNothing(long workMillis, int slices) {
+        rig.inputBytes = partition -> 1_000_000 / partition.slices();
+        rig.workNanos = (partition, _) -> inEurope(partition) ? workMillis * 1_000_000 : 5_000_000;
+        rig.run(240);
+        assertThat(slicesInEurope()).isEqualTo(slices);
+        assertThat(rig.catalog().replicas()).allMatch(replica -> replica.serving());
+    }
+
+    @Test
+    void butDoesWhenTheInputHasGrownAsMuchAsTheSplitGained() {
+        rig.inputBytes = _ -> 1_000_000;
+        rig.workNanos = (partition, _) -> inEurope(partition) ? 200_000_000 : 5_000_000;
+        rig.await("a second split", 120, () -> slicesInEurope() == 4);
+    }
+
+    private static boolean inEurope(Partition partition) {
+        return StageZone.of(partition).equals(StageZone.of(EUROPE));
+    }
+
+    private int slicesInEurope() {
+        return rig.catalog().replicas().stream()
+                .filter(replica -> replica.serving() && inEurope(replica.partition()))
+                .findFirst()
+                .orElseThrow()
+                .partition()
+                .slices();
+    }
+
     @Test
     void splitsOneStageOfARegionAtATime() {
         rig.ok("POST", "queries", "regional:other");

@@ -64,6 +64,8 @@ final class Rig {
     /** What a partition costs on a node, in each window. */
     ToLongBiFunction<Partition, NodeId> workNanos = (_, _) -> 5_000_000;
 
+    ToLongFunction<Partition> inputBytes = _ -> 1000;
+
     /** How many windows a replica is behind its input. */
     ToLongFunction<String> sealLagWindows = _ -> 0;
 

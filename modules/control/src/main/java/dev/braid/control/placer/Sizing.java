@@ -69,7 +69,18 @@ public final class Sizing {
     /** A zone, named by its first slice, that should run as so many slices. */
     record Resize(Query query, Partition zone, int slices, Motive motive, double heat, String reason) {}
 
-    private record Effort(long workNanos, long stateBytes, long heapBytes, boolean awaitsLateInput) {
+    private record Effort(long workNanos, long inputBytes, long stateBytes, long heapBytes, boolean awaitsLateInput) {
+        /** The hotter of two slices, with the input of both. */
+        Effort beside(Effort other) {
+            Effort hotter = heat() >= other.heat() ? this : other;
+            return new Effort(
+                    hotter.workNanos,
+                    inputBytes + other.inputBytes,
+                    hotter.stateBytes,
+                    hotter.heapBytes,
+                    hotter.awaitsLateInput);
+        }
+
         double heat() {
             return Math.max(workHeat(), stateHeat());
         }
@@ -92,6 +103,7 @@ public final class Sizing {
     private final Handovers handovers;
     private final Map<Long, Long> createdNanos = new HashMap<>();
     private final Map<StageZone, HeatTrend> trends = new HashMap<>();
+    private final Map<StageZone, SplitGain> gains = new HashMap<>();
     private Map<ReplicaId, Replicas.Report> outgrown = Map.of();
     private List<Resize> wanted = List.of();
     private long knownBeforeId;
@@ -131,6 +143,7 @@ public final class Sizing {
                 .retainAll(state.catalog().replicas().stream()
                         .map(replica -> StageZone.of(replica.partition()))
                         .collect(Collectors.toSet()));
+        gains.keySet().retainAll(trends.keySet());
         efforts.forEach((zone, effort) -> {
             if (forLoad(state, draft, zone, effort) instanceof Resize resize) resizes.put(zone, resize);
         });
@@ -156,6 +169,8 @@ public final class Sizing {
         if (query == null || !query.isOpen()) return null;
         HeatTrend trend = trends.computeIfAbsent(StageZone.of(zone), _ -> new HeatTrend());
         trend.add(effort.heat(), zone.slices());
+        SplitGain gain = gains.computeIfAbsent(StageZone.of(zone), _ -> new SplitGain());
+        gain.add(zone.slices(), effort.workNanos(), effort.inputBytes());
         // A new query that never fitted doesn't get to crowd the nodes of those that do.
         boolean overloaded = effort.workNanos() >= OVERLOADED_NANOS
                 && trend.least(OVERLOADED_FOR_SECONDS) >= OVERLOADED_NANOS / HOT_NANOS
@@ -170,7 +185,8 @@ public final class Sizing {
         if (heat > 1) {
             int factor = 2;
             while (factor < heat && factor < LARGEST_SPLIT_FACTOR) factor *= 2;
-            slices = Math.max(slices, Math.min(mostSlices(state), slices * factor));
+            if (motive == Motive.FULL || effort.stateHeat() > 1 || !gain.isNone())
+                slices = Math.max(slices, Math.min(mostSlices(state), slices * factor));
         } else if (2 * trend.most(COOL_FOR_SECONDS) <= MERGED_HEAT) {
             int needed = (int) Math.ceil(slices * trend.most(COOL_FOR_SECONDS) / MERGED_HEAT);
             slices = Math.min(slices, Math.max(needed, state.leastSlices(zone)));
@@ -283,6 +299,7 @@ public final class Sizing {
                         replica.partition(),
                         new Effort(
                                 report.workNanosPerWindow(),
+ report.inputBytesPerWindow(),
                                 report.stateBytes(),
                                 node.heapBytes(),
                                 report.caughtUp()
@@ -292,7 +309,7 @@ public final class Sizing {
         }
         var zones = new LinkedHashMap<Partition, Effort>();
         slices.forEach(
-                (slice, effort) -> zones.merge(firstSlice(slice), effort, (a, b) -> a.heat() >= b.heat() ? a : b));
+                (slice, effort) -> zones.merge(firstSlice(slice), effort, Effort::beside));
         return zones;
     }
 
