@@ -39,6 +39,7 @@ final class ResultBackfill implements FrameReceiver.Listener {
     private int turn;
     private long filledBefore;
     private long lostBefore;
+    private long expiredBefore;
 
     ResultBackfill(ResultsContext context, VersionFeed version, ResultStore results) {
         this.context = context;
@@ -49,6 +50,11 @@ final class ResultBackfill implements FrameReceiver.Listener {
     /** Some window below this one is held nowhere and can't be computed again. */
     long lostBefore() {
         return lostBefore;
+    }
+
+    /** A longer retention makes these windows wanted again, but they are no reason to wait for a silent node. */
+    void expired(long before) {
+        expiredBefore = Math.max(expiredBefore, before);
     }
 
     void fetch(long window, Consumer<List<ResultWindow>> reply, Runnable gone) {
@@ -178,11 +184,13 @@ final class ResultBackfill implements FrameReceiver.Listener {
         recomputing.lookAhead(FETCH_WINDOWS);
     }
 
-    /** A window is lost only on the word of every other console node, and of the final stage if it still runs. */
+    /** A window is lost only on the word of every other console node, unless it has once expired, and of the final stage if it still runs. */
     private boolean concludeIfLost() {
         boolean running = context.finalStage(version.query()) != null;
-        if ((running && !beyondRecomputing) || !lacking.keySet().containsAll(context.peers())) return false;
-        long end = results.stretchEnd(false, sought + 1, version.next());
+        boolean allLack = lacking.keySet().containsAll(context.peers());
+        boolean forgone = sought < expiredBefore && asked > context.peers().size();
+        if ((running && !beyondRecomputing) || !(allLack || forgone)) return false;
+        long end = results.stretchEnd(false, sought + 1, allLack ? version.next() : Math.min(version.next(), expiredBefore));
         if (running) end = Math.min(end, sought + FETCH_WINDOWS);
         for (NodeId peer : context.peers()) end = Math.min(end, lacking.getOrDefault(peer, end));
         if (!running && version.query().stoppedBecause() != null && end == version.next()) {

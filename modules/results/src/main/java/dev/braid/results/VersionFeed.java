@@ -175,7 +175,9 @@ final class VersionFeed implements FrameReceiver.Listener {
 
     /** Syncs, drops what has expired, and has holes filled. */
     void maintain() {
-        results.store.dropBefore(next - context.dataflow().catalog().keepWindows());
+        long expiredBefore = next - context.dataflow().catalog().keepWindows();
+        results.store.dropBefore(expiredBefore);
+        backfill.expired(expiredBefore);
         results.store.checkRoom();
         if (safeBefore >= end()) {
             results.rest();
