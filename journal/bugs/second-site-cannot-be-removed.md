@@ -13,3 +13,5 @@ A drain can be called off, and the twins must then part again. That move was a r
 **Cost.** From the drain on, both twins may be at one site.
 
 **A lead that didn't hold.** With two of five catalog members dead and one node free, both lose their seats and the free node gets one. `MembersTest` now shows it.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

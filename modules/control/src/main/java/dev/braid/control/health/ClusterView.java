@@ -66,6 +66,7 @@ public final class ClusterView {
     private LinkHistory links = new LinkHistory();
     private Runnable listener = () -> {};
     private boolean watching;
+    private boolean wasPaused;
     private long sinceNanos;
     private long periodNanos;
     private OptionalLong originMillis = OptionalLong.empty();
@@ -141,6 +142,7 @@ public final class ClusterView {
 
     /** Gives everyone time again, after this node has been paused or out of touch. */
     public void restartPatience() {
+        wasPaused = true;
         sinceNanos = loop.nanos();
         for (Seen seen : nodes.values()) {
             seen.mentionedNanos = sinceNanos;
@@ -177,6 +179,12 @@ public final class ClusterView {
         return seen == null || seen.report == null || !isUp(node)
                 ? 0
                 : Math.min(loop.nanos() - seen.upSinceNanos, seen.report.upMillis() * 1_000_000 + reportAgeNanos(node));
+    }
+
+    /** Whether every node has reported in this term or been called dead. After a pause, many are called so who merely woke late. */
+    public boolean hasHeardOfAll() {
+        return watching && !wasPaused
+                && nodes.keySet().stream().allMatch(node -> report(node) != null || health(node) == Health.DOWN);
     }
 
     public long watchedNanos() {
@@ -253,6 +261,7 @@ public final class ClusterView {
     private void watch() {
         if (watching) return;
         watching = true;
+        wasPaused = false;
         sinceNanos = loop.nanos();
         follow();
     }

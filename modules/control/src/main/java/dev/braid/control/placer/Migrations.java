@@ -12,6 +12,7 @@ import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Incidents;
+import dev.braid.control.health.Lag;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
@@ -35,6 +36,9 @@ final class Migrations {
 
     /** After this long at the front with no window in common with a twin, there will be none to compare. */
     private static final long UNMATCHED_NANOS = Seconds.nanos(10);
+
+    /** Long enough for a joiner to start, and for it and its twins to report their digests. */
+    private static final long HELD_UP_MILLIS = 3000;
 
     private static final long FRESH_NANOS = Seconds.nanos(2);
     private static final long GIVE_UP_MILLIS = 300_000;
@@ -221,13 +225,24 @@ final class Migrations {
                 .toList();
         // With no twin left, consumers may as well wait on the joiner. But a dead twin's disk may hold state that the
         // kept input can't rebuild, and it would delete that on learning that it has been replaced.
-        if (twins.isEmpty() && move.cause() == Move.Cause.REPAIR && !hasUnboundedHistory(state, joiner.partition()))
-            return true;
+        boolean repairs = move.cause() == Move.Cause.REPAIR;
+        boolean rebuilds = repairs && !hasUnboundedHistory(state, joiner.partition());
+        if (rebuilds && twins.stream().allMatch(twin -> fitness.isCutOff(twin.node()))) return true;
         if (hasNotBegun(state, joiner.partition())) return true;
         Replicas.Report report = view.report(joiner);
+        // Twins that lack input give no more frames to compare, and no snapshot.
+        boolean heldUp = repairs
+                && view.millis() - move.sinceMillis() >= HELD_UP_MILLIS
+                && twins.stream().anyMatch(this::awaitsInput)
+                && twins.stream().noneMatch(twin -> view.report(twin) != null && !awaitsInput(twin));
         if (report == null || !report.caughtUp()) {
             caughtUpSince.remove(joiner);
-            return false;
+            // Its history may be beyond a cut too. Like a replica that has restarted, it gives nothing until it has that.
+            return rebuilds
+                    && heldUp
+                    && report != null
+                    && !catchUps.isGaining(joiner)
+                    && move.leavers().stream().allMatch(leaver -> fitness.isLost(leaver.node()));
         }
         // New slices cut the keys differently, so no twin has their frames. The two of each slice vouch for each other.
         if (move.cause() == Move.Cause.RESLICE)
@@ -250,8 +265,14 @@ final class Migrations {
                 return false;
             }
         long since = caughtUpSince.computeIfAbsent(joiner, _ -> loop.nanos());
-        return (twins.isEmpty() || loop.nanos() - since >= UNMATCHED_NANOS)
+        return (twins.isEmpty() || heldUp || loop.nanos() - since >= UNMATCHED_NANOS)
                 && twins.stream().noneMatch(twin -> isAhead(twin, report));
+    }
+
+    private boolean awaitsInput(ReplicaId twin) {
+        return view.report(twin) instanceof Replicas.Report report
+                && report.caughtUp()
+                && view.windowsBehind(twin.node(), report.nextWindow()) > Lag.ON_TIME_WINDOWS;
     }
 
     /** A version that starts well ahead has read nothing yet, so there is nothing to catch up with. */

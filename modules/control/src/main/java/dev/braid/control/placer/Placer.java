@@ -85,7 +85,7 @@ public final class Placer {
     public boolean isInCharge() {
         return term != null
                 && election.isActing()
-                && view.watchedNanos() >= SETTLING_NANOS
+                && (view.watchedNanos() >= SETTLING_NANOS || view.hasHeardOfAll())
                 && view.knowsTheTime()
                 && loop.nanos() - actedNanos < PAUSE_NANOS;
     }

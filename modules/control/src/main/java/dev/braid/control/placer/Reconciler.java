@@ -190,7 +190,8 @@ final class Reconciler {
     }
 
     private Need needOfRedundancy(ClusterState state, Move move) {
-        return incidents.isStrained() && MoveBudget.hasHistory(state, move.partition())
+        // Failures alone, such as a site's in a cut, leave no cause to feed if no node that runs is short of time.
+        return incidents.isStrained() && !incidents.stallingNodes().isEmpty() && MoveBudget.hasHistory(state, move.partition())
                 ? Need.OPTIONAL
                 : Need.REDUNDANCY;
     }

@@ -108,9 +108,11 @@ public record TwinStatus(
                     : replica.serving() && other.overlaps(own))
                 nodes.computeIfAbsent(other, _ -> new LinkedHashMap<>()).put(replica.node(), replica);
         }
+        // No consumer tells a joiner where to start, and its nearest twins may be dead or as new as itself.
+        boolean asksAll = assignment.unbounded() || assignment.joins();
         return nodes.values().stream()
                 .flatMap(twins -> assignment.dataflow().nearestFirst(List.copyOf(twins.keySet())).stream()
-                        .limit(assignment.unbounded() ? twins.size() : MOST_ASKED)
+                        .limit(asksAll ? twins.size() : MOST_ASKED)
                         .map(twins::get))
                 .toList();
     }
