@@ -11,3 +11,5 @@ The tester suspected the same of `ok-to-stop` and of `nodes remove`, and [was ri
 **Test.** `MovedConsolesTest`.
 
 **Cost.** The second command may have to be repeated.
+
+**The mended script** was run once, on real processes, and passed.

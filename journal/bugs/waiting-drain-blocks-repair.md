@@ -12,3 +12,5 @@ The tester proposed to give the first joiner the dead replica's place. We didn't
 **Test.** `RepairTimeTest`: the dead replica is gone within 15 s, the drain ends, and the table outlives a restart of every node. The first failed before.
 
 **Cost.** Two joiners may catch up with one stage at once. With no free node, as at a lone site of three, the repair still waits for the first move.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -190,7 +190,8 @@ final class ResultBackfill implements FrameReceiver.Listener {
         boolean allLack = lacking.keySet().containsAll(context.peers());
         boolean forgone = sought < expiredBefore && asked > context.peers().size();
         if ((running && !beyondRecomputing) || !(allLack || forgone)) return false;
-        long end = results.stretchEnd(false, sought + 1, allLack ? version.next() : Math.min(version.next(), expiredBefore));
+        long end = results.stretchEnd(
+                false, sought + 1, allLack ? version.next() : Math.min(version.next(), expiredBefore));
         if (running) end = Math.min(end, sought + FETCH_WINDOWS);
         for (NodeId peer : context.peers()) end = Math.min(end, lacking.getOrDefault(peer, end));
         if (!running && version.query().stoppedBecause() != null && end == version.next()) {

@@ -23,7 +23,8 @@ class OpenBugsTest {
     }
 
     @Test
-    @ExpectedToFail("A node that has restarted doesn't know that the window had expired, and waits for the dead node's word")
+    @ExpectedToFail(
+            "A node that has restarted doesn't know that the window had expired, and waits for the dead node's word")
     void aWindowThatExpiredUnderAShorterRetentionIsRefusedAfterARestart() {
         RetentionTest.expireAndLengthen(rig);
         rig.world.machine("a1-3").kill();

@@ -24,7 +24,8 @@ class RetentionTest {
         rig.start(5).run(700);
         rig.oldestInput = rig.now() - 100;
         // The replicas' spools keep frames for longer.
-        for (String node : rig.replicas.stream().map(replica -> replica.node().name()).toList()) {
+        for (String node :
+                rig.replicas.stream().map(replica -> replica.node().name()).toList()) {
             rig.wipe(node);
             rig.world.machine(node).start();
             rig.run(3);

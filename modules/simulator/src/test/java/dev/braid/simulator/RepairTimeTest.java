@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
-
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.NodeId;
@@ -73,7 +72,9 @@ CREATE QUERY targets AS SELECT COUNT(*) AS n FROM (
     @ValueSource(ints = {0, 2000, 4000, 4500, 5000, 5500, 6500})
     void thoughThePlacerDiesToo(int millisLater) {
         form(QUERIES + TABLE_QUERY);
-        world.after(Duration.ofMillis(millisLater), cluster.machine(cluster.placers().getFirst())::kill);
+        world.after(
+                Duration.ofMillis(millisLater),
+                cluster.machine(cluster.placers().getFirst())::kill);
         killAndAwaitLevel(new NodeId("s1-1"));
     }
 
@@ -113,11 +114,16 @@ CREATE QUERY targets AS SELECT COUNT(*) AS n FROM (
     }
 
     @Test
-    @ExpectedToFail("Its replacement needs the input since the twin's checkpoint, and the dead node's disk stays in reserve until then")
+    @ExpectedToFail(
+            "Its replacement needs the input since the twin's checkpoint, and the dead node's disk stays in reserve until then")
     void ofATableWhileASiteThatFeedsItIsCutOff() {
         form(QUERIES + TABLE_QUERY);
         cutOff("s0");
-        NodeId dead = cluster.catalog().placement().ofZone(cluster.catalog().queries().getLast().id(), 1, "r0").stream()
+        NodeId dead = cluster
+                .catalog()
+                .placement()
+                .ofZone(cluster.catalog().queries().getLast().id(), 1, "r0")
+                .stream()
                 .map(Replica::node)
                 .filter(node -> !node.name().startsWith("s0-"))
                 .findFirst()

@@ -183,7 +183,8 @@ public final class ClusterView {
 
     /** Whether every node has reported in this term or been called dead. After a pause, many are called so who merely woke late. */
     public boolean hasHeardOfAll() {
-        return watching && !wasPaused
+        return watching
+                && !wasPaused
                 && nodes.keySet().stream().allMatch(node -> report(node) != null || health(node) == Health.DOWN);
     }
 

@@ -237,7 +237,8 @@ final class Migrations {
                 && twins.stream().noneMatch(twin -> view.report(twin) != null && !awaitsInput(twin));
         if (report == null || !report.caughtUp()) {
             caughtUpSince.remove(joiner);
-            // Its history may be beyond a cut too. Like a replica that has restarted, it gives nothing until it has that.
+            // Its history may be beyond a cut too. Like a replica that has restarted, it gives nothing until it has
+            // that.
             return rebuilds
                     && heldUp
                     && report != null

@@ -191,7 +191,9 @@ final class Reconciler {
 
     private Need needOfRedundancy(ClusterState state, Move move) {
         // Failures alone, such as a site's in a cut, leave no cause to feed if no node that runs is short of time.
-        return incidents.isStrained() && !incidents.stallingNodes().isEmpty() && MoveBudget.hasHistory(state, move.partition())
+        return incidents.isStrained()
+                        && !incidents.stallingNodes().isEmpty()
+                        && MoveBudget.hasHistory(state, move.partition())
                 ? Need.OPTIONAL
                 : Need.REDUNDANCY;
     }

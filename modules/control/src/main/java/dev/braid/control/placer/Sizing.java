@@ -299,7 +299,7 @@ public final class Sizing {
                         replica.partition(),
                         new Effort(
                                 report.workNanosPerWindow(),
- report.inputBytesPerWindow(),
+                                report.inputBytesPerWindow(),
                                 report.stateBytes(),
                                 node.heapBytes(),
                                 report.caughtUp()
@@ -308,8 +308,7 @@ public final class Sizing {
                         (a, b) -> a.heat() <= b.heat() ? a : b);
         }
         var zones = new LinkedHashMap<Partition, Effort>();
-        slices.forEach(
-                (slice, effort) -> zones.merge(firstSlice(slice), effort, Effort::beside));
+        slices.forEach((slice, effort) -> zones.merge(firstSlice(slice), effort, Effort::beside));
         return zones;
     }
 
