@@ -8,6 +8,10 @@
 never declared. The two live members see the same messages in both until that timeout. So a rule that closes the window within 2 s in the first run closes it in the second too, and the batch is late although its
 source kept the rules. That trades a late window for a wrong one. We tried no code.
 
-This covers cases (a) and (b). It doesn't cover (c), where a forwarded batch's declared time is ignored, or (d), the 3 s at a slow site. Nobody worked on those.
+That is case (b). In case (a) the probe is alive, and its batch lies in a frozen node for 3 s. No other node has its rows, so no right window can be made sooner. [Case (c) is fixed](known-k7-forwarded-probes.md).
 
-**Test.** `experiments/findings/history/known-k7-silent-probe.py`, expected to fail.
+**Case (d)** is the same argument with a declared time. Braid's client declares 2.5 s while its site is slow, so its death with a node costs 3 s. We capped the time that a site allows at 1 s. The window
+was then on time, and a live probe that took all of its declared time got three late windows (`DeclaredFailoverTest.aSourceThatTakesAllOfItsFailoverTimeIsNeverLate`), so we undid that. The site can do nothing. The client could
+declare less, but [then it uploads every batch twice](../busy-site.md#a-longer-failover-time) just when the site is slowest. We didn't try a time between the two.
+
+**Tests.** `experiments/findings/history/known-k7-silent-probe.py`, and `OpenBugsTest.aProbeOfASlowSiteThatDiesWithANodeMakesNoWindowLate` in `ingest`. Both are expected to fail.

@@ -57,11 +57,12 @@ final class Forwarding {
         this.calls = calls;
     }
 
-    void save(Trio trio, String stream, Batch batch, Consumer<SaveOutcome> reply) {
+    /** A member of release 0.3 can be told no failover time but 0. */
+    void save(Trio trio, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
         if (forwardedBytes > MAX_FORWARDED_BYTES) {
             failedAt = readThrough.nowAt();
             reply.accept(new SaveOutcome.Overloaded("too many batches are being forwarded"));
-        } else new Save(trio, stream, batch, reply).askNext();
+        } else new Save(trio, stream, batch, failoverMillis, reply).askNext();
     }
 
     /** Tells a trio how far this node has read. A batch counts as read only once the trio has answered for it. */
@@ -75,11 +76,14 @@ final class Forwarding {
 
     void serveSave(TrioMember member, NodeId from, WireReader in, Consumer<WireWriter> reply) {
         long arrivedNanos = loop.nanos() - readThrough.lagNanos();
+        String stream = in.text();
+        Batch batch = Batch.decode(in.bytes());
+        var forwarded = new Forwarded(from, in.varint());
         member.save(
-                in.text(),
-                Batch.decode(in.bytes()),
-                0,
-                new Forwarded(from, in.varint()),
+                stream,
+                batch,
+                in.remaining() > 0 ? in.bounded(Ingest.MOST_FAILOVER_MILLIS) : 0,
+                forwarded,
                 outcome -> reply.accept(Outcomes.write(outcome).varint(loop.nanos() - arrivedNanos)));
     }
 
@@ -165,6 +169,7 @@ final class Forwarding {
         private final Trio trio;
         private final String stream;
         private final Batch batch;
+        private final int failoverMillis;
         private final long arrivedNanos = loop.nanos() - readThrough.lagNanos();
         private final Consumer<SaveOutcome> reply;
         private final boolean repeatable;
@@ -174,10 +179,11 @@ final class Forwarding {
         private boolean ended;
 
         /** All forwarders try a source's members in the same order, so its hedges meet at one and cost a lookup there. */
-        Save(Trio trio, String stream, Batch batch, Consumer<SaveOutcome> reply) {
+        Save(Trio trio, String stream, Batch batch, int failoverMillis, Consumer<SaveOutcome> reply) {
             this.trio = trio;
             this.stream = stream;
             this.batch = batch;
+            this.failoverMillis = failoverMillis;
             this.reply = reply;
             repeatable = !batch.isStamped() || batch.isStampedOnce();
             untried.addAll(trio.members());
@@ -198,6 +204,7 @@ final class Forwarding {
                     .text(stream)
                     .bytes(batch.bytes())
                     .varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
+            if (failoverMillis > 0) request.varint(failoverMillis);
             calls.call(
                     new Calls.Target(
                             member, trio.name(), Messenger.Priority.LIVE, repeatable ? SAVE_NANOS : STAMP_NANOS),

@@ -80,6 +80,7 @@ final class TrioMember implements Peer.Handler {
     final Availability availability;
     final GracePeriod grace;
     final RequestWitness witness;
+    private final Forwarders forwarders;
     final Fencing fencing;
     final SealedWindows sealed;
     final Store store;
@@ -149,7 +150,7 @@ final class TrioMember implements Peer.Handler {
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
         fencing = new Fencing(loop, self, name, calls, peers, store, ledger, reconciler);
         recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing);
-        var forwarders = new Forwarders(calls, name, readThrough);
+        forwarders = new Forwarders(calls, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, availability, forwarders, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, readThrough, admission::supply);
         var outages = new OutageDetector(roster, this::isIndexNearlyFull);
@@ -194,7 +195,14 @@ final class TrioMember implements Peer.Handler {
         boolean changed = !newTrio.members().equals(trio.members());
         trio = newTrio;
         catalog = newCatalog;
-        roster.configure(catalog::findStream);
+        List<NodeId> outsiders = catalog.topology().site(trio.site()).trios().stream()
+                .flatMap(other -> other.members().stream())
+                .filter(node -> !trio.members().contains(node))
+                .distinct()
+                .toList();
+        forwarders.configure(outsiders);
+        witness.configure(catalog.isUpgraded());
+        roster.configure(catalog::findStream, trio.members().size() + outsiders.size());
         intake.configure(catalog::findStream);
         sealed.configure(catalog::findStream);
         stamper.configure(catalog.level().fromWindow());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
@@ -72,6 +73,25 @@ class FallingBehindTest {
         site.run(3000).addProbe(0, false).clockMillis = -4000;
         long window = site.window();
         assertThat(site.run(20_000).worstDelayMillis(window + 10)).isLessThan(500);
+    }
+
+    @Test
+    void slowClocksThatWereGivenUpOnDoNotComeBackWhenTheSiteIsBehind() {
+        TestSite site = steady(1);
+        site.addProbes(21, false);
+        List<Probe> slow = site.addProbes(4, false);
+        for (Probe probe : slow) {
+            probe.clockMillis = -4000;
+            probe.batchMillis = 200;
+        }
+        site.run(15_000).probes.subList(0, 20).forEach(probe -> probe.fallSilent(6000));
+        long window = site.window() + 8;
+        // Each window finds one of them gaining on the present, as receipts of uneven speed would have it.
+        for (int turn = 0; turn < 120; turn++) {
+            for (Probe probe : slow) probe.queueMillis = turn % 2 * 150;
+            site.run(200);
+        }
+        assertThat(site.worstDelayMillis(window)).isLessThan(500);
     }
 
     /** A short cut takes a request and TCP's first retry. The second comes 600 ms after the request. */

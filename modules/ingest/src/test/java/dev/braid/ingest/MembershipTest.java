@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Level;
 import dev.braid.cluster.Trio;
 import dev.braid.wire.Windows;
 import java.time.Duration;
@@ -85,6 +86,105 @@ class MembershipTest {
                         .as("%d, then %d", home, stray)
                         .isEmpty();
             }
+    }
+
+    @Test
+    void aSourceThatTakesTheNodesOfTwoTriosInTurnIsNotLateWhenOneFreezes() {
+        for (int frozen = 0; frozen < 6; frozen++)
+            for (long batchMillis : new long[] {500, 1000}) {
+                var site = new TestSite(frozen, 6);
+                site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+                Probe probe = site.start().addProbe(0, true);
+                probe.takesTurns = true;
+                probe.batchMillis = batchMillis;
+                site.addProbes(18, false);
+                site.run(15_100).machine(frozen).pause();
+                site.run(6000).machine(frozen).resume();
+                assertThat(site.run(5000).probes.getFirst().lateWindows())
+                        .as("node %d, batches of %d ms", frozen, batchMillis)
+                        .isEmpty();
+            }
+    }
+
+    @Test
+    void aForwardedSourceThatMovesToAFrozenMemberOfItsOwnTrioIsNotLate() {
+        for (int member = 0; member < 3; member++) {
+            var site = new TestSite(member, 6);
+            site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+            Probe probe = site.start().addProbe(outsider(site), true);
+            site.addProbes(18, false);
+            int frozen = 3 - outsider(site) + member;
+            site.run(15_000).machine(frozen).pause();
+            site.run(4000).runToPhase(900);
+            probe.node = frozen;
+            site.run(5000).machine(frozen).resume();
+            assertThat(site.run(3000).probes.getFirst().lateWindows()).as("node %d", frozen).isEmpty();
+        }
+    }
+
+    @Test
+    void aForwardedSourceThatDiesAsAnyNodeFailsCostsItsDeclaredTime() {
+        for (int failed = 0; failed < 6; failed++) {
+            TestSite site = withForwardedSource(failed, Level.OF_NEW_CLUSTER);
+            long window = site.runToPhase(600).window();
+            site.machine(failed).kill();
+            site.probes.getFirst().die();
+            assertThat(delayOfFirstSource(site.run(12_000), window)).as("node %d", failed).isLessThan(1300);
+        }
+    }
+
+    @Test
+    void notWhileNodesOfTheLastReleaseMayRun() {
+        TestSite site = withForwardedSource(1, Level.OLDEST);
+        long window = site.runToPhase(600).window();
+        site.machine(outsider(site)).kill();
+        site.probes.getFirst().die();
+        assertThat(delayOfFirstSource(site.run(12_000), window)).isGreaterThan(9000);
+    }
+
+    /** Both of its offers may then be lost, and it tries a third node only after its timeout. */
+    @Test
+    void aForwardedSourceGetsTheFailoverGraceIfTwoNodesFail() {
+        for (int second = 1; second < 6; second++) {
+            TestSite site = withForwardedSource(second, Level.OF_NEW_CLUSTER);
+            site.runToPhase(600).machine(outsider(site)).pause();
+            site.machine((outsider(site) + second) % 6).pause();
+            site.probes.getFirst().fallSilent(4000);
+            assertThat(site.run(8000).probes.getFirst().lateWindows()).as("node %d", second).isEmpty();
+        }
+    }
+
+    private static TestSite withForwardedSource(long seed, Level level) {
+        var site = new TestSite(seed, 6);
+        site.level = level;
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        site.start().addProbe(outsider(site), false).declare(500).returnsHome = true;
+        site.addProbes(18, false);
+        return site.run(15_000);
+    }
+
+    private static int outsider(TestSite site) {
+        return Ingest.trioOf(site.trios, "probe-0").name().equals("ams") ? 3 : 0;
+    }
+
+    private static long delayOfFirstSource(TestSite site, long window) {
+        String trio = Ingest.trioOf(site.trios, "probe-0").name();
+        return site.sealed.get(trio).get(window).atMillis() - Windows.endMillis(window);
+    }
+
+    /** Its first node is frozen. The second is slow to read, and the trio has never heard of it. */
+    @Test
+    void aDeclaringSourceThatMovesFromOneForwarderToABusyOneIsNotLate() {
+        var site = new TestSite(1, 6);
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        int home = outsider(site);
+        site.start().addProbe(home, true).failoverMillis = 3000;
+        site.addProbes(18, false);
+        site.run(15_000).runToPhase(900).machine(home).pause();
+        site.parseMillis[home + 1] = 1500;
+        site.run(7000).parseMillis[home + 1] = 0;
+        site.machine(home).resume();
+        assertThat(site.run(5000).probes.getFirst().lateWindows()).isEmpty();
     }
 
     @Test

@@ -49,4 +49,24 @@ class OpenBugsTest {
         }
         assertThat(site.run(3000).export(0, Windows.of(now), site.window())).hasSize(1);
     }
+
+    @Test
+    @ExpectedToFail("A live probe whose offers were all lost may back off for as long, so the site waits failover_grace")
+    void aProbeThatDiesAsAllAreCutOffForHalfASecondMakesNoWindowLate() {
+        site.addProbes(30, false).forEach(probe -> probe.failoverMillis = 500);
+        long window = site.run(3000).runToPhase(900).window();
+        site.probes.getFirst().die();
+        site.probes.forEach(probe -> probe.fallSilent(500));
+        assertThat(site.run(15_000).worstDelayMillis(window)).isLessThan(2000);
+    }
+
+    @Test
+    @ExpectedToFail("A live probe may take all the time that it has declared, which is 2.5 s at a slow site")
+    void aProbeOfASlowSiteThatDiesWithANodeMakesNoWindowLate() {
+        site.addProbes(30, false).forEach(probe -> probe.failoverMillis = 2500);
+        long window = site.run(3000).runToPhase(600).window();
+        site.machine(0).kill();
+        site.probes.getFirst().die();
+        assertThat(site.run(6000).worstDelayMillis(window)).isLessThan(2000);
+    }
 }

@@ -48,10 +48,16 @@ final class Probe {
     /** Whether it offers every batch to its first node, whichever took the last. */
     boolean returnsHome;
 
+    /** Whether it sends each batch to the next of the site's nodes. */
+    boolean takesTurns;
+
     /** Whether it has done anything for which the site may give up on it. */
     boolean atFault;
 
     boolean dead;
+
+    /** Where its next batch goes first. */
+    int node;
 
     /** When a node last gave it a receipt, needed or not. */
     long answeredMillis;
@@ -59,7 +65,6 @@ final class Probe {
     private final TestSite site;
     private final boolean naive;
     private final ArrayDeque<Sent> backlog = new ArrayDeque<>();
-    private int node;
     private int inFlight;
     private long until;
     private long silentUntilMillis;
@@ -177,7 +182,8 @@ final class Probe {
             LOG.debug("{} (naive: {}) got {} for {} from {}", name, naive, receipt, one.batch.until(), target);
         one.receipt = receipt;
         one.receiptMillis = site.world.millis();
-        if (!returnsHome) node = target;
+        if (takesTurns) node = (target + 1) % site.ids.size();
+        else if (!returnsHome) node = target;
         inFlight--;
         pump();
     }

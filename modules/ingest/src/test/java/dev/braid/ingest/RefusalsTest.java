@@ -60,7 +60,7 @@ class RefusalsTest {
     }
 
     @Test
-    @ExpectedToFail("A refusal that names nobody shields a dead probe too")
+    @ExpectedToFail("A connection that was dropped unread may have been the silent probe's")
     void aProbeThatDiesAmidRefusalsThatNameNobodyCostsTheFailoverGrace() {
         long window = site.run(3000).window();
         probes.getFirst().die();

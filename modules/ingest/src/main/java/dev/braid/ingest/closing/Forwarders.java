@@ -5,6 +5,7 @@ import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
 import dev.braid.wire.WireWriter;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The read-through times of the nodes outside the trio that pass batches on to this member. */
@@ -22,11 +23,21 @@ public final class Forwarders {
     private final String trio;
     private final ReadThrough readThrough;
     private final Map<NodeId, Forwarder> known = new HashMap<>();
+    private List<NodeId> outsiders = List.of();
 
     public Forwarders(Calls calls, String trio, ReadThrough readThrough) {
         this.calls = calls;
         this.trio = trio;
         this.readThrough = readThrough;
+    }
+
+    /** Names the site's ingest nodes that are not in this trio. */
+    public void configure(List<NodeId> outsiders) {
+        this.outsiders = outsiders;
+    }
+
+    List<NodeId> all() {
+        return outsiders;
     }
 
     /** A forwarder's answer. It gives ages, since the two nodes' clocks have nothing in common. */

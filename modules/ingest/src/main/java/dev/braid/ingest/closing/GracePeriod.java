@@ -145,7 +145,11 @@ public final class GracePeriod {
                     example,
                     rule.allowance());
         }
-        long nextAt = availability.nowAt() + Math.min(verdict.remainingMillis(), LOOK_MILLIS);
+        // A forwarder's word is one look old, so the last looks come close together.
+        long nextAt = availability.nowAt()
+                + (pending.stream().anyMatch(Source::wasLatelyForwarded)
+                        ? Math.clamp(verdict.remainingMillis() - LOOK_MILLIS, MARKER_MILLIS, LOOK_MILLIS)
+                        : Math.min(verdict.remainingMillis(), LOOK_MILLIS));
         lookAt = timed ? nextAt : Math.min(lookAt, nextAt);
         return null;
     }

@@ -29,10 +29,7 @@ record GraceVerdict(Rule rule, long remainingMillis) {
                         ? UNMET
                         : Math.max(byGrace, grace - each.silentMillis());
         }
-        // A batch that was offered to two members has been seen by one of any two.
-        long byDeclaration = declared
-                ? anyTwo(evidence, each -> each.fault() == Fault.SHUT_OUT ? UNMET : failover - each.silentMillis())
-                : UNMET;
+        long byDeclaration = declared ? byDeclaration(evidence, failover, source.roams()) : UNMET;
         long byFailoverGrace = anyTwo(
                 evidence,
                 each -> Math.max(
@@ -44,14 +41,31 @@ record GraceVerdict(Rule rule, long remainingMillis) {
         return new GraceVerdict(rule, least);
     }
 
+    /**
+     * A batch that was offered to two members has been seen by one of any two. If it may have been offered to forwarders,
+     * each member speaks for those too, and the one node that may have failed is a member or a forwarder, not one of each.
+     */
+    private static long byDeclaration(@Nullable Evidence[] evidence, long failoverMillis, boolean roams) {
+        long[] remaining =
+                sorted(evidence, each -> each.fault() == Fault.SHUT_OUT ? UNMET : failoverMillis - each.silentMillis());
+        if (!roams) return remaining[1];
+        return Math.min(
+                remaining[2],
+                anyTwo(evidence, each -> each.fault() == Fault.NONE ? failoverMillis - each.silentMillis() : UNMET));
+    }
+
     /** The time that remains until two members have none left. */
     private static long anyTwo(@Nullable Evidence[] evidence, ToLongFunction<Evidence> remainingMillis) {
+        return sorted(evidence, remainingMillis)[1];
+    }
+
+    private static long[] sorted(@Nullable Evidence[] evidence, ToLongFunction<Evidence> remainingMillis) {
         long[] remaining = new long[evidence.length];
         for (int member = 0; member < evidence.length; member++) {
             Evidence each = evidence[member];
             remaining[member] = each == null ? UNMET : remainingMillis.applyAsLong(each);
         }
         Arrays.sort(remaining);
-        return remaining[1];
+        return remaining;
     }
 }

@@ -20,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 public final class RequestWitness {
     private static final long NOTABLE_HOLD_MILLIS = 20;
 
+    /** Added to the declaration of a source whose batch was forwarded. Release 0.3 can't read that. */
+    private static final int FORWARDED = Ingest.MOST_FAILOVER_MILLIS + 1;
+
     private final Peers peers;
     private final Ledger ledger;
     private final Roster roster;
     private final Availability availability;
     private final Forwarders forwarders;
     private final PeerWatch peerWatch;
+    private boolean upgraded;
 
     public RequestWitness(
             Peers peers,
@@ -40,6 +44,10 @@ public final class RequestWitness {
         this.availability = availability;
         this.forwarders = forwarders;
         this.peerWatch = peerWatch;
+    }
+
+    public void configure(boolean clusterIsUpgraded) {
+        upgraded = clusterIsUpgraded;
     }
 
     /**
@@ -59,7 +67,8 @@ public final class RequestWitness {
         var id = new SourceId(stream, batch.source());
         if (batch.oneOff() != null || !roster.hasRoomFor(id)) return reply;
         Source source = roster.source(id);
-        if (batch.until() >= source.newestUntil) declare(source, failoverMillis);
+        if (batch.until() >= source.newestUntil)
+            declare(source, forwarded == null || upgraded ? failoverMillis : 0, forwarded != null && upgraded);
         source.heardAt = Math.max(source.heardAt, availability.nowAt());
         if (!source.isNext(batch.from(), batch.until(), ledger.judgedBefore())) return reply;
         boolean isNew = batch.until() > source.progress(ledger.judgedBefore());
@@ -67,7 +76,7 @@ public final class RequestWitness {
         long forwardingMillis = forwarded == null ? 0 : forwarded.delayMillis();
         source.idle.hold();
         if (isNew) source.idle.credit(forwardingMillis, availability.nowAt());
-        if (forwarder != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
+        if (forwarder != null) source.forwarders.put(forwarder, availability.nowAt());
         long arrivedAt = availability.nowAt() - availability.readThrough.lagNanos() / 1_000_000;
         // A source that declares has offered others whatever it made while this member stood still.
         boolean wasOfferedElsewhere = failoverMillis > 0
@@ -94,12 +103,12 @@ public final class RequestWitness {
 
     public void receiveSource(Peer peer, WireReader in) {
         SourceId id = SourceId.read(in);
-        int failoverMillis = in.bounded(Ingest.MOST_FAILOVER_MILLIS);
+        int declaration = in.bounded(FORWARDED + Ingest.MOST_FAILOVER_MILLIS);
         long heldMillis = in.varint();
         long untilAt = heldMillis > 0 ? roster.at(in.varint(), peers.siteMillis()) : ReadThrough.NEVER;
         if (!roster.hasRoomFor(id)) return;
         Source source = roster.source(id);
-        source.declare(failoverMillis);
+        source.declare(declaration % FORWARDED, declaration >= FORWARDED);
         // If another member has taken this batch or a later one since, the source was no longer waiting for that peer.
         if (source.advancedBy != peer.slot()) untilAt = Math.min(untilAt, source.advancedAt);
         if (heldMillis > 0) source.idle.credit(heldMillis, untilAt);
@@ -118,11 +127,15 @@ public final class RequestWitness {
         long sinceAt = source.upToDateAt;
         Fault fault = source.refusedAt > sinceAt ? Fault.SHUT_OUT : faultSince(sinceAt);
         boolean dropped = source.answeredLateAt > sinceAt;
-        for (NodeId node : source.forwarders) {
+        int failedForwarders = 0;
+        for (NodeId node : source.roams() ? forwarders.all() : source.forwarders.keySet()) {
             Forwarders.Forwarder forwarder = forwarders.ask(node);
-            if (forwarder.failedAt > sinceAt) dropped = true;
+            if (forwarder.failedAt > sinceAt) failedForwarders++;
             else throughAt = Math.min(throughAt, forwarder.throughAt);
         }
+        // Both of its offers may have been lost.
+        if (source.roams() && failedForwarders > 1) fault = Fault.SHUT_OUT;
+        dropped |= failedForwarders > 0;
         long waited = availability.countedMillis(endedAt, throughAt);
         boolean covers = source.covers(window);
         long idle = covers ? availability.soundMillis(endedAt, throughAt) : source.idle.millisDespiteDoubts(throughAt);
@@ -141,7 +154,7 @@ public final class RequestWitness {
      */
     private long goneMillis(Source source, long endedAt, long throughAt) {
         // A forwarder doesn't say whom it has refused.
-        if (!source.forwarders.isEmpty()) return 0;
+        if (!source.forwarders.isEmpty() || source.roams()) return 0;
         long unseen = availability.watchedMillis(Math.max(endedAt, source.seenAt() + source.periodMillis), throughAt);
         return unseen >= source.stream.failoverGraceMillis() ? unseen : 0;
     }
@@ -152,9 +165,9 @@ public final class RequestWitness {
                 : availability.failedAt() > at ? Fault.DROPPED : Fault.NONE;
     }
 
-    private void declare(Source source, int failoverMillis) {
-        boolean changed = source.failoverMillis != failoverMillis;
-        source.declare(failoverMillis);
+    private void declare(Source source, int failoverMillis, boolean forwarded) {
+        boolean changed = source.failoverMillis != failoverMillis || source.isForwarded != forwarded;
+        source.declare(failoverMillis, forwarded);
         for (int slot = 0; slot < 2; slot++) {
             int session = peerWatch.session(slot);
             if (changed || source.sharedInSession[slot] != session) share(source, peers.get(slot), 0);
@@ -166,7 +179,7 @@ public final class RequestWitness {
         long now = availability.nowAt();
         source.idle.release();
         source.heardAt = now;
-        if (forwarder != null && !source.forwarders.contains(forwarder)) source.forwarders.add(forwarder);
+        if (forwarder != null) source.forwarders.put(forwarder, availability.nowAt());
         if (outcome instanceof SaveOutcome.Overloaded || outcome instanceof SaveOutcome.Unavailable) {
             source.refusedAt = now;
             source.heardAt = now + Availability.RETRY_AFTER_MILLIS;
@@ -179,7 +192,7 @@ public final class RequestWitness {
     private void share(Source source, Peer peer, long heldMillis) {
         WireWriter out = peer.send(Item.SOURCE);
         source.id.write(out);
-        out.varint(source.failoverMillis).varint(heldMillis);
+        out.varint(source.failoverMillis + (source.isForwarded ? FORWARDED : 0)).varint(heldMillis);
         // Until when, since the message may itself be held up by a cut.
         if (heldMillis > 0) out.varint(peers.siteMillis());
     }

@@ -30,8 +30,9 @@ public final class Roster {
     /** Who took a batch from its source, besides the peers in slots 0 and 1. */
     public static final int SELF = 2, UNKNOWN = 3;
 
+    static final int EVERY_MEMBER = 7;
+
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
-    private static final int EVERY_MEMBER = 7;
     private static final int MAX_SOURCES = 100_000;
     private static final long FORGET_MILLIS = 600_000;
 
@@ -47,6 +48,7 @@ public final class Roster {
     private final LinkedHashMap<SourceId, Source> sources = new LinkedHashMap<>();
     private final ArrayList<Source> awaited = new ArrayList<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
+    private int siteNodes = 3;
     private final long[] peersJudgedBefore = new long[2];
 
     /** Shared by nearly all the batches of a window. */
@@ -63,9 +65,13 @@ public final class Roster {
         sealedWithout = new SealedWithout(ledger);
     }
 
-    public void configure(Function<String, @Nullable StreamDefinition> definitions) {
+    public void configure(Function<String, @Nullable StreamDefinition> definitions, int siteNodes) {
         streams = definitions;
-        for (Source source : sources.values()) source.stream = definition(source.id);
+        this.siteNodes = siteNodes;
+        for (Source source : sources.values()) {
+            source.stream = definition(source.id);
+            source.siteNodes = siteNodes;
+        }
     }
 
     public boolean hasRoomFor(SourceId id) {
@@ -304,7 +310,7 @@ public final class Roster {
     Source source(SourceId id) {
         Source source = sources.get(id);
         if (source != null) return source;
-        source = new Source(id, definition(id), availability);
+        source = new Source(id, definition(id), siteNodes, availability);
         sources.put(id, source);
         return source;
     }
@@ -369,7 +375,7 @@ public final class Roster {
         if (due <= nowMillis && !asUsual) return;
         source.upToDateAt =
                 availability.nowAt() - lag + (asUsual ? source.usualLagMillis : Math.min(0, source.usualLagMillis));
-        source.forwarders.clear();
+        source.forgetOldForwarders();
     }
 
     private static boolean leavesShortGap(Source source, Label batch, long progress) {
@@ -409,13 +415,15 @@ public final class Roster {
 
     /**
      * At a slow site, a source that is back can't reach the present any sooner than the others. Unless it is awaited with
-     * them, the windows overtake it as they catch up. A slow clock is no further behind than it has always been.
+     * them, the windows overtake it as they catch up. A slow clock must not come back this way, or several would
+     * take turns at keeping the site behind. So the site's part in the source's lag must exceed what may be its clock's.
      */
     private boolean hasCaughtUpWithTheSite(Source source, Label batch, long nowMillis) {
+        long grace = source.stream.graceMillis();
         return source.wasGivenUpOn
                 && batch.from() >= Math.max(source.newestUntil, openMillis())
                 && nowMillis - batch.until() - source.usualLagMillis
-                        > IdleTime.jitterMillis(source.stream.graceMillis());
+                        > Math.max(IdleTime.jitterMillis(grace), source.usualLagMillis - grace);
     }
 
     /** An old first batch is a backfill, unless trouble here may have held it up. */

@@ -6,15 +6,12 @@ import dev.braid.ingest.store.Label;
 import dev.braid.ingest.store.Marks;
 import dev.braid.ingest.store.SourceId;
 import dev.braid.wire.Windows;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** What a member knows about a source. Times named {@code At} are this node's, and the others the site's. */
 final class Source {
     static final long UNENDING = Long.MAX_VALUE;
-
-    /** A source that takes the members in turn comes back to one within so many batches, and a second. */
-    private static final int LATELY_BATCHES = 3;
 
     /** Longer than a request waits at a member. */
     private static final long SHORTENING_MILLIS = 5000;
@@ -23,6 +20,9 @@ final class Source {
     final CoveredTime coverage = new CoveredTime();
     final IdleTime idle;
     StreamDefinition stream;
+    /** How many nodes of its site take batches. */
+    int siteNodes;
+
     long newestUntil;
 
     /** Where the earliest batch of its present run begins. */
@@ -41,8 +41,11 @@ final class Source {
 
     /** The members that it has sent its newest batch to, one bit each. */
     int members;
-    /** The nodes outside the trio that have passed its batches to this member since it was last up to date. */
-    final List<NodeId> forwarders = new ArrayList<>(0);
+    /** The nodes outside the trio that have lately passed its batches to this member, and when each last did. */
+    final Map<NodeId, Long> forwarders = new LinkedHashMap<>();
+
+    /** Whether its newest batch came through such a node, to any member. */
+    boolean isForwarded;
 
     /** When its gapless coverage last grew, and who had taken that batch. */
     long advancedAt = ReadThrough.NEVER;
@@ -80,24 +83,33 @@ final class Source {
     long releasedThroughWindow = Marks.NEVER;
 
     private final Availability availability;
+    private long forwardedAt = ReadThrough.NEVER;
     private int formerFailoverMillis;
     private long formerBindsUntilAt = ReadThrough.NEVER;
     private final long[] usedAt = {ReadThrough.NEVER, ReadThrough.NEVER, ReadThrough.NEVER};
 
-    Source(SourceId id, StreamDefinition stream, Availability availability) {
+    Source(SourceId id, StreamDefinition stream, int siteNodes, Availability availability) {
         this.id = id;
         this.stream = stream;
+        this.siteNodes = siteNodes;
         this.availability = availability;
         idle = new IdleTime(availability);
         heardAt = availability.nowAt();
     }
 
-    void declare(int millis) {
+    void declare(int millis, boolean forwarded) {
+        if (isForwarded || forwarded) forwardedAt = availability.nowAt();
+        isForwarded = forwarded;
         if (millis > 0 && millis < failoverMillis) {
             formerFailoverMillis = bindingFailoverMillis();
             formerBindsUntilAt = availability.nowAt() + SHORTENING_MILLIS;
         }
         failoverMillis = millis;
+    }
+
+    /** Whether it declares a failover time, but may offer its batches to any two nodes of the site, members or not. */
+    boolean roams() {
+        return failoverMillis > 0 && wasLatelyForwarded();
     }
 
     /** A shorter time binds it only after a while, since declarations that different members pass on can overtake each other. */
@@ -128,13 +140,27 @@ final class Source {
             if ((moreMembers & 1 << member) != 0) usedAt[member] = at;
     }
 
-    /** The members that it has used since it was last up to date, or just before. */
+    /** The members that it has used since it was last up to date, or just before. A forwarder's receipt invites it to any. */
     int latelyUsed() {
-        long sinceAt = upToDateAt - LATELY_BATCHES * periodMillis - Windows.LENGTH_MILLIS;
+        if (wasLatelyForwarded()) return Roster.EVERY_MEMBER;
+        long sinceAt = latelyAt();
         int used = members;
         for (int member = 0; member < usedAt.length; member++)
             if (usedAt[member] != ReadThrough.NEVER && usedAt[member] >= sinceAt) used |= 1 << member;
         return used;
+    }
+
+    void forgetOldForwarders() {
+        if (!forwarders.isEmpty()) forwarders.values().removeIf(at -> at < latelyAt());
+    }
+
+    boolean wasLatelyForwarded() {
+        return isForwarded || (forwardedAt != ReadThrough.NEVER && forwardedAt >= latelyAt());
+    }
+
+    /** A source that takes the site's nodes in turn comes back to one within as many batches, and a second. */
+    private long latelyAt() {
+        return upToDateAt - siteNodes * periodMillis - Windows.LENGTH_MILLIS;
     }
 
     boolean reliesOn(int member) {
