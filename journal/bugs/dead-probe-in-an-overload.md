@@ -13,5 +13,16 @@ The evidence goes in the fields that 0.3 reads, so no message changed.
 
 **Cost.** Each refusal parses up to a kilobyte. The hold is still 10 s, since a refused probe may rightly be silent for 5 s at a time.
 
-**What is left.** A refusal that names nobody may have been any source's, so it still shields them all. That is so when a node is out of connections or accepts a burst of them, and when a JSON body has
-over a kilobyte before `source`, or has none. `RefusalsTest` has that case, marked as expected to fail.
+## Refusals that named nobody
+
+A refusal that names nobody may have been any source's, so it shields them all. Three kinds now name their source, or show that there is none.
+
+- A JSON body whose `source` comes after its rows, as any writer that sorts its keys has it. The gateway keeps the last kilobyte too, and waits half a second for a refused body to end.
+- A request that is refused because the node has too many connections. Its body was read and dropped anyway. A refused request that is no batch now shields nobody.
+- A one-off of under a kilobyte.
+
+`BodyPreviewTest` and `UnrulyClientsTest` have the cases. One of them had asserted that a name at the end is not found.
+
+**What is left.** A connection that is dropped unread, a body that doesn't end in that time, and one with no `source` in either kilobyte. Scanning all of it would cost much of the parse that the refusal is to save.
+For a connection that is dropped unread, no rule can do better. `RefusalsTest` has two cases with the same refusals and the same silence: in one the probe is alive and must not be late, and in the other it is dead.
+The second is marked as expected to fail.

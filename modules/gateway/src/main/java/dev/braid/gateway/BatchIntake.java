@@ -67,25 +67,43 @@ final class BatchIntake {
     void serve(Exchange exchange, Doorkeeper.Pass pass, String streamName) {
         Request request = exchange.request();
         StreamDefinition stream = IngestTarget.findStream(backend, streamName);
-        String type = request.header(HttpHeaderNames.CONTENT_TYPE);
-        boolean binary = type != null && type.regionMatches(true, 0, BINARY_TYPE, 0, BINARY_TYPE.length());
+        boolean binary = isBinary(request);
         String encoding = request.header(HttpHeaderNames.CONTENT_ENCODING);
         if (encoding != null && !encoding.equalsIgnoreCase("identity"))
             throw new Refusal(415, "compressed bodies are not read; the binary format is the compact one");
         if (binary) checkColumns(request.header("braid-columns"), stream);
         int failoverMillis = failoverMillis(request.header("braid-failover-ms"));
         String siteInAddress = request.parameters().get("site");
-        var sender = new Sender(exchange, stream.name(), binary);
+        var sender = new Sender(backend, stream.name(), binary);
         exchange.onBodyLost(sender::noteRefused, sender::noteBrokenOff);
         // A source that declares nothing may upload a refused batch again at once, so it hears only when that is of
         // use.
-        if (failoverMillis == 0) exchange.onBodyDropped(bytes -> queue.refuseLast(bytes, sender::turnAway));
+        if (failoverMillis == 0)
+            exchange.onBodyDropped(bytes -> queue.refuseLast(bytes, () -> {
+                sender.noteAnswered();
+                exchange.refuse(tooManyBatches());
+            }));
         exchange.readBody(
                 MOST_BODY_BYTES,
                 body -> queue.add(
                         body.size(),
                         turnOf(body.head(), binary),
                         new Upload(sender, exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
+    }
+
+    /** Follows a request that the server has refused before it came here. */
+    void turnedAway(Exchange exchange, String streamName) {
+        String stream = IngestTarget.findStream(backend, streamName).name();
+        new Sender(backend, stream, isBinary(exchange.request())).noteRefused(exchange.skipBody());
+    }
+
+    private static boolean isBinary(Request request) {
+        String type = request.header(HttpHeaderNames.CONTENT_TYPE);
+        return type != null && type.regionMatches(true, 0, BINARY_TYPE, 0, BINARY_TYPE.length());
+    }
+
+    private static Refusal tooManyBatches() {
+        return new Refusal(429, "this node has more batches than it can parse; send it again, here or to another node");
     }
 
     /** A source that is a little behind must catch up to be awaited again. A backfill gets in line with the newest. */
@@ -120,45 +138,6 @@ final class BatchIntake {
                             + stream.schema().describe());
         if (matchingColumns.size() == MOST_REMEMBERED_COLUMNS) matchingColumns.clear();
         matchingColumns.put(declared, stream.schema());
-    }
-
-    /** Tells ingest whose request was lost, since a source that keeps trying must not be taken for dead. */
-    private final class Sender {
-        private final Exchange exchange;
-        private final String stream;
-        private final boolean binary;
-        private @Nullable String source;
-
-        Sender(Exchange exchange, String stream, boolean binary) {
-            this.exchange = exchange;
-            this.stream = stream;
-            this.binary = binary;
-        }
-
-        void noteRefused(byte[] head) {
-            identify(head);
-            noteRefused();
-        }
-
-        void noteBrokenOff(byte[] head) {
-            identify(head);
-            if (source != null) backend.ingest().glimpsed(stream, source);
-        }
-
-        void identify(byte[] head) {
-            source = BodyPreview.source(head, binary);
-        }
-
-        void turnAway() {
-            noteRefused();
-            exchange.refuse(new Refusal(
-                    429, "this node has more batches than it can parse; send it again, here or to another node"));
-        }
-
-        private void noteRefused() {
-            if (source == null) backend.ingest().turnedAway();
-            else backend.ingest().turnedAway(stream, source);
-        }
     }
 
     private final class Upload implements BatchQueue.Job {
@@ -226,8 +205,8 @@ final class BatchIntake {
 
         @Override
         public void refuse() {
-            sender.identify(body.head());
-            sender.turnAway();
+            sender.noteRefused(body.excerpt(true));
+            exchange.refuse(tooManyBatches());
         }
 
         private void save(ParsedBatch parsed) {

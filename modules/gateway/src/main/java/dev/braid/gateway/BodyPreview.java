@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class BodyPreview {
     static final long UNKNOWN_WINDOW = -1;
 
+    /** The source of a one-off request, for which nobody waits. */
+    static final String NO_SOURCE = "";
+
     private static final byte[] FROM = "\"from\":".getBytes(StandardCharsets.US_ASCII);
     private static final int SEARCHED_BYTES = 300;
 
@@ -32,12 +35,30 @@ final class BodyPreview {
         }
     }
 
+    /** The same from both ends of a whole body, since a writer that sorts its keys puts the source after the rows. */
+    static @Nullable String source(byte[] head, byte[] tail, boolean binary) {
+        String named = source(head, binary);
+        if (named != null || binary) return named;
+        String text = new String(tail, StandardCharsets.ISO_8859_1);
+        int at = text.lastIndexOf("\"source\"");
+        if (at < 0 || !text.substring(0, at).stripTrailing().endsWith(",")) return null;
+        byte[] lastFields = ("{" + text.substring(at)).getBytes(StandardCharsets.ISO_8859_1);
+        try (JsonParser json = JSON.createParser(lastFields)) {
+            json.nextToken();
+            json.skipChildren();
+            // After a row's field of that name, more is closed than this object.
+            return json.nextToken() == null ? jsonSource(lastFields) : null;
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
     private static @Nullable String jsonSource(byte[] head) throws IOException {
         try (JsonParser json = JSON.createParser(head, 0, Math.min(head.length, Body.LONG_HEAD_BYTES))) {
             if (json.nextToken() != JsonToken.START_OBJECT) return null;
             for (String name; (name = json.nextFieldName()) != null; json.skipChildren())
                 if (json.nextToken() == JsonToken.VALUE_STRING && name.equals("source")) return json.getText();
-            return null;
+            return NO_SOURCE;
         }
     }
 

@@ -48,6 +48,15 @@ public final class Gateway implements HttpServer.Handler {
     }
 
     @Override
+    public void turnedAway(Exchange exchange) {
+        List<String> path = exchange.request().path();
+        if (exchange.request().method().equals("POST")
+                && !path.isEmpty()
+                && matches(path.subList(1, path.size()), "streams", "batches"))
+            intake.turnedAway(exchange, path.get(2));
+    }
+
+    @Override
     public void serve(Exchange exchange) {
         List<String> path = exchange.request().path();
         switch (path.isEmpty() ? "" : path.getFirst()) {

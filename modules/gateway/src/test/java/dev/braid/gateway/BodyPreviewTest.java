@@ -29,6 +29,25 @@ class BodyPreviewTest {
         assertThat(BodyPreview.source(Arrays.copyOf(binary, 5), true)).isNull();
     }
 
+    @Test
+    void soDoItsLastBytes() {
+        assertThat(sourceAtTheEnd("1}], \"source\": \"p\", \"until\": 5}\n")).isEqualTo("p");
+        assertThat(sourceAtTheEnd("1, \"source\": \"a column\"}]}")).isNull();
+        assertThat(sourceAtTheEnd("1}], \"my\\\"source\": \"p\"}")).isNull();
+        assertThat(sourceAtTheEnd("1}], \"source\": \"p\"")).isNull();
+        assertThat(sourceAtTheEnd("1}]}")).isNull();
+    }
+
+    @Test
+    void aWholeBodyWithNoSourceIsNobodys() {
+        assertThat(source("{\"rows\":[{\"source\":\"other\"}]}")).isEqualTo(BodyPreview.NO_SOURCE);
+        assertThat(source("{\"rows\":[]")).isNull();
+    }
+
+    private static String sourceAtTheEnd(String tail) {
+        return BodyPreview.source("{\"rows\":[{".getBytes(UTF_8), tail.getBytes(UTF_8), false);
+    }
+
     private static String source(String head) {
         return BodyPreview.source(head.getBytes(UTF_8), false);
     }

@@ -118,7 +118,9 @@ class MembershipTest {
             site.run(4000).runToPhase(900);
             probe.node = frozen;
             site.run(5000).machine(frozen).resume();
-            assertThat(site.run(3000).probes.getFirst().lateWindows()).as("node %d", frozen).isEmpty();
+            assertThat(site.run(3000).probes.getFirst().lateWindows())
+                    .as("node %d", frozen)
+                    .isEmpty();
         }
     }
 
@@ -129,7 +131,9 @@ class MembershipTest {
             long window = site.runToPhase(600).window();
             site.machine(failed).kill();
             site.probes.getFirst().die();
-            assertThat(delayOfFirstSource(site.run(12_000), window)).as("node %d", failed).isLessThan(1300);
+            assertThat(delayOfFirstSource(site.run(12_000), window))
+                    .as("node %d", failed)
+                    .isLessThan(1300);
         }
     }
 
@@ -150,7 +154,9 @@ class MembershipTest {
             site.runToPhase(600).machine(outsider(site)).pause();
             site.machine((outsider(site) + second) % 6).pause();
             site.probes.getFirst().fallSilent(4000);
-            assertThat(site.run(8000).probes.getFirst().lateWindows()).as("node %d", second).isEmpty();
+            assertThat(site.run(8000).probes.getFirst().lateWindows())
+                    .as("node %d", second)
+                    .isEmpty();
         }
     }
 

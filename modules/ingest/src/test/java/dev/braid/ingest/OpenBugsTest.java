@@ -51,7 +51,8 @@ class OpenBugsTest {
     }
 
     @Test
-    @ExpectedToFail("A live probe whose offers were all lost may back off for as long, so the site waits failover_grace")
+    @ExpectedToFail(
+            "A live probe whose offers were all lost may back off for as long, so the site waits failover_grace")
     void aProbeThatDiesAsAllAreCutOffForHalfASecondMakesNoWindowLate() {
         site.addProbes(30, false).forEach(probe -> probe.failoverMillis = 500);
         long window = site.run(3000).runToPhase(900).window();

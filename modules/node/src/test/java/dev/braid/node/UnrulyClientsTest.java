@@ -183,8 +183,11 @@ class UnrulyClientsTest {
         assertThat(refused.headers()).containsKey("retry-after");
         TestNode.await("ingest told whose it was", () -> node.member.refusedSources.contains("p"));
         assertThat(node.member.turnedAway).isFalse();
-        String nameLast = batch(20_000).replace("\"source\":\"p\",", "").replace("]}", "],\"source\":\"p\"}");
+        String nameLast = batch(20_000).replace("\"source\":\"p\",", "").replace("]}", "],\"source\":\"q\"}");
         assertThat(node.call("POST", BATCHES, INGEST, nameLast).status()).isEqualTo(429);
+        TestNode.await("ingest told of a name at the end", () -> node.member.refusedSources.contains("q"));
+        String nameless = batch(20_000).replace("\"source\":\"p\",", "");
+        assertThat(node.call("POST", BATCHES, INGEST, nameless).status()).isEqualTo(429);
         TestNode.await("ingest told of a nameless one", () -> node.member.turnedAway);
         assertThat(node.call("POST", BATCHES, INGEST, batch(1000)).status()).isEqualTo(200);
         node.onLoop(() -> node.member.unanswered.getFirst().accept(node.member.saveOutcome));
@@ -200,7 +203,7 @@ class UnrulyClientsTest {
     }
 
     @Test
-    void strangersMakeWayForProbesAndProbesPastTheLimitGet429() throws IOException {
+    void strangersMakeWayForProbesAndProbesPastTheLimitGet429() throws Exception {
         node = new TestNode(directory, "", Sockets.best(), new HttpLimits(20, 4 << 20, 300, 300, 300, 300));
         for (int i = 0; i < 400; i++) connect();
         for (int i = 0; i < 20; i++)
@@ -212,6 +215,16 @@ class UnrulyClientsTest {
         assertThat(open.getFirst().closedByPeer()).isTrue();
         assertThat(connect().request("POST", BATCHES, INGEST, batch(1)).reply().status())
                 .isEqualTo(429);
+        TestNode.await("ingest told whose it was", () -> node.member.refusedSources.contains("p"));
+    }
+
+    @Test
+    void aRefusedBodyThatNeverComesMayBeAnyones() throws Exception {
+        node = new TestNode(directory, "", Sockets.best(), new HttpLimits(1, 4 << 20, 300, 300, 300, 300));
+        assertThat(connect().request("POST", BATCHES, INGEST, batch(1)).reply().status())
+                .isEqualTo(200);
+        connect().send(Wire.head("POST", BATCHES, INGEST, "Content-Length: 50000"));
+        TestNode.await("ingest told of a nameless one", () -> node.member.turnedAway);
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.braid.gateway.http;
 
 import dev.braid.wire.Digest;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -44,13 +45,18 @@ public final class Body {
         return size < head.length ? Arrays.copyOf(head, size) : head;
     }
 
-    /** Its first bytes, with those of a piece that found no room. */
-    byte[] headWith(ByteBuf piece) {
-        if (size >= LONG_HEAD_BYTES) return head();
-        int more = Math.min(LONG_HEAD_BYTES - size, piece.readableBytes());
-        byte[] first = Arrays.copyOf(head, size + more);
-        piece.getBytes(piece.readerIndex(), first, size, more);
-        return first;
+    /** @param whole whether all of it has arrived */
+    public Excerpt excerpt(boolean whole) {
+        var excerpt = new Excerpt();
+        excerpt.add(Unpooled.wrappedBuffer(head, 0, Math.min(size, head.length)), whole && blocks.isEmpty());
+        int at = head.length;
+        for (byte[] block : blocks) {
+            excerpt.add(
+                    Unpooled.wrappedBuffer(block, 0, Math.min(size - at, block.length)),
+                    whole && size - at <= block.length);
+            at += block.length;
+        }
+        return excerpt;
     }
 
     public Digest digest() {

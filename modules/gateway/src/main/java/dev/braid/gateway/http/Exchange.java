@@ -38,7 +38,8 @@ public final class Exchange {
     private @Nullable ReplyStream stream;
     private @Nullable FullHttpResponse unwritten;
     private int chargedBytes;
-    private Consumer<byte[]> refused = _ -> {};
+    private @Nullable Excerpt skipped;
+    private Consumer<Excerpt> refused = _ -> {};
     private Consumer<byte[]> brokenOff = _ -> {};
     private boolean received;
     private boolean answering;
@@ -89,10 +90,16 @@ public final class Exchange {
         dropped = listener;
     }
 
-    /** One of these gets the first bytes of a body that the reader will never see: for lack of room, or because the client left. */
-    public void onBodyLost(Consumer<byte[]> refused, Consumer<byte[]> brokenOff) {
+    /** One of these gets a part of a body that the reader will never see: for lack of room, or because the client left. */
+    public void onBodyLost(Consumer<Excerpt> refused, Consumer<byte[]> brokenOff) {
         this.refused = refused;
         this.brokenOff = brokenOff;
+    }
+
+    /** Keeps just the ends of the body of a request that is refused unread. */
+    public Excerpt skipBody() {
+        skipped = new Excerpt();
+        return skipped;
     }
 
     public Exchange header(CharSequence name, CharSequence value) {
@@ -190,10 +197,13 @@ public final class Exchange {
 
     void receive(ByteBuf piece, boolean last) {
         received = last;
+        if (skipped != null) skipped.add(piece, last);
         Body incoming = body;
         if (incoming == null) return;
         if (!incoming.append(piece)) {
-            refused.accept(incoming.headWith(piece));
+            skipped = incoming.excerpt(false);
+            skipped.add(piece, last);
+            refused.accept(skipped);
             dropBody();
         } else if (last) bodyReader.accept(incoming);
     }

@@ -51,7 +51,10 @@ public final class HttpServer {
     public interface Handler {
         void serve(Exchange exchange);
 
-        /** The server has refused a request before serving it, or may have dropped a connection unread. */
+        /** The server has refused a request before serving it. Its body is still to come. */
+        default void turnedAway(Exchange exchange) {}
+
+        /** The server may have dropped a connection unread. */
         default void overloaded() {}
     }
 
@@ -110,8 +113,8 @@ public final class HttpServer {
 
     void serve(HttpConnection connection, Exchange exchange) {
         if (trusted.size() >= limits.connections() && !trusted.contains(connection)) {
-            handler.overloaded();
             exchange.breakOff(new Refusal(429, "this node has too many connections; try another node"));
+            handler.turnedAway(exchange);
         } else {
             handler.serve(exchange);
         }

@@ -10,8 +10,8 @@ import java.util.Queue;
 
 /** One subscriber's place in a query's windows. It is only a cursor, so a slow subscriber costs no memory. */
 public final class Subscription {
-    /** With a tick every 500 ms, no gap between two statuses reaches a second. */
-    private static final long STATUS_AFTER_NANOS = 450_000_000;
+    /** With a tick every 250 ms, a node may stand still for half a second and keep every gap under a second. */
+    private static final long STATUS_AFTER_NANOS = 200_000_000;
 
     /** A long replay lets the loop's other work in after so many windows. */
     private static final int WINDOWS_PER_TURN = 64;

@@ -15,7 +15,7 @@ import java.util.WeakHashMap;
  * Every deadline falls on a whole second, so one timer serves all subscribers.
  */
 public final class WindowSubscriptions {
-    private static final long TICK_MILLIS = Windows.LENGTH_MILLIS / 2;
+    private static final long TICK_MILLIS = Windows.LENGTH_MILLIS / 4;
 
     final ReplayQueue replays;
 

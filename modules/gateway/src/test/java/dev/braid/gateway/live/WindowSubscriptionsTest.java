@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.platform.Loop;
 import dev.braid.results.ResultWindow;
 import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
 import dev.braid.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WindowSubscriptionsTest {
     private static final long FIRST = Windows.of(World.START_MILLIS);
@@ -99,6 +101,32 @@ class WindowSubscriptionsTest {
             if (!before.stale)
                 assertThat(bench.told.get(i).atMillis).isLessThanOrEqualTo(Windows.deadlineMillis(before.next) + 1);
         }
+    }
+
+    @Test
+    void aNodeThatStandsStillForHalfASecondStillGivesAStatusEachSecond() {
+        for (int phase = 0; phase < 1000; phase += 50)
+            assertThat(longestSilenceMillis(phase, 500)).as("from %d ms", phase).isLessThanOrEqualTo(1000);
+    }
+
+    @Test
+    @ExpectedToFail("A process that stands still sends nothing")
+    void soDoesOneThatStandsStillForLonger() {
+        assertThat(longestSilenceMillis(0, 1500)).isLessThanOrEqualTo(1000);
+    }
+
+    private static long longestSilenceMillis(long stallPhaseMillis, long stallMillis) {
+        var bench = new Bench(1).subscribe(FIRST);
+        for (int i = 1; i <= 3; i++) bench.addAt(1000L * i + 100);
+        bench.world.runFor(ofMillis(stallPhaseMillis));
+        bench.world.machines().forEach(Machine::pause);
+        bench.world.runFor(ofMillis(stallMillis));
+        bench.world.machines().forEach(Machine::resume);
+        bench.world.runFor(ofSeconds(2));
+        long longest = 0;
+        for (int i = 1; i < bench.told.size(); i++)
+            longest = Math.max(longest, bench.told.get(i).atMillis - bench.told.get(i - 1).atMillis);
+        return longest;
     }
 
     @Test

@@ -1,0 +1,59 @@
+package dev.braid.gateway;
+
+import dev.braid.gateway.http.Excerpt;
+import org.jspecify.annotations.Nullable;
+
+/** Tells ingest whose request was lost, since a source that keeps trying must not be taken for dead. */
+final class Sender {
+    /** The longest that the end of a refused body is awaited. After that, the body may have been anyone's. */
+    private static final long NAMING_NANOS = 500_000_000;
+
+    private final Backend backend;
+    private final String stream;
+    private final boolean binary;
+
+    /** Null if it may be any source. */
+    private @Nullable String source = BodyPreview.NO_SOURCE;
+
+    private boolean settled;
+
+    Sender(Backend backend, String stream, boolean binary) {
+        this.backend = backend;
+        this.stream = stream;
+        this.binary = binary;
+    }
+
+    void noteRefused(Excerpt body) {
+        if (BodyPreview.source(body.head(), binary) instanceof String named) {
+            settle(named);
+            return;
+        }
+        body.whenComplete(() -> settle(BodyPreview.source(body.head(), body.tail(), binary)));
+        if (settled) return;
+        tell();
+        backend.loop().schedule(NAMING_NANOS, () -> {
+            if (!settled) settle(BodyPreview.source(body.head(), binary));
+        });
+    }
+
+    /** The source hears only now of an earlier refusal, and may back off from here. */
+    void noteAnswered() {
+        tell();
+    }
+
+    void noteBrokenOff(byte[] head) {
+        if (BodyPreview.source(head, binary) instanceof String named)
+            backend.ingest().glimpsed(stream, named);
+    }
+
+    private void settle(@Nullable String named) {
+        source = named;
+        settled = true;
+        tell();
+    }
+
+    private void tell() {
+        if (source == null) backend.ingest().turnedAway();
+        else backend.ingest().turnedAway(stream, source);
+    }
+}
