@@ -1,5 +1,7 @@
 package dev.braid.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
@@ -177,6 +179,68 @@ class SiteRepairTest extends TableScenario {
         request("POST queries", query("m", DERIVED_TABLE));
         follow();
         assertThat(keysAfter(30)).isEqualTo(keys);
+    }
+
+    @Test
+    void aResumedSiteRejoinsThoughAnotherIsStillAway() {
+        start("measurements");
+        request("POST sites/s0/suspend", "");
+        run(8);
+        loseAndSuspend("s2");
+        request("POST sites/s0,s2/resume", "");
+        keysAfter(15);
+        assertThat(newest().leftOutSites()).containsExactly("s2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteThatIsResumedEarlyStaysOutThroughOtherChanges(boolean replaces) {
+        start("measurements");
+        loseAndSuspend("s2");
+        request("POST sites/s2/resume", "");
+        keysAfter(8);
+        if (replaces) request("POST queries", query("m", "measurements"));
+        else request("POST sites/s0/suspend", "");
+        keysAfter(15);
+        assertThat(newest().leftOutSites()).contains("s2");
+        world.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
+        keysAfter(30);
+        assertThat(newest().leftOutSites()).doesNotContain("s2");
+    }
+
+    @Test
+    void aReplacementDoesNotWaitBehindAPlannedChangeOfSites() {
+        String rows = "HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '60' SECOND)";
+        start(rows);
+        loseAndSuspend("s2");
+        world.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
+        request("POST sites/s2/resume", "");
+        await(() -> newest().leftOutSites().isEmpty(), 30);
+        long asked = Windows.of(world.millis());
+        request("POST queries", query("m", rows));
+        assertThat(newest().firstWindow()).isLessThan(asked + 6);
+        keysAfter(70);
+        assertThat(newest().leftOutSites()).isEmpty();
+    }
+
+    @Test
+    void aYoungTableHasASitesEarlierRowsAfterASuspensionThatSpansTheirExpiry() {
+        start(DERIVED_TABLE);
+        request("PUT retention", "{\"retention_s\": 180}");
+        feed("s2");
+        run(8);
+        sources.forEach(source -> source.stop());
+        long keys = keysAfter(60);
+        request("POST sites/s2/suspend", "");
+        assertThat(keysAfter(75)).isZero();
+        request("POST sites/s2/resume", "");
+        assertThat(keysAfter(30)).isPositive().isEqualTo(keys);
+    }
+
+    private void loseAndSuspend(String name) {
+        site(name).nodes().forEach(node -> cluster.machine(node.id()).kill());
+        run(15);
+        request("POST sites/" + name + "/suspend", "");
     }
 
     private List<NodeId> tableHosts() {

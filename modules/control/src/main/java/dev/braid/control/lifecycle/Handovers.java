@@ -127,7 +127,7 @@ public final class Handovers {
 
     private Handover replacement(
             ClusterState state, Draft draft, Query old, String sql, QueryPlan plan, long earliest) {
-        long from = Math.max(Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, old.firstWindow()), earliest);
+        long from = Math.max(Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, firstWithItsText(state, old).firstWindow()), earliest);
         Query successor =
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
         Handover planned = Handover.planned(successor, from, List.of(), draft.version);
@@ -182,11 +182,16 @@ public final class Handovers {
 
     /** Has a version's text go on with the draft's sites from its first window that is held up. */
     Handover renewal(ClusterState state, Draft draft, Query version) {
+        return Handover.urgent(firstWithItsText(state, version), version, null, draft.version);
+    }
+
+    /** The oldest of the running versions up to this one that differ from it only in their sites. */
+    private static Query firstWithItsText(ClusterState state, Query version) {
         Query first = version;
         for (Query earlier : state.chain(version.name()).reversed())
             if (earlier.endWindow() == first.firstWindow() && Successors.differOnlyInSites(earlier, first))
                 first = earlier;
-        return Handover.urgent(first, version, null, draft.version);
+        return first;
     }
 
     /** Begins that renewal if all consoles are sure to agree, and says whether it did. */

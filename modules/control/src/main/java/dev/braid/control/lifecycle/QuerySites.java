@@ -1,5 +1,6 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Site;
@@ -32,7 +33,9 @@ public final class QuerySites {
         var draft = new Draft(state);
         draft.suspendedSites.addAll(sites);
         List<String> silent = silentSites(state, version);
-        if (draft.triosFor(version.plan(), silent).isEmpty()) return "it reads no other site";
+        var absent = new ArrayList<>(silent);
+        absent.addAll(notBack(view, state, version, Query.OPEN));
+        if (draft.triosFor(version.plan(), absent).isEmpty()) return "it reads no other site";
         var leaving = new ArrayList<>(sites);
         leaving.addAll(silent);
         Handover handover = handovers.renewal(state, draft, version.leavingOut(silent));
@@ -47,7 +50,7 @@ public final class QuerySites {
                 continue;
             List<String> silent = silentSites(state, query);
             var absent = new ArrayList<>(silent);
-            absent.addAll(withoutHistory(view, state, query, Windows.of(view.millis()) + Handovers.leadOf(query)));
+            absent.addAll(notBack(view, state, query, historyFrom(query, Windows.of(view.millis()) + Handovers.leadOf(query))));
             List<String> wanted = draft.triosFor(query.plan(), absent);
             if (wanted.isEmpty()) continue;
             boolean outdated = !wanted.equals(query.trios())
@@ -102,18 +105,27 @@ public final class QuerySites {
                 .toList();
     }
 
-    /** The sites that a version leaves out, and that have given up some of the input that a window looks back on. */
-    static List<String> withoutHistory(ClusterView view, ClusterState state, Query version, long window) {
+    /**
+     * The sites that a version leaves out, and that can't count yet whether or not they are suspended: they don't seal on time, or have
+     * given up some of the input that is needed.
+     */
+    static List<String> notBack(ClusterView view, ClusterState state, Query version, long neededFrom) {
         if (version.leftOutSites().isEmpty()) return List.of();
-        long needed = Math.max(version.inputFromWindow(), window - Horizons.lookBack(version.plan()));
         List<String> read = Zones.trios(state.topology(), version.plan());
-        return state.catalog().feeds().stream()
-                .filter(feed -> read.contains(feed.trio())
-                        && Lag.keptFrom(view, state.topology().trio(feed.trio()))
-                                > Math.max(needed, feed.firstWindow()))
-                .map(feed -> state.topology().trio(feed.trio()).site())
-                .filter(version.leftOutSites()::contains)
-                .toList();
+        var sites = new ArrayList<String>();
+        for (Feed feed : state.catalog().feeds()) {
+            if (!read.contains(feed.trio())) continue;
+            Trio trio = state.topology().trio(feed.trio());
+            if (version.leftOutSites().contains(trio.site())
+                    && (!Lag.sealsOnTime(view, trio) || Lag.keptFrom(view, trio) > Math.max(neededFrom, feed.firstWindow())))
+                sites.add(trio.site());
+        }
+        return sites;
+    }
+
+    /** The oldest input that one of a version's windows looks back on. */
+    static long historyFrom(Query version, long window) {
+        return Math.max(version.inputFromWindow(), window - Horizons.lookBack(version.plan()));
     }
 
     /** One that has gained a stream takes it only once the windows name it as left out. */

@@ -179,7 +179,8 @@ final class Successors {
 
     /** A text that starts at the cut. */
     private void begin(Query text, Query follows, long inputFromWindow, long endWindow) {
-        List<String> silent = Handover.silentSitesOf(text);
+        var silent = new ArrayList<>(Handover.silentSitesOf(text));
+        keepOut(silent, text, Math.max(inputFromWindow, cut - Horizons.lookBack(text.plan())));
         versions.add(new Next(text, follows, inputFromWindow, cut, endWindow, silent, tablesAtTheCut(text, silent)));
     }
 
@@ -189,7 +190,7 @@ final class Successors {
             if (renewed.id() == version.id()) silent.clear();
             if (differOnlyInSites(renewed, version)) silent.addAll(handover.silentSites());
         }
-        silent.addAll(QuerySites.withoutHistory(view, state, version, Math.max(cut, version.firstWindow())));
+        keepOut(silent, version, QuerySites.historyFrom(version, Math.max(cut, version.firstWindow())));
         if (!versions.isEmpty()
                 && versions.getLast() instanceof Next last
                 && last.model().id() != version.id()
@@ -211,6 +212,13 @@ final class Successors {
                 version.endWindow(),
                 silent,
                 tables));
+    }
+
+    /** Adds the sites that were resumed but can't count yet, unless no other would be left. */
+    private void keepOut(List<String> silent, Query version, long historyFrom) {
+        var absent = new ArrayList<>(silent);
+        absent.addAll(QuerySites.notBack(view, state, version, historyFrom));
+        if (!draft.triosFor(version.plan(), absent).isEmpty()) silent.addAll(absent.subList(silent.size(), absent.size()));
     }
 
     private TableSuccession.Outcome tablesAtTheCut(Query version, List<String> silentSites) {

@@ -132,6 +132,9 @@ final class Maintenance {
         for (Query query : running)
             if (query.hasUnboundedHistory() && query.endWindow() >= resultsSafe)
                 safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(resultsSafe));
+        for (Query query : running)
+            if (awaitsRebuild(state, query, keepWindows) && query.inputFromWindow() >= fitsFrom && !isSomeTrioFillingUp(state))
+                safe = Math.min(safe, query.inputFromWindow());
         // A query that nobody mends must not fill the disks.
         for (Query query : state.catalog().queries())
             if (counts.test(query) && Retirement.hasTablesToMend(state, query) && !isSomeTrioFillingUp(state)) {
@@ -140,6 +143,19 @@ final class Maintenance {
                     safe = Math.min(safe, needed);
             }
         return safe;
+    }
+
+    /**
+     * Whether a version has rebuilt its tables without some site, whose rows are then only in the input. That was all kept when the site
+     * was left out, so twice the retention time allows a resume within one.
+     */
+    private boolean awaitsRebuild(ClusterState state, Query query, long keepWindows) {
+        return query.isOpen()
+                && query.hasUnboundedHistory()
+                && query.tableOrigin() == null
+                && !query.leftOutSites().isEmpty()
+                && query.inputFromWindow() >= state.catalog().inputKeptFrom(query.plan())
+                && query.inputFromWindow() > Windows.of(view.millis()) - 2 * keepWindows;
     }
 
     /** It takes batches for as long as two members have room. */
