@@ -127,7 +127,11 @@ public final class Handovers {
 
     private Handover replacement(
             ClusterState state, Draft draft, Query old, String sql, QueryPlan plan, long earliest) {
-        long from = Math.max(Math.max(Windows.of(view.millis()) + LEAD_WINDOWS, firstWithItsText(state, old).firstWindow()), earliest);
+        long from = Math.max(
+                Math.max(
+                        Windows.of(view.millis()) + LEAD_WINDOWS,
+                        firstWithItsText(state, old).firstWindow()),
+                earliest);
         Query successor =
                 Query.of(0, old.name(), sql, plan, Query.OPEN, draft.topology).leavingOut(old.leftOutSites());
         Handover planned = Handover.planned(successor, from, List.of(), draft.version);

@@ -50,7 +50,8 @@ public final class QuerySites {
                 continue;
             List<String> silent = silentSites(state, query);
             var absent = new ArrayList<>(silent);
-            absent.addAll(notBack(view, state, query, historyFrom(query, Windows.of(view.millis()) + Handovers.leadOf(query))));
+            absent.addAll(notBack(
+                    view, state, query, historyFrom(query, Windows.of(view.millis()) + Handovers.leadOf(query))));
             List<String> wanted = draft.triosFor(query.plan(), absent);
             if (wanted.isEmpty()) continue;
             boolean outdated = !wanted.equals(query.trios())
@@ -117,7 +118,8 @@ public final class QuerySites {
             if (!read.contains(feed.trio())) continue;
             Trio trio = state.topology().trio(feed.trio());
             if (version.leftOutSites().contains(trio.site())
-                    && (!Lag.sealsOnTime(view, trio) || Lag.keptFrom(view, trio) > Math.max(neededFrom, feed.firstWindow())))
+                    && (!Lag.sealsOnTime(view, trio)
+                            || Lag.keptFrom(view, trio) > Math.max(neededFrom, feed.firstWindow())))
                 sites.add(trio.site());
         }
         return sites;

@@ -218,7 +218,8 @@ final class Successors {
     private void keepOut(List<String> silent, Query version, long historyFrom) {
         var absent = new ArrayList<>(silent);
         absent.addAll(QuerySites.notBack(view, state, version, historyFrom));
-        if (!draft.triosFor(version.plan(), absent).isEmpty()) silent.addAll(absent.subList(silent.size(), absent.size()));
+        if (!draft.triosFor(version.plan(), absent).isEmpty())
+            silent.addAll(absent.subList(silent.size(), absent.size()));
     }
 
     private TableSuccession.Outcome tablesAtTheCut(Query version, List<String> silentSites) {

@@ -133,8 +133,9 @@ final class Maintenance {
             if (query.hasUnboundedHistory() && query.endWindow() >= resultsSafe)
                 safe = Math.min(safe, new TableSuccession(view, state, query).inputNeededFor(resultsSafe));
         for (Query query : running)
-            if (awaitsRebuild(state, query, keepWindows) && query.inputFromWindow() >= fitsFrom && !isSomeTrioFillingUp(state))
-                safe = Math.min(safe, query.inputFromWindow());
+            if (awaitsRebuild(state, query, keepWindows)
+                    && query.inputFromWindow() >= fitsFrom
+                    && !isSomeTrioFillingUp(state)) safe = Math.min(safe, query.inputFromWindow());
         // A query that nobody mends must not fill the disks.
         for (Query query : state.catalog().queries())
             if (counts.test(query) && Retirement.hasTablesToMend(state, query) && !isSomeTrioFillingUp(state)) {
