@@ -29,6 +29,8 @@ public final class RealCluster implements AutoCloseable {
     private final int[] httpPorts;
     private final Process[] nodes;
 
+int heapMebibytes = 256;
+
     /** Writes the cluster file, with any further settings, and starts nothing. */
     public RealCluster(Path directory, String settings) throws IOException, InterruptedException {
         this(directory, settings, 1);
@@ -139,7 +141,7 @@ public final class RealCluster implements AutoCloseable {
     ProcessBuilder braid(String... arguments) {
         var command = new ArrayList<>(List.of(
                 System.getProperty("java.home") + "/bin/java",
-                "-Xmx256m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:ActiveProcessorCount=1",
                 "-cp",

@@ -1,5 +1,6 @@
 package dev.braid.frame;
 
+import org.jspecify.annotations.Nullable;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
@@ -15,21 +16,20 @@ final class BatchColumns {
     private BatchColumns() {}
 
     /** Added columns at the end are left out while they are empty, so a batch that is sent again keeps its digest. */
-    static void write(Rows rows, WireWriter out) {
-        int count = rows.schema().size();
-        while (rows.schema().field(count - 1).added() && isAllNull(rows.column(count - 1))) count--;
-        for (int c = 0; c < count; c++) {
-            Column column = rows.column(c);
+    static void write(Rows rows, int @Nullable [] chosen, WireWriter out, Runnable mayDrain) { int count = rows.schema().size();
+while (rows.schema().field(count - 1).added() && isAllNull(column(rows, count - 1, chosen))) count--;
+for (int c = 0; c < count; c++) { Column column = column(rows, c, chosen);
             writeNulls(column, out);
             switch (column) {
                 case LongColumn longs -> writeLongs(longs, out);
                 case TextColumn texts -> {
-                    for (int row = 0; row < texts.size(); row++) out.text(texts.get(row));
+                    for (int row = 0; row < texts.size(); row++) { out.text(texts.get(row)); mayDrain.run(); }
                 }
-                case NetColumn nets -> writeNets(nets, out);
-            }
-        }
-    }
+                case NetColumn nets -> writeNets(nets, out); } mayDrain.run(); } }
+
+private static Column column(Rows rows, int index, int @Nullable [] chosen) {
+return chosen == null ? rows.column(index) : rows.column(index).select(rows.schema().field(index).type(), chosen);
+}
 
     private static boolean isAllNull(Column column) {
         for (int row = 0; row < column.size(); row++) if (!column.isNull(row)) return false;
@@ -61,13 +61,12 @@ final class BatchColumns {
         return lacked;
     }
 
-    /** Copies all the columns, with one value throughout the first, which has no nulls. */
+    /** Passes over the first column, which has no nulls, and writes it with one value throughout. */
     static void replaceTimes(WireReader in, int count, long millis, WireWriter out) {
         in.bool();
         in.varint();
         in.skip(count * in.u8());
         out.bool(false).signedVarint(millis).u8(1).raw(new byte[count]);
-        out.raw(in.array(), in.position(), in.remaining());
     }
 
     private static void skip(WireReader in, Column column, int count) {

@@ -1,5 +1,6 @@
 package dev.braid.frame;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -56,7 +57,8 @@ public final class BatchParser {
         BatchHeader header =
                 read(length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length), sieve);
         if (header.isOneOff()) cover(header, nowMillis);
-        return parsed(header, batchOf(header, goodRows(header, sieve)), null, sieve);
+        Rows good = goodRows(header, sieve);
+return parsed(header, Batch.of(headOf(header), good, null, Integer.MAX_VALUE), null, sieve);
     }
 
     /**
@@ -74,7 +76,7 @@ public final class BatchParser {
         if (!header.isOneOff()) {
             Rows good = goodRows(header, sieve);
             boolean sorts = header.oneOffId != null && Windows.of(header.from) >= sortedFromWindow;
-            return parsed(header, batchOf(header, sorts ? RowOrder.sorted(good) : good), null, sieve);
+            return parsed(header, Batch.of(headOf(header), good, sorts ? RowOrder.of(good) : null, Batch.MAX_BYTES), null, sieve);
         }
 
         long placeholder = 0;
@@ -83,38 +85,36 @@ public final class BatchParser {
                 placeholder = Math.max(placeholder, rows.longs(0).get(row) + 1);
         cover(header, placeholder);
         Rows good = goodRows(header, sieve);
-        Rows sorted = RowOrder.sorted(good);
+        int[] sent = IntStream.range(0, good.size()).toArray();
+int[] sorted = RowOrder.of(good);
         long noTime = placeholder;
         LongSummaryStatistics times = Arrays.stream(good.longs(0).values(), 0, good.size())
                 .filter(time -> time != noTime)
                 .summaryStatistics();
         boolean sorts = Windows.of(times.getCount() == 0 ? header.from : times.getMin()) >= sortedFromWindow;
-        Rows timed = select(sorts ? sorted : good, time -> time != noTime);
-        Rows untimed = select(sorted, time -> time == noTime);
+        int[] timed = select(sorts ? sorted : sent, time -> time != noTime);
+        int[] untimed = select(sorted, time -> time == noTime);
 
         // Rows that all have their times are their own identity, so such a request can be repeated with no key.
-        Digest id = untimed.size() == 0 ? new Digest(0, 0) : nonce;
+        Digest id = untimed.length == 0 ? new Digest(0, 0) : nonce;
         var stamping = new OneOff(OneOff.Timing.STAMPED, id);
         if (key != null) {
-            Digest asSent = Digest.of(batchOf(header, good).digest() + key);
-            Digest inAnyOrder = Digest.of(batchOf(header, sorted).digest() + key);
+            Digest asSent = Digest.of(Batch.digestOf(headOf(header), good, sent) + key);
+            Digest inAnyOrder = Digest.of(Batch.digestOf(headOf(header), good, sorted) + key);
             id = sorts ? inAnyOrder : asSent;
             stamping = OneOff.keyed(asSent, inAnyOrder);
         }
-        Batch toStamp = batchOf(header, untimed).asOneOff(stamping);
-        if (timed.size() == 0) return parsed(header, toStamp, null, sieve);
+        Batch toStamp = Batch.of(headOf(header, stamping), good, untimed, Batch.MAX_BYTES);
+        if (timed.length == 0) return parsed(header, toStamp, null, sieve);
         // Release 0.3 let rejected rows widen the span, which is part of the identity.
         if (sorts) header.from = times.getMin();
         header.until = sorts ? times.getMax() + 1 : Math.min(header.until, placeholder);
-        Batch given = batchOf(header, timed).asOneOff(new OneOff(OneOff.Timing.GIVEN, id));
-        return parsed(header, given, untimed.size() == 0 ? null : toStamp, sieve);
+        Batch given = Batch.of(headOf(header, new OneOff(OneOff.Timing.GIVEN, id)), good, timed, Batch.MAX_BYTES);
+        return parsed(header, given, untimed.length == 0 ? null : toStamp, sieve);
     }
 
-    private static Rows select(Rows from, LongPredicate byTime) {
-        var selected = new Rows(from.schema());
-        for (int row = 0; row < from.size(); row++)
-            if (byTime.test(from.longs(0).get(row))) selected.addFrom(from, row);
-        return selected;
+    private int[] select(int[] from, LongPredicate byTime) {
+return Arrays.stream(from).filter(row -> byTime.test(rows.longs(0).get(row))).toArray();
     }
 
     /** Reads the binary form, which is {@link Batch#bytes()}, and keeps the array. */
@@ -135,9 +135,7 @@ public final class BatchParser {
         rows.truncate(0);
         part.appendChecked(rows);
         Rows good = sieve.keepGood(rows, part.from(), part.until());
-        return good.size() == rows.size()
-                ? part
-                : Batch.of(part.source(), part.from(), part.until(), part.last(), good);
+        return good.size() == part.rowCount() ? part : Batch.of(new Batch.Head(part.source(), part.from(), part.until(), part.last(), null), good, null, Batch.MAX_BYTES);
     }
 
     private BatchHeader read(byte[] body, RowSieve sieve) {
@@ -152,10 +150,13 @@ public final class BatchParser {
         return sieve.keepGood(rows, header.from, header.until);
     }
 
-    private static Batch batchOf(BatchHeader header, Rows good) {
-        Batch batch = Batch.of(Objects.requireNonNull(header.source), header.from, header.until, header.last, good);
-        return header.oneOffId == null ? batch : batch.asOneOff(new OneOff(OneOff.Timing.GIVEN, header.oneOffId));
-    }
+    private static Batch.Head headOf(BatchHeader header) {
+return headOf(header, header.oneOffId == null ? null : new OneOff(OneOff.Timing.GIVEN, header.oneOffId));
+}
+
+private static Batch.Head headOf(BatchHeader header, @Nullable OneOff mark) {
+return new Batch.Head(Objects.requireNonNull(header.source), header.from, header.until, header.last, mark);
+}
 
     private static ParsedBatch parsed(BatchHeader header, Batch batch, @Nullable Batch untimed, RowSieve sieve) {
         return new ParsedBatch(

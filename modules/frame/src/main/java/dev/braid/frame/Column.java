@@ -4,8 +4,10 @@ import java.util.Arrays;
 
 /** A growing vector of values. Hot loops use the arrays, which are valid up to {@link #size()}. A null's value is zero. */
 public abstract sealed class Column permits LongColumn, TextColumn, NetColumn {
-    int size;
-    boolean[] nulls = new boolean[0];
+    /** A longer column grows in small steps, since the spare room of a wide batch would take tens of megabytes. */
+private static final int DOUBLING_ROWS = 8192;
+
+int size; boolean[] nulls = new boolean[0];
     boolean hasNulls;
 
     public static Column of(Type type) {
@@ -62,8 +64,16 @@ public abstract sealed class Column permits LongColumn, TextColumn, NetColumn {
         else copy(source, row, extend(1));
     }
 
-    private void grow(int rows) {
-        int capacity = Math.max(size + rows, Math.max(16, 2 * size));
+    /** These rows, in this order. */
+final Column select(Type type, int[] rows) {
+Column selected = of(type);
+selected.grow(rows.length);
+for (int row : rows) selected.addFrom(this, row);
+return selected;
+}
+
+private void grow(int rows) {
+        int capacity = Math.max(size + rows, Math.max(16, size + Math.min(size, Math.max(DOUBLING_ROWS, size / 8))));
         nulls = Arrays.copyOf(nulls, capacity);
         resize(capacity);
     }

@@ -28,7 +28,9 @@ public record ParsedBatch(
         return site == null && rejected.isEmpty() && batch.oneOff() == null;
     }
 
-    public int rowCount() {
+    public long storedBytes() { return batch.bytes().length + (untimed == null ? 0L : untimed.bytes().length); }
+
+public int rowCount() {
         return batch.rowCount() + (untimed == null ? 0 : untimed.rowCount());
     }
 

@@ -12,9 +12,7 @@ public final class RowOrder {
     public static Digest digest(Batch batch, Schema schema) {
         var rows = new Rows(schema);
         batch.appendTo(rows);
-        Batch sorted = Batch.of(batch.source(), batch.from(), batch.until(), batch.last(), sorted(rows));
-        OneOff mark = batch.oneOff();
-        return (mark == null ? sorted : sorted.asOneOff(mark)).digest();
+        return Batch.digestOf(new Batch.Head(batch.source(), batch.from(), batch.until(), batch.last(), batch.oneOff()), rows, of(rows));
     }
 
     /** As {@link #digest}, and also the same whichever empty columns the stream has at its end. */
@@ -28,13 +26,11 @@ public final class RowOrder {
                         .toList()));
     }
 
-    static Rows sorted(Rows rows) {
-        var sorted = new Rows(rows.schema());
-        IntStream.range(0, rows.size())
+    /** The numbers of the rows, in this order. */
+static int[] of(Rows rows) { return IntStream.range(0, rows.size())
                 .boxed()
                 .sorted((one, other) -> compare(rows, one, other))
-                .forEachOrdered(row -> sorted.addFrom(rows, row));
-        return sorted;
+                .mapToInt(Integer::intValue).toArray();
     }
 
     private static int compare(Rows rows, int one, int other) {

@@ -36,7 +36,7 @@ final class RowSieve {
         list(position, problem);
     }
 
-    /** The rows that obey the rules: the same object if all do. A further call takes the request's next rows. */
+    /** Leaves the rows that obey the rules, and returns the same object. A further call takes the request's next rows. */
     Rows keepGood(Rows rows, long from, long until) {
         var bad = new BitSet(0);
         int[] positions = unread.isEmpty()
@@ -49,10 +49,8 @@ final class RowSieve {
             list(sifted + (positions == null ? row : positions[row]), problem);
         });
         sifted += rows.size();
-        if (bad.isEmpty()) return rows;
-        var good = new Rows(rows.schema());
-        for (int row = bad.nextClearBit(0); row < rows.size(); row = bad.nextClearBit(row + 1)) good.addFrom(rows, row);
-        return good;
+        if (!bad.isEmpty()) rows.keep(IntStream.range(0, rows.size()).filter(row -> !bad.get(row)).toArray());
+return rows;
     }
 
     List<ParsedBatch.Rejection> rejections() {

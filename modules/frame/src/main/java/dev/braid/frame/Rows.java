@@ -44,7 +44,18 @@ public final class Rows {
         for (int i = 0; i < columns.length; i++) columns[i].addFrom(source.columns[i], row);
     }
 
-    public void truncate(int rows) {
+    /** Leaves only these rows, which are in ascending order. */
+void keep(int[] rows) {
+for (Column column : columns) {
+for (int to = 0; to < rows.length; to++) {
+column.nulls[to] = column.nulls[rows[to]];
+column.copy(column, rows[to], to);
+}
+column.truncate(rows.length);
+}
+}
+
+public void truncate(int rows) {
         for (Column column : columns) column.truncate(rows);
     }
 }

@@ -77,18 +77,13 @@ final class BatchDecoder {
     private static Outcome parse(Supplier<ParsedBatch> read) {
         try {
             ParsedBatch parsed = read.get();
-            long bytes = parsed.batch().bytes().length
-                    + (parsed.untimed() instanceof Batch untimed ? untimed.bytes().length : 0L);
-            if (bytes > Batch.MAX_BYTES)
-                return new Outcome.Bad(
-                        new Refusal(
-                                413,
-                                "the batch would take " + bytes
-                                        + " bytes to store, and may take 30 MiB. A null takes as much as a value, so send fewer rows in each"));
+            if (parsed.storedBytes() > Batch.MAX_BYTES) throw new Batch.TooLarge();
             // The batch remembers it, which spares the loop.
             Objects.requireNonNull(parsed.batch().digest());
             return new Outcome.Good(parsed);
-        } catch (MalformedException bad) {
+        } catch (Batch.TooLarge _) {
+return new Outcome.Bad(new Refusal(413, "the batch would take over 30 MiB to store. A null takes as much as a value, so send fewer rows in each"));
+} catch (MalformedException bad) {
             return new Outcome.Bad(new Refusal(400, String.valueOf(bad.getMessage())));
         } catch (RuntimeException bug) {
             LOG.error("A batch could not be parsed, and no other is affected", bug);

@@ -34,6 +34,11 @@ final class BatchIntake {
 
     private static final int CATCH_UP_WINDOWS = 30;
 
+/** The shortest row is a pair of braces and a comma. */
+private static final int LEAST_ROW_BYTES = 3;
+
+private static final long MOST_EXPANDED_BYTES = 8 << 20;
+
     private final Map<String, Schema> matchingColumns = new HashMap<>();
     private final Backend backend;
     private final Loop loop;
@@ -43,6 +48,8 @@ final class BatchIntake {
     private final Metrics.Counter savedRows;
     private final Metrics.Counter rejectedRows;
     private final Metrics.Counter repeatedBodies;
+/** By how much the batches that await a receipt are larger than their bodies, which is all that the bodies' budget counts. */
+private long expandedBytes;
 
     BatchIntake(Backend backend, Metrics metrics) {
         this.backend = backend;
@@ -85,11 +92,18 @@ final class BatchIntake {
             }));
         exchange.readBody(
                 MOST_BODY_BYTES,
-                body -> queue.add(
-                        body.size(),
-                        turnOf(body.head(), binary),
-                        new Upload(sender, exchange, pass, stream, siteInAddress, failoverMillis, binary, body)));
-    }
+                body -> {
+var upload = new Upload(sender, exchange, pass, stream, siteInAddress, failoverMillis, binary, body);
+queue.add(upload.weight, turnOf(body.head(), binary), upload);
+}); }
+
+/** A body's size, or the number of its values if that is a large one's. A column that a row leaves out still takes memory. */
+private static int weightOf(Body body, boolean binary, int columns) {
+int size = body.size();
+if (binary || size > BatchQueue.LARGE_BYTES || size / LEAST_ROW_BYTES * columns <= BatchQueue.LARGE_BYTES) return size;
+int values = body.count((byte) '{') * columns;
+return values > BatchQueue.LARGE_BYTES ? values : size;
+}
 
     /** Follows a request that the server has refused before it came here. */
     void turnedAway(Exchange exchange, String streamName) {
@@ -148,7 +162,7 @@ final class BatchIntake {
         private final @Nullable String siteInAddress;
         private final int failoverMillis;
         private final boolean binary;
-        private final Body body;
+        private final Body body; private final int bodyBytes; private final int weight;
         private final String ownSite = backend.site().name();
         private final long startNanos = loop.nanos();
 
@@ -168,7 +182,7 @@ final class BatchIntake {
             this.siteInAddress = siteInAddress;
             this.failoverMillis = failoverMillis;
             this.binary = binary;
-            this.body = body;
+            this.body = body; bodyBytes = body.size(); weight = weightOf(body, binary, stream.schema().size());
         }
 
         @Override
@@ -179,7 +193,12 @@ final class BatchIntake {
                 done.run();
                 return;
             }
-            Digest fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? null : body.digest();
+            if (weight > BatchQueue.LARGE_BYTES && expandedBytes > MOST_EXPANDED_BYTES) {
+refuse();
+done.run();
+return;
+}
+Digest fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? null : body.digest();
             String site = siteInAddress != null ? siteInAddress : ownSite;
             Batch known = fingerprint == null ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);
             if (known != null) {
@@ -222,7 +241,7 @@ final class BatchIntake {
                 if (backend.catalog().isUpgraded()) exchange.header("braid-batch-format", "3");
                 else if (parsed.batch().isRelay())
                     throw new Refusal(503, "a relay's batch is taken once every node has been upgraded");
-                saveParts(target, parsed, failoverMillis, answerer(exchange, parsed, ownTrio, startNanos));
+                saveParts(target, parsed, failoverMillis, answerer(exchange, parsed, bodyBytes, ownTrio, startNanos));
             } catch (Refusal refusal) {
                 exchange.refuse(refusal);
             }
@@ -260,8 +279,10 @@ final class BatchIntake {
 
     /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
     private Consumer<SaveOutcome> answerer(
-            Exchange exchange, ParsedBatch parsed, List<String> ownTrio, long startNanos) {
-        return outcome -> answer(exchange, parsed, ownTrio, outcome, startNanos);
+            Exchange exchange, ParsedBatch parsed, int bodyBytes, List<String> ownTrio, long startNanos) {
+long expansion = Math.max(0, parsed.storedBytes() - bodyBytes);
+expandedBytes += expansion;
+return outcome -> { expandedBytes -= expansion; answer(exchange, parsed, ownTrio, outcome, startNanos); };
     }
 
     private void answer(

@@ -23,7 +23,7 @@ final class BatchQueue {
     private static final int MOST_BYTES_ON_LOOP = 32 << 10;
 
     /** A larger body may hold a million rows, whose columns take 100 MiB while they grow. */
-    private static final int LARGE_BYTES = 256 << 10;
+    static final int LARGE_BYTES = 256 << 10;
 
     private static final long HEAP_BYTES_PER_LARGE_PARSE = 512 << 20;
 
