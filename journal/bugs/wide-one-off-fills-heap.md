@@ -14,7 +14,7 @@ The queue that lets only one large body be parsed at a time went by its bytes, s
 
 **On the way.** Gathering the batch in pieces still took twice its size, and a node died of that too. The next heap dump showed idle threads that kept their last task, [a bug of that day](java-function-hangs-or-crashes.md).
 
-**Test.** `LimitsTest`, with heaps of 384 MiB.
+**Test.** `LimitsTest`, with heaps of 384 MiB, where a node also died without the fix. It takes about 40 s on two cores.
 
 **Cost.** A batch of over 1 MiB is encoded twice.
 

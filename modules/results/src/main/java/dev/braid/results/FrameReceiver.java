@@ -14,7 +14,7 @@ final class FrameReceiver implements FrameStreams.Sink {
     /** A frame this small takes less time to render than to pass to another thread and back. */
     private static final int SMALL_BYTES = 8192;
 
-    /** Every sender holds the frames that are allowed and have not arrived, so these are bounded in bytes too. */
+    /** Frames wait here to be rendered, so those that are allowed are bounded in bytes too. */
     private static final long AHEAD_BYTES = 8 << 20;
 
     private static final int LEAST_AHEAD = 2;
@@ -38,10 +38,11 @@ final class FrameReceiver implements FrameStreams.Sink {
     private final Listener listener;
     private final Worker worker;
     private final boolean live;
-    private final FrameStreams.Subscription subscription;
+    
     private final TreeMap<Long, byte[]> frames = new TreeMap<>();
     private final Runnable retry = this::pump;
-    private Producer producer;
+    private FrameStreams.Subscription subscription;
+private Producer producer;
     private long next;
     private long wantedBefore;
     private long allowedBefore;
@@ -66,10 +67,13 @@ final class FrameReceiver implements FrameStreams.Sink {
             if (failure.isPause()) context.loop.schedule(RETRY_NANOS, retry);
             else listener.failed(failure.reason());
         });
-        subscription =
-                context.streams.subscribe(StreamName.whole(producer.partition()).key(), from, producer.senders(), this);
-        if (!live) subscription.neededFrom(Long.MAX_VALUE);
-    }
+        subscription = subscribe(from); }
+
+private FrameStreams.Subscription subscribe(long from) {
+FrameStreams.Subscription made = context.streams.subscribe(StreamName.whole(producer.partition()).key(), from, producer.senders(), this);
+if (!live) made.neededFrom(Long.MAX_VALUE);
+return made;
+}
 
     long next() {
         return next;
@@ -133,6 +137,12 @@ final class FrameReceiver implements FrameStreams.Sink {
         frameBytes = Math.max(Math.max(1, frame.length), measured ? frameBytes * 7 / 8 : 0);
         measured = true;
         if (window >= next) frames.put(window, frame);
+if (allowedBefore > window + 1 && frames.size() > LEAST_AHEAD && heldBytes() > 2 * AHEAD_BYTES) {
+// These were allowed while frames were small, and only a new subscription takes that back.
+subscription.close();
+allowedBefore = Math.max(next, window + 1);
+subscription = subscribe(allowedBefore);
+}
         pump();
     }
 
@@ -146,7 +156,9 @@ final class FrameReceiver implements FrameStreams.Sink {
         listener.gone(window);
     }
 
-    private void hand(long window, byte[] stored) {
+    private long heldBytes() { return frames.values().stream().mapToLong(frame -> frame.length).sum(); }
+
+private void hand(long window, byte[] stored) {
         worker.endWindow();
         frames.remove(window);
         next++;

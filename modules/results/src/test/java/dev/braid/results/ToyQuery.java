@@ -45,6 +45,8 @@ final class ToyQuery implements CompiledQuery {
         int extraSiteBytes;
         int extraFinalBytes;
         int extraResultRows;
+boolean noRoomToRender;
+
         int stateBytes = 2000;
         int brokenSalt = -1;
         int limitedSalt = -1;
@@ -164,6 +166,8 @@ final class ToyQuery implements CompiledQuery {
 
     @Override
     public Rows resultRows(byte[] frame) {
+if (knobs.noRoomToRender) throw new OutOfMemoryError();
+
         var rows = new Rows(OUTPUT);
         rows.longs(0).add(LongStream.of(decode(frame)).sum());
         for (int i = 0; i < knobs.extraResultRows; i++) rows.longs(0).add(Long.MAX_VALUE);

@@ -30,7 +30,10 @@ public final class InputBudget {
         return FLOWING_BYTES / Math.max(2, wideRuns);
     }
 
-    /** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */
+    /** Whether a run holds so much that its frames must have outgrown what their windows were allowed by. */
+boolean isOverrun(long heldBytes) { return heldBytes > flowingBytes() * 3 / 2; }
+
+/** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */
     int lookAhead(Pace pace, long bytesPerWindow, boolean pilingUp) {
         if (bytesPerWindow == 0) return LIVE_WINDOWS;
         long bytes = (pace.wide() && pilingUp ? STALLED_BYTES : FLOWING_BYTES) / Math.max(2, wideRuns);

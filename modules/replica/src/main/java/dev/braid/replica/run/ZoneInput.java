@@ -40,7 +40,7 @@ final class ZoneInput {
     private final List<Slice> slices = new ArrayList<>();
     private Listener listener;
     private long window;
-    private long allowedBefore;
+    private long allowedBefore; private long heldBytes;
     private Pace pace = Pace.LIVE;
     private boolean keptLive;
 
@@ -86,11 +86,14 @@ final class ZoneInput {
                 + slices.stream().mapToInt(slice -> slice.frames.size()).min().orElse(0);
     }
 
-    long heldBytes() {
-        long bytes = 0;
-        for (Slice slice : slices) for (byte[] frame : slice.frames) bytes += frame.length;
-        return bytes;
-    }
+    long heldBytes() { return heldBytes; }
+
+/** The size of the newest frames that it holds. */
+long newestBytes() {
+long bytes = 0;
+for (Slice slice : slices) if (!slice.frames.isEmpty()) bytes += slice.frames.getLast().length;
+return bytes;
+}
 
     /** The size of the next window's frames, or -1 while some have not come. */
     long readyBytes() {
@@ -113,7 +116,7 @@ final class ZoneInput {
     List<byte[]> take() {
         window++;
         var frames = new ArrayList<byte[]>(slices.size());
-        for (Slice slice : slices) frames.add(slice.frames.removeFirst());
+        for (Slice slice : slices) frames.add(slice.removeFirst());
         return frames;
     }
 
@@ -121,7 +124,7 @@ final class ZoneInput {
     void skip() {
         window++;
         for (Slice slice : slices)
-            if (slice.frames.pollFirst() == null) slice.subscription.skipTo(window - edge.lagWindows());
+            if (slice.frames.isEmpty()) slice.subscription.skipTo(window - edge.lagWindows()); else slice.removeFirst();
     }
 
     long allowedBefore() {
@@ -134,7 +137,15 @@ final class ZoneInput {
         for (Slice slice : slices) slice.subscription.allowBefore(end - edge.lagWindows());
     }
 
-    void pace(Pace changed) {
+    /** A subscription's limit never comes down, so this makes new ones. The frames that have come stay. */
+void allowOnlyBefore(long end) {
+if (end >= allowedBefore) return;
+long former = allowedBefore;
+allowedBefore = end;
+for (Slice slice : slices) if (window + slice.frames.size() < former) slice.subscribeAgain();
+}
+
+void pace(Pace changed) {
         if (changed == pace) return;
         pace = changed;
         slices.forEach(Slice::tellPace);
@@ -162,22 +173,28 @@ final class ZoneInput {
 
     void close() {
         for (Slice slice : slices) slice.subscription.close();
-        slices.clear();
+        slices.clear(); heldBytes = 0;
     }
 
     private final class Slice implements FrameStreams.Sink {
         final ArrayDeque<byte[]> frames = new ArrayDeque<>(4);
-        final FrameStreams.Subscription subscription;
+        FrameStreams.Subscription subscription;
         Producer producer;
         List<NodeId> standIns = List.of();
 
         Slice(Producer producer) {
-            this.producer = producer;
-            // A shared job gives each member's streams under the member's own name.
+            this.producer = producer; subscribe(); }
+
+byte[] removeFirst() { heldBytes -= frames.getFirst().length; return frames.removeFirst(); }
+
+void subscribeAgain() { subscription.close(); subscribe(); if (!standIns.isEmpty()) tellSenders(); }
+
+private void subscribe() {
+// A shared job gives each member's streams under the member's own name.
             Partition own = producer.partition().of(consumer.query());
             StreamName name =
                     edge.sliced() ? new StreamName(own, consumer.slice(), consumer.slices()) : StreamName.whole(own);
-            subscription = streams.subscribe(name.key(), window - edge.lagWindows(), producer.senders(), this);
+            subscription = streams.subscribe(name.key(), window + frames.size() - edge.lagWindows(), producer.senders(), this);
             tellPace();
             if (allowedBefore > 0) subscription.allowBefore(allowedBefore - edge.lagWindows());
         }
@@ -217,8 +234,7 @@ final class ZoneInput {
             long expected = window + frames.size() - edge.lagWindows();
             if (frameWindow != expected)
                 throw new IllegalStateException(producer + " gave window " + frameWindow + ", not " + expected);
-            frames.add(frame);
-            listener.arrived(ZoneInput.this);
+            frames.add(frame); heldBytes += frame.length; listener.arrived(ZoneInput.this);
         }
 
         @Override
