@@ -71,12 +71,15 @@ class LimitsTest {
             throws Exception {
         try (var started = new RealCluster(directory, "");
                 http) {
-            cluster = started; cluster.heapMebibytes = 384;
+            cluster = started;
+            cluster.heapMebibytes = 384;
             Path file = directory.resolve("cluster.yaml");
             Files.writeString(directory.resolve("limits.sql"), SQL);
-            Files.writeString(file, Files.readString(file)
-                    .replaceFirst("sql: .*", "sql: [limits.sql]")
-                    .replace("measurements, route_changes", "narrow, texts, wide"));
+            Files.writeString(
+                    file,
+                    Files.readString(file)
+                            .replaceFirst("sql: .*", "sql: [limits.sql]")
+                            .replace("measurements, route_changes", "narrow, texts, wide"));
             token = cluster.token("admin");
             cluster.startAll();
             firstWindow = System.currentTimeMillis() / 1000;
@@ -98,48 +101,115 @@ class LimitsTest {
         }
     }
 
-    private static List<Limit> batchLimits() { long now = System.currentTimeMillis();
+    private static List<Limit> batchLimits() {
+        long now = System.currentTimeMillis();
         return List.of(
                 new Limit("body", 16 * MIB, 413, bytes -> {
-                    String rows = list((bytes - 200) / 60_040, i -> "{\"ts\":" + System.currentTimeMillis() / 1000 * 1000 + ",\"line\":\"" + (100_000 + i) + "x".repeat(59_994) + "\"}", ",");
+                    String rows = list(
+                            (bytes - 200) / 60_040,
+                            i -> "{\"ts\":" + System.currentTimeMillis() / 1000 * 1000 + ",\"line\":\"" + (100_000 + i)
+                                    + "x".repeat(59_994) + "\"}",
+                            ",");
                     Request request = oneOff("texts", "body-" + bytes, rows);
                     return new Request(request.path, padded(request.body, bytes), request.headers);
                 }),
                 new Limit("rows", 1_000_000, 400, rows -> oneOff("narrow", "rows-" + rows, list(rows, _ -> "{}", ","))),
-                new Limit("values", 5_000_000 / (WIDE_COLUMNS + 1), 400,
+                new Limit(
+                        "values",
+                        5_000_000 / (WIDE_COLUMNS + 1),
+                        400,
                         rows -> oneOff("wide", "values-" + rows, list(rows, _ -> "{}", ","))),
-                new Limit("stored", 30 * MIB / 530, 30 * MIB / 500, 413, rows -> oneOff("wide", "stored-" + rows,
-                        list(rows, i -> "{\"ts\":" + now + ",\"c" + i % WIDE_COLUMNS + "\":" + (i % 2 == 0 ? "-1e300" : "1.5") + "}", ","))),
-                new Limit("text", 65_535, 200, length -> oneOff("texts", "text-" + length,
-                        "{\"line\":\"\"},{\"line\":\"" + "\\u0001".repeat(length) + "\"}")),
-                new Limit("rejected", 10_000, 200,
+                new Limit(
+                        "stored",
+                        30 * MIB / 530,
+                        30 * MIB / 500,
+                        413,
+                        rows -> oneOff(
+                                "wide",
+                                "stored-" + rows,
+                                list(
+                                        rows,
+                                        i -> "{\"ts\":" + now + ",\"c" + i % WIDE_COLUMNS + "\":"
+                                                + (i % 2 == 0 ? "-1e300" : "1.5") + "}",
+                                        ","))),
+                new Limit(
+                        "text",
+                        65_535,
+                        200,
+                        length -> oneOff(
+                                "texts",
+                                "text-" + length,
+                                "{\"line\":\"\"},{\"line\":\"" + "\\u0001".repeat(length) + "\"}")),
+                new Limit(
+                        "rejected",
+                        10_000,
+                        200,
                         rows -> oneOff("narrow", "rejected-" + rows, "{}," + list(rows, _ -> "{\"n\":\"x\"}", ","))),
-                new Limit("address", 4000, 4097, 431, bytes -> new Request("/v1/status?x=" + "x".repeat(bytes), "", Map.of())),
-                new Limit("headers", 7500, 8193, 431, bytes -> new Request("/v1/streams", "", Map.of("X-Padding", "x".repeat(bytes)))));
+                new Limit(
+                        "address",
+                        4000,
+                        4097,
+                        431,
+                        bytes -> new Request("/v1/status?x=" + "x".repeat(bytes), "", Map.of())),
+                new Limit(
+                        "headers",
+                        7500,
+                        8193,
+                        431,
+                        bytes -> new Request("/v1/streams", "", Map.of("X-Padding", "x".repeat(bytes)))));
     }
 
     private static List<Limit> scriptLimits() {
         return List.of(
                 new Limit("script", MIB, 413, bytes -> explain(padded(query("n"), bytes))),
                 new Limit("control body", MIB, 4 * MIB + 1, 413, bytes -> explain(padded(query("n"), bytes))),
-                new Limit("statements", 200, 400, count -> explain(
-                        list(count - 1, i -> "CREATE VIEW v" + i + " AS SELECT n FROM narrow;", "") + query("n"))),
-                new Limit("limit", 10_000, 400, rows -> explain(query("n").replace(";", " ORDER BY n LIMIT " + rows + ";"))),
-                new Limit("columns", 128, 400, count -> explain(query(list(count, i -> "n + " + i + " AS c" + i, ", ")))),
-                new Limit("stream columns", 64, 400, count -> explain("CREATE STREAM s (ts TIMESTAMP NOT NULL, "
-                        + list(count - 1, i -> "c" + i + " BIGINT", ", ") + ");" + query("n"))),
-                new Limit("parentheses", 32, 400, depth -> explain(query("(".repeat(depth) + "n" + ")".repeat(depth) + " AS x"))),
+                new Limit(
+                        "statements",
+                        200,
+                        400,
+                        count -> explain(list(count - 1, i -> "CREATE VIEW v" + i + " AS SELECT n FROM narrow;", "")
+                                + query("n"))),
+                new Limit(
+                        "limit",
+                        10_000,
+                        400,
+                        rows -> explain(query("n").replace(";", " ORDER BY n LIMIT " + rows + ";"))),
+                new Limit(
+                        "columns", 128, 400, count -> explain(query(list(count, i -> "n + " + i + " AS c" + i, ", ")))),
+                new Limit(
+                        "stream columns",
+                        64,
+                        400,
+                        count -> explain("CREATE STREAM s (ts TIMESTAMP NOT NULL, "
+                                + list(count - 1, i -> "c" + i + " BIGINT", ", ") + ");" + query("n"))),
+                new Limit(
+                        "parentheses",
+                        32,
+                        400,
+                        depth -> explain(query("(".repeat(depth) + "n" + ")".repeat(depth) + " AS x"))),
                 new Limit("levels", 90, 101, 400, depth -> explain(query(list(depth, _ -> "n", " + ") + " AS x"))),
-                new Limit("words", 2400, 2501, 400, count -> explain(query("n IN (" + list(count, String::valueOf, ", ") + ") AS x"))),
-                new Limit("subqueries", 10, 100, 400, count -> explain(query(
-                        list(count, i -> "(SELECT MAX(n + " + i + ") FROM narrow) AS c" + i, ", ")))));
+                new Limit(
+                        "words",
+                        2400,
+                        2501,
+                        400,
+                        count -> explain(query("n IN (" + list(count, String::valueOf, ", ") + ") AS x"))),
+                new Limit(
+                        "subqueries",
+                        10,
+                        100,
+                        400,
+                        count -> explain(
+                                query(list(count, i -> "(SELECT MAX(n + " + i + ") FROM narrow) AS c" + i, ", ")))));
     }
 
     /** Each limit at both edges and at a drawn size, a few at a time, in a drawn order and at drawn nodes. */
     private void probe(List<Limit> limits) throws Exception {
         var probes = new ArrayList<Callable<Void>>();
         for (Limit limit : limits)
-            for (int size : new int[] {limit.most, limit.refusedFrom, random.nextInt(limit.most / 2, limit.refusedFrom * 5 / 4)}) {
+            for (int size :
+                    new int[] {limit.most, limit.refusedFrom, random.nextInt(limit.most / 2, limit.refusedFrom * 5 / 4)
+                    }) {
                 int node = random.nextInt(RealCluster.NODES);
                 probes.add(() -> {
                     check(limit, size, node);
@@ -160,12 +230,14 @@ class LimitsTest {
         if (size <= limit.most) status.isEqualTo(200);
         else if (size >= limit.refusedFrom) status.isEqualTo(limit.refusal);
         else status.isIn(200, limit.refusal);
-        if (reply.statusCode() == 200 && request.path.endsWith("/batches")) saved.put(request.body.split("\"", 5)[3], request.path.split("/")[3]);
+        if (reply.statusCode() == 200 && request.path.endsWith("/batches"))
+            saved.put(request.body.split("\"", 5)[3], request.path.split("/")[3]);
     }
 
     private void assertExported(String stream) throws IOException, InterruptedException {
         var request = new Request(export(stream), "", Map.of());
-        HttpResponse<Stream<String>> reply = ask(random.nextInt(RealCluster.NODES), request, HttpResponse.BodyHandlers.ofLines());
+        HttpResponse<Stream<String>> reply =
+                ask(random.nextInt(RealCluster.NODES), request, HttpResponse.BodyHandlers.ofLines());
         assertThat(reply.statusCode()).isEqualTo(200);
         assertThat(reply.body().map(line -> line.split("\"", 5)[3]).distinct())
                 .containsExactlyInAnyOrderElementsOf(saved.keySet().stream()
@@ -176,7 +248,8 @@ class LimitsTest {
     /** A busy node may ask for patience, but not for ever. */
     private <T> HttpResponse<T> ask(int node, Request request, HttpResponse.BodyHandler<T> handler)
             throws IOException, InterruptedException {
-        HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create("http://" + cluster.address(node) + request.path))
+        HttpRequest.Builder builder = HttpRequest.newBuilder(
+                        URI.create("http://" + cluster.address(node) + request.path))
                 .timeout(Duration.ofMinutes(2))
                 .header("Authorization", "Bearer " + token);
         request.headers.forEach(builder::header);
@@ -205,7 +278,10 @@ class LimitsTest {
 
     private static Request oneOff(String stream, String source, String rows) {
         String body = "{\"source\":\"" + source + "\",\"rows\":[" + rows + "]}";
-        return new Request("/v1/streams/" + stream + "/batches", body, rows.startsWith("{\"ts") ? Map.of("Idempotency-Key", source) : Map.of());
+        return new Request(
+                "/v1/streams/" + stream + "/batches",
+                body,
+                rows.startsWith("{\"ts") ? Map.of("Idempotency-Key", source) : Map.of());
     }
 
     private static Request explain(String script) {

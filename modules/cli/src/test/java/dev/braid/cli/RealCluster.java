@@ -29,7 +29,7 @@ public final class RealCluster implements AutoCloseable {
     private final int[] httpPorts;
     private final Process[] nodes;
 
-int heapMebibytes = 256;
+    int heapMebibytes = 256;
 
     /** Writes the cluster file, with any further settings, and starts nothing. */
     public RealCluster(Path directory, String settings) throws IOException, InterruptedException {

@@ -1,16 +1,16 @@
 package dev.braid.frame;
 
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import java.util.Arrays;
 import dev.braid.wire.Digest;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +27,12 @@ public final class Batch {
     private static final int SPAN_FORMAT = 1, ONE_OFF_FORMAT = 2, RELAY_FORMAT = 3;
     private static final OneOff.Timing[] TIMINGS = OneOff.Timing.values();
     private static final BitSet NONE = new BitSet(0);
-private static final int PIECE_BYTES = 1 << 20;
+    private static final int PIECE_BYTES = 1 << 20;
 
-/** The rows would take over {@link #MAX_BYTES}. */
-public static final class TooLarge extends RuntimeException {
-private static final long serialVersionUID = 1;
-}
+    /** The rows would take over {@link #MAX_BYTES}. */
+    public static final class TooLarge extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     private final byte[] bytes;
     private final @Nullable OneOff oneOff;
@@ -57,54 +57,63 @@ private static final long serialVersionUID = 1;
     }
 
     public static Batch of(String source, long from, long until, boolean last, Rows rows) {
-return of(new Head(source, from, until, last, null), rows, null, Integer.MAX_VALUE);
-}
+        return of(new Head(source, from, until, last, null), rows, null, Integer.MAX_VALUE);
+    }
 
-/** All of a batch but its rows. */
-record Head(String source, long from, long until, boolean last, @Nullable OneOff mark) {
-WireWriter write(int rowCount, WireWriter out) {
-if (mark == null) out.u8(SPAN_FORMAT);
-else out.u8(ONE_OFF_FORMAT).u8(mark.timing().ordinal()).digest(mark.id());
-return out.text(source).varint(from).varint(until - from).bool(last || mark != null).varint(rowCount);
-}
-}
+    /** All of a batch but its rows. */
+    record Head(
+            String source,
+            long from,
+            long until,
+            boolean last,
+            @Nullable OneOff mark) {
+        WireWriter write(int rowCount, WireWriter out) {
+            if (mark == null) out.u8(SPAN_FORMAT);
+            else out.u8(ONE_OFF_FORMAT).u8(mark.timing().ordinal()).digest(mark.id());
+            return out.text(source)
+                    .varint(from)
+                    .varint(until - from)
+                    .bool(last || mark != null)
+                    .varint(rowCount);
+        }
+    }
 
-/**
- * Of the chosen rows in their order, or of all. A large batch is encoded twice, first to learn its size, since an array that
- * grows would take three times as much. Beyond {@code mostBytes} it throws {@link TooLarge}.
- */
-static Batch of(Head head, Rows rows, int @Nullable [] chosen, int mostBytes) {
-long[] spilled = {0};
-WireWriter rest = encode(head, rows, chosen, piece -> spilled[0] += piece.size());
-if (spilled[0] + rest.size() > mostBytes) throw new TooLarge();
-if (spilled[0] == 0) return new Batch(rest.toBytes());
-ByteBuffer whole = ByteBuffer.allocate((int) spilled[0] + rest.size());
-Consumer<WireWriter> append = piece -> whole.put(piece.array(), 0, piece.size());
-append.accept(encode(head, rows, chosen, append));
-return new Batch(whole.array());
-}
+    /**
+     * Of the chosen rows in their order, or of all. A large batch is encoded twice, first to learn its size, since an array that
+     * grows would take three times as much. Beyond {@code mostBytes} it throws {@link TooLarge}.
+     */
+    static Batch of(Head head, Rows rows, int @Nullable [] chosen, int mostBytes) {
+        long[] spilled = {0};
+        WireWriter rest = encode(head, rows, chosen, piece -> spilled[0] += piece.size());
+        if (spilled[0] + rest.size() > mostBytes) throw new TooLarge();
+        if (spilled[0] == 0) return new Batch(rest.toBytes());
+        ByteBuffer whole = ByteBuffer.allocate((int) spilled[0] + rest.size());
+        Consumer<WireWriter> append = piece -> whole.put(piece.array(), 0, piece.size());
+        append.accept(encode(head, rows, chosen, append));
+        return new Batch(whole.array());
+    }
 
-/** The digest that such a batch would have. */
-static Digest digestOf(Head head, Rows rows, int[] chosen) {
-return Digest.of(sha -> {
-Consumer<WireWriter> update = piece -> sha.update(piece.array(), 0, piece.size());
-update.accept(encode(head, rows, chosen, update));
-});
-}
+    /** The digest that such a batch would have. */
+    static Digest digestOf(Head head, Rows rows, int[] chosen) {
+        return Digest.of(sha -> {
+            Consumer<WireWriter> update = piece -> sha.update(piece.array(), 0, piece.size());
+            update.accept(encode(head, rows, chosen, update));
+        });
+    }
 
-/** Hands out a piece whenever it has a large one, and returns the last. */
-private static WireWriter encode(Head head, Rows rows, int @Nullable [] chosen, Consumer<WireWriter> pieces) {
-int count = chosen == null ? rows.size() : chosen.length;
-WireWriter out = head.write(count, new WireWriter(Math.min(PIECE_BYTES, 64 + 16 * count)));
-BatchColumns.write(rows, chosen, out, () -> {
-if (out.size() < PIECE_BYTES) return;
-pieces.accept(out);
-out.clear();
-});
-return out;
-}
+    /** Hands out a piece whenever it has a large one, and returns the last. */
+    private static WireWriter encode(Head head, Rows rows, int @Nullable [] chosen, Consumer<WireWriter> pieces) {
+        int count = chosen == null ? rows.size() : chosen.length;
+        WireWriter out = head.write(count, new WireWriter(Math.min(PIECE_BYTES, 64 + 16 * count)));
+        BatchColumns.write(rows, chosen, out, () -> {
+            if (out.size() < PIECE_BYTES) return;
+            pieces.accept(out);
+            out.clear();
+        });
+        return out;
+    }
 
-/** Joins the batches of the sources that a relay passes on to its own, which is the last and gives the span. */
+    /** Joins the batches of the sources that a relay passes on to its own, which is the last and gives the span. */
     public static Batch relaying(List<Batch> parts) {
         Batch own = parts.getLast();
         var out = new WireWriter()
@@ -156,17 +165,19 @@ return out;
     public Batch stampedAt(long millis) {
         var in = new WireReader(bytes, columnsAt, bytes.length - columnsAt);
         WireWriter out = oneOffHeader(Objects.requireNonNull(oneOff), millis, millis + 1);
-        BatchColumns.replaceTimes(in, rowCount, millis, out); return withRest(out, in.position()); }
+        BatchColumns.replaceTimes(in, rowCount, millis, out);
+        return withRest(out, in.position());
+    }
 
-private Batch withRest(WireWriter head, int restAt) {
-byte[] joined = Arrays.copyOf(head.array(), head.size() + bytes.length - restAt);
-System.arraycopy(bytes, restAt, joined, head.size(), bytes.length - restAt);
-return new Batch(joined);
-}
+    private Batch withRest(WireWriter head, int restAt) {
+        byte[] joined = Arrays.copyOf(head.array(), head.size() + bytes.length - restAt);
+        System.arraycopy(bytes, restAt, joined, head.size(), bytes.length - restAt);
+        return new Batch(joined);
+    }
 
     private WireWriter oneOffHeader(OneOff mark, long newFrom, long newUntil) {
         return new Head(source, newFrom, newUntil, true, mark).write(rowCount, new WireWriter());
-}
+    }
 
     /** Reads only the header of bytes that came from {@link #bytes()}. */
     public static Batch decode(byte[] bytes) {

@@ -1,11 +1,11 @@
 package dev.braid.frame;
 
-import org.jspecify.annotations.Nullable;
 import dev.braid.wire.MalformedException;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import dev.braid.wire.Words;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** The columns of a batch. Each is its null rows, then its values. */
 final class BatchColumns {
@@ -16,20 +16,31 @@ final class BatchColumns {
     private BatchColumns() {}
 
     /** Added columns at the end are left out while they are empty, so a batch that is sent again keeps its digest. */
-    static void write(Rows rows, int @Nullable [] chosen, WireWriter out, Runnable mayDrain) { int count = rows.schema().size();
-while (rows.schema().field(count - 1).added() && isAllNull(column(rows, count - 1, chosen))) count--;
-for (int c = 0; c < count; c++) { Column column = column(rows, c, chosen);
+    static void write(Rows rows, int @Nullable [] chosen, WireWriter out, Runnable mayDrain) {
+        int count = rows.schema().size();
+        while (rows.schema().field(count - 1).added() && isAllNull(column(rows, count - 1, chosen))) count--;
+        for (int c = 0; c < count; c++) {
+            Column column = column(rows, c, chosen);
             writeNulls(column, out);
             switch (column) {
                 case LongColumn longs -> writeLongs(longs, out);
                 case TextColumn texts -> {
-                    for (int row = 0; row < texts.size(); row++) { out.text(texts.get(row)); mayDrain.run(); }
+                    for (int row = 0; row < texts.size(); row++) {
+                        out.text(texts.get(row));
+                        mayDrain.run();
+                    }
                 }
-                case NetColumn nets -> writeNets(nets, out); } mayDrain.run(); } }
+                case NetColumn nets -> writeNets(nets, out);
+            }
+            mayDrain.run();
+        }
+    }
 
-private static Column column(Rows rows, int index, int @Nullable [] chosen) {
-return chosen == null ? rows.column(index) : rows.column(index).select(rows.schema().field(index).type(), chosen);
-}
+    private static Column column(Rows rows, int index, int @Nullable [] chosen) {
+        return chosen == null
+                ? rows.column(index)
+                : rows.column(index).select(rows.schema().field(index).type(), chosen);
+    }
 
     private static boolean isAllNull(Column column) {
         for (int row = 0; row < column.size(); row++) if (!column.isNull(row)) return false;

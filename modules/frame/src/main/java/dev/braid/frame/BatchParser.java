@@ -1,6 +1,5 @@
 package dev.braid.frame;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,7 @@ public final class BatchParser {
                 read(length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length), sieve);
         if (header.isOneOff()) cover(header, nowMillis);
         Rows good = goodRows(header, sieve);
-return parsed(header, Batch.of(headOf(header), good, null, Integer.MAX_VALUE), null, sieve);
+        return parsed(header, Batch.of(headOf(header), good, null, Integer.MAX_VALUE), null, sieve);
     }
 
     /**
@@ -76,7 +76,11 @@ return parsed(header, Batch.of(headOf(header), good, null, Integer.MAX_VALUE), n
         if (!header.isOneOff()) {
             Rows good = goodRows(header, sieve);
             boolean sorts = header.oneOffId != null && Windows.of(header.from) >= sortedFromWindow;
-            return parsed(header, Batch.of(headOf(header), good, sorts ? RowOrder.of(good) : null, Batch.MAX_BYTES), null, sieve);
+            return parsed(
+                    header,
+                    Batch.of(headOf(header), good, sorts ? RowOrder.of(good) : null, Batch.MAX_BYTES),
+                    null,
+                    sieve);
         }
 
         long placeholder = 0;
@@ -86,7 +90,7 @@ return parsed(header, Batch.of(headOf(header), good, null, Integer.MAX_VALUE), n
         cover(header, placeholder);
         Rows good = goodRows(header, sieve);
         int[] sent = IntStream.range(0, good.size()).toArray();
-int[] sorted = RowOrder.of(good);
+        int[] sorted = RowOrder.of(good);
         long noTime = placeholder;
         LongSummaryStatistics times = Arrays.stream(good.longs(0).values(), 0, good.size())
                 .filter(time -> time != noTime)
@@ -114,7 +118,9 @@ int[] sorted = RowOrder.of(good);
     }
 
     private int[] select(int[] from, LongPredicate byTime) {
-return Arrays.stream(from).filter(row -> byTime.test(rows.longs(0).get(row))).toArray();
+        return Arrays.stream(from)
+                .filter(row -> byTime.test(rows.longs(0).get(row)))
+                .toArray();
     }
 
     /** Reads the binary form, which is {@link Batch#bytes()}, and keeps the array. */
@@ -135,7 +141,13 @@ return Arrays.stream(from).filter(row -> byTime.test(rows.longs(0).get(row))).to
         rows.truncate(0);
         part.appendChecked(rows);
         Rows good = sieve.keepGood(rows, part.from(), part.until());
-        return good.size() == part.rowCount() ? part : Batch.of(new Batch.Head(part.source(), part.from(), part.until(), part.last(), null), good, null, Batch.MAX_BYTES);
+        return good.size() == part.rowCount()
+                ? part
+                : Batch.of(
+                        new Batch.Head(part.source(), part.from(), part.until(), part.last(), null),
+                        good,
+                        null,
+                        Batch.MAX_BYTES);
     }
 
     private BatchHeader read(byte[] body, RowSieve sieve) {
@@ -151,12 +163,12 @@ return Arrays.stream(from).filter(row -> byTime.test(rows.longs(0).get(row))).to
     }
 
     private static Batch.Head headOf(BatchHeader header) {
-return headOf(header, header.oneOffId == null ? null : new OneOff(OneOff.Timing.GIVEN, header.oneOffId));
-}
+        return headOf(header, header.oneOffId == null ? null : new OneOff(OneOff.Timing.GIVEN, header.oneOffId));
+    }
 
-private static Batch.Head headOf(BatchHeader header, @Nullable OneOff mark) {
-return new Batch.Head(Objects.requireNonNull(header.source), header.from, header.until, header.last, mark);
-}
+    private static Batch.Head headOf(BatchHeader header, @Nullable OneOff mark) {
+        return new Batch.Head(Objects.requireNonNull(header.source), header.from, header.until, header.last, mark);
+    }
 
     private static ParsedBatch parsed(BatchHeader header, Batch batch, @Nullable Batch untimed, RowSieve sieve) {
         return new ParsedBatch(

@@ -5,9 +5,10 @@ import java.util.Arrays;
 /** A growing vector of values. Hot loops use the arrays, which are valid up to {@link #size()}. A null's value is zero. */
 public abstract sealed class Column permits LongColumn, TextColumn, NetColumn {
     /** A longer column grows in small steps, since the spare room of a wide batch would take tens of megabytes. */
-private static final int DOUBLING_ROWS = 8192;
+    private static final int DOUBLING_ROWS = 8192;
 
-int size; boolean[] nulls = new boolean[0];
+    int size;
+    boolean[] nulls = new boolean[0];
     boolean hasNulls;
 
     public static Column of(Type type) {
@@ -65,14 +66,14 @@ int size; boolean[] nulls = new boolean[0];
     }
 
     /** These rows, in this order. */
-final Column select(Type type, int[] rows) {
-Column selected = of(type);
-selected.grow(rows.length);
-for (int row : rows) selected.addFrom(this, row);
-return selected;
-}
+    final Column select(Type type, int[] rows) {
+        Column selected = of(type);
+        selected.grow(rows.length);
+        for (int row : rows) selected.addFrom(this, row);
+        return selected;
+    }
 
-private void grow(int rows) {
+    private void grow(int rows) {
         int capacity = Math.max(size + rows, Math.max(16, size + Math.min(size, Math.max(DOUBLING_ROWS, size / 8))));
         nulls = Arrays.copyOf(nulls, capacity);
         resize(capacity);

@@ -28,9 +28,11 @@ public record ParsedBatch(
         return site == null && rejected.isEmpty() && batch.oneOff() == null;
     }
 
-    public long storedBytes() { return batch.bytes().length + (untimed == null ? 0L : untimed.bytes().length); }
+    public long storedBytes() {
+        return batch.bytes().length + (untimed == null ? 0L : untimed.bytes().length);
+    }
 
-public int rowCount() {
+    public int rowCount() {
         return batch.rowCount() + (untimed == null ? 0 : untimed.rowCount());
     }
 

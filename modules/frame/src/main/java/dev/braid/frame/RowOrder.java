@@ -12,7 +12,10 @@ public final class RowOrder {
     public static Digest digest(Batch batch, Schema schema) {
         var rows = new Rows(schema);
         batch.appendTo(rows);
-        return Batch.digestOf(new Batch.Head(batch.source(), batch.from(), batch.until(), batch.last(), batch.oneOff()), rows, of(rows));
+        return Batch.digestOf(
+                new Batch.Head(batch.source(), batch.from(), batch.until(), batch.last(), batch.oneOff()),
+                rows,
+                of(rows));
     }
 
     /** As {@link #digest}, and also the same whichever empty columns the stream has at its end. */
@@ -27,10 +30,12 @@ public final class RowOrder {
     }
 
     /** The numbers of the rows, in this order. */
-static int[] of(Rows rows) { return IntStream.range(0, rows.size())
+    static int[] of(Rows rows) {
+        return IntStream.range(0, rows.size())
                 .boxed()
                 .sorted((one, other) -> compare(rows, one, other))
-                .mapToInt(Integer::intValue).toArray();
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     private static int compare(Rows rows, int one, int other) {

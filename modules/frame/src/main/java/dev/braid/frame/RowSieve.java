@@ -49,8 +49,10 @@ final class RowSieve {
             list(sifted + (positions == null ? row : positions[row]), problem);
         });
         sifted += rows.size();
-        if (!bad.isEmpty()) rows.keep(IntStream.range(0, rows.size()).filter(row -> !bad.get(row)).toArray());
-return rows;
+        if (!bad.isEmpty())
+            rows.keep(
+                    IntStream.range(0, rows.size()).filter(row -> !bad.get(row)).toArray());
+        return rows;
     }
 
     List<ParsedBatch.Rejection> rejections() {

@@ -45,17 +45,17 @@ public final class Rows {
     }
 
     /** Leaves only these rows, which are in ascending order. */
-void keep(int[] rows) {
-for (Column column : columns) {
-for (int to = 0; to < rows.length; to++) {
-column.nulls[to] = column.nulls[rows[to]];
-column.copy(column, rows[to], to);
-}
-column.truncate(rows.length);
-}
-}
+    void keep(int[] rows) {
+        for (Column column : columns) {
+            for (int to = 0; to < rows.length; to++) {
+                column.nulls[to] = column.nulls[rows[to]];
+                column.copy(column, rows[to], to);
+            }
+            column.truncate(rows.length);
+        }
+    }
 
-public void truncate(int rows) {
+    public void truncate(int rows) {
         for (Column column : columns) column.truncate(rows);
     }
 }

@@ -82,8 +82,11 @@ final class BatchDecoder {
             Objects.requireNonNull(parsed.batch().digest());
             return new Outcome.Good(parsed);
         } catch (Batch.TooLarge _) {
-return new Outcome.Bad(new Refusal(413, "the batch would take over 30 MiB to store. A null takes as much as a value, so send fewer rows in each"));
-} catch (MalformedException bad) {
+            return new Outcome.Bad(
+                    new Refusal(
+                            413,
+                            "the batch would take over 30 MiB to store. A null takes as much as a value, so send fewer rows in each"));
+        } catch (MalformedException bad) {
             return new Outcome.Bad(new Refusal(400, String.valueOf(bad.getMessage())));
         } catch (RuntimeException bug) {
             LOG.error("A batch could not be parsed, and no other is affected", bug);

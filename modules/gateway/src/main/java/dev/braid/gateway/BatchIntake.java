@@ -34,10 +34,10 @@ final class BatchIntake {
 
     private static final int CATCH_UP_WINDOWS = 30;
 
-/** The shortest row is a pair of braces and a comma. */
-private static final int LEAST_ROW_BYTES = 3;
+    /** The shortest row is a pair of braces and a comma. */
+    private static final int LEAST_ROW_BYTES = 3;
 
-private static final long MOST_EXPANDED_BYTES = 8 << 20;
+    private static final long MOST_EXPANDED_BYTES = 8 << 20;
 
     private final Map<String, Schema> matchingColumns = new HashMap<>();
     private final Backend backend;
@@ -48,8 +48,8 @@ private static final long MOST_EXPANDED_BYTES = 8 << 20;
     private final Metrics.Counter savedRows;
     private final Metrics.Counter rejectedRows;
     private final Metrics.Counter repeatedBodies;
-/** By how much the batches that await a receipt are larger than their bodies, which is all that the bodies' budget counts. */
-private long expandedBytes;
+    /** By how much the batches that await a receipt are larger than their bodies, which is all that the bodies' budget counts. */
+    private long expandedBytes;
 
     BatchIntake(Backend backend, Metrics metrics) {
         this.backend = backend;
@@ -90,20 +90,20 @@ private long expandedBytes;
                 sender.noteAnswered();
                 exchange.refuse(tooManyBatches());
             }));
-        exchange.readBody(
-                MOST_BODY_BYTES,
-                body -> {
-var upload = new Upload(sender, exchange, pass, stream, siteInAddress, failoverMillis, binary, body);
-queue.add(upload.weight, turnOf(body.head(), binary), upload);
-}); }
+        exchange.readBody(MOST_BODY_BYTES, body -> {
+            var upload = new Upload(sender, exchange, pass, stream, siteInAddress, failoverMillis, binary, body);
+            queue.add(upload.weight, turnOf(body.head(), binary), upload);
+        });
+    }
 
-/** A body's size, or the number of its values if that is a large one's. A column that a row leaves out still takes memory. */
-private static int weightOf(Body body, boolean binary, int columns) {
-int size = body.size();
-if (binary || size > BatchQueue.LARGE_BYTES || size / LEAST_ROW_BYTES * columns <= BatchQueue.LARGE_BYTES) return size;
-int values = body.count((byte) '{') * columns;
-return values > BatchQueue.LARGE_BYTES ? values : size;
-}
+    /** A body's size, or the number of its values if that is a large one's. A column that a row leaves out still takes memory. */
+    private static int weightOf(Body body, boolean binary, int columns) {
+        int size = body.size();
+        if (binary || size > BatchQueue.LARGE_BYTES || size / LEAST_ROW_BYTES * columns <= BatchQueue.LARGE_BYTES)
+            return size;
+        int values = body.count((byte) '{') * columns;
+        return values > BatchQueue.LARGE_BYTES ? values : size;
+    }
 
     /** Follows a request that the server has refused before it came here. */
     void turnedAway(Exchange exchange, String streamName) {
@@ -162,7 +162,9 @@ return values > BatchQueue.LARGE_BYTES ? values : size;
         private final @Nullable String siteInAddress;
         private final int failoverMillis;
         private final boolean binary;
-        private final Body body; private final int bodyBytes; private final int weight;
+        private final Body body;
+        private final int bodyBytes;
+        private final int weight;
         private final String ownSite = backend.site().name();
         private final long startNanos = loop.nanos();
 
@@ -182,7 +184,9 @@ return values > BatchQueue.LARGE_BYTES ? values : size;
             this.siteInAddress = siteInAddress;
             this.failoverMillis = failoverMillis;
             this.binary = binary;
-            this.body = body; bodyBytes = body.size(); weight = weightOf(body, binary, stream.schema().size());
+            this.body = body;
+            bodyBytes = body.size();
+            weight = weightOf(body, binary, stream.schema().size());
         }
 
         @Override
@@ -194,11 +198,11 @@ return values > BatchQueue.LARGE_BYTES ? values : size;
                 return;
             }
             if (weight > BatchQueue.LARGE_BYTES && expandedBytes > MOST_EXPANDED_BYTES) {
-refuse();
-done.run();
-return;
-}
-Digest fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? null : body.digest();
+                refuse();
+                done.run();
+                return;
+            }
+            Digest fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? null : body.digest();
             String site = siteInAddress != null ? siteInAddress : ownSite;
             Batch known = fingerprint == null ? null : backend.ingest().findParsed(site, stream.name(), fingerprint);
             if (known != null) {
@@ -280,9 +284,12 @@ Digest fingerprint = binary || body.size() < LEAST_LOOKED_UP_BYTES ? null : body
     /** Made outside the upload, so that the wait for a receipt doesn't keep the body. */
     private Consumer<SaveOutcome> answerer(
             Exchange exchange, ParsedBatch parsed, int bodyBytes, List<String> ownTrio, long startNanos) {
-long expansion = Math.max(0, parsed.storedBytes() - bodyBytes);
-expandedBytes += expansion;
-return outcome -> { expandedBytes -= expansion; answer(exchange, parsed, ownTrio, outcome, startNanos); };
+        long expansion = Math.max(0, parsed.storedBytes() - bodyBytes);
+        expandedBytes += expansion;
+        return outcome -> {
+            expandedBytes -= expansion;
+            answer(exchange, parsed, ownTrio, outcome, startNanos);
+        };
     }
 
     private void answer(

@@ -8,8 +8,8 @@ public interface CallWatcher {
 
     CallWatcher NOBODY = new CallWatcher() {};
 
-    /** A run of calls of one function begins. */
-    default void enter(String function) {}
+    /** A run of calls of one function begins. Until it ends, {@code interrupt} may be run on any thread. */
+    default void enter(String function, Runnable interrupt) {}
 
     /** One of them has returned. */
     default void returned() {}

@@ -38,11 +38,11 @@ final class FrameReceiver implements FrameStreams.Sink {
     private final Listener listener;
     private final Worker worker;
     private final boolean live;
-    
+
     private final TreeMap<Long, byte[]> frames = new TreeMap<>();
     private final Runnable retry = this::pump;
     private FrameStreams.Subscription subscription;
-private Producer producer;
+    private Producer producer;
     private long next;
     private long wantedBefore;
     private long allowedBefore;
@@ -67,13 +67,15 @@ private Producer producer;
             if (failure.isPause()) context.loop.schedule(RETRY_NANOS, retry);
             else listener.failed(failure.reason());
         });
-        subscription = subscribe(from); }
+        subscription = subscribe(from);
+    }
 
-private FrameStreams.Subscription subscribe(long from) {
-FrameStreams.Subscription made = context.streams.subscribe(StreamName.whole(producer.partition()).key(), from, producer.senders(), this);
-if (!live) made.neededFrom(Long.MAX_VALUE);
-return made;
-}
+    private FrameStreams.Subscription subscribe(long from) {
+        FrameStreams.Subscription made =
+                context.streams.subscribe(StreamName.whole(producer.partition()).key(), from, producer.senders(), this);
+        if (!live) made.neededFrom(Long.MAX_VALUE);
+        return made;
+    }
 
     long next() {
         return next;
@@ -137,12 +139,12 @@ return made;
         frameBytes = Math.max(Math.max(1, frame.length), measured ? frameBytes * 7 / 8 : 0);
         measured = true;
         if (window >= next) frames.put(window, frame);
-if (allowedBefore > window + 1 && frames.size() > LEAST_AHEAD && heldBytes() > 2 * AHEAD_BYTES) {
-// These were allowed while frames were small, and only a new subscription takes that back.
-subscription.close();
-allowedBefore = Math.max(next, window + 1);
-subscription = subscribe(allowedBefore);
-}
+        if (allowedBefore > window + 1 && frames.size() > LEAST_AHEAD && heldBytes() > 2 * AHEAD_BYTES) {
+            // These were allowed while frames were small, and only a new subscription takes that back.
+            subscription.close();
+            allowedBefore = Math.max(next, window + 1);
+            subscription = subscribe(allowedBefore);
+        }
         pump();
     }
 
@@ -156,9 +158,11 @@ subscription = subscribe(allowedBefore);
         listener.gone(window);
     }
 
-    private long heldBytes() { return frames.values().stream().mapToLong(frame -> frame.length).sum(); }
+    private long heldBytes() {
+        return frames.values().stream().mapToLong(frame -> frame.length).sum();
+    }
 
-private void hand(long window, byte[] stored) {
+    private void hand(long window, byte[] stored) {
         worker.endWindow();
         frames.remove(window);
         next++;

@@ -17,13 +17,15 @@ class GrowingFramesTest {
         rig.start(0).run(5);
         Runnable heal = rig.isolate("b2");
         rig.run(8);
-        List<ToyQuery.Knobs> trio = Stream.of("a1-1", "a1-2", "a1-3").map(rig.knobs::get).toList();
+        List<ToyQuery.Knobs> trio =
+                Stream.of("a1-1", "a1-2", "a1-3").map(rig.knobs::get).toList();
         for (ToyQuery.Knobs member : trio) {
             member.extraSiteBytes = FRAME_BYTES;
             member.siteRuns = 0;
         }
         rig.run(30);
-        for (ToyQuery.Knobs member : trio) assertThat(member.siteRuns * FRAME_BYTES).isLessThan(48 << 20);
+        for (ToyQuery.Knobs member : trio)
+            assertThat(member.siteRuns * FRAME_BYTES).isLessThan(48 << 20);
         assertThat(trio).anyMatch(member -> member.siteRuns > 5);
 
         heal.run();

@@ -93,37 +93,40 @@ class LargeResultsTest {
     }
 
     /** Its peers are silent, so it can't skip the windows that it fails to render. */
-@Test
-void aConsoleNodeThatCannotRenderForNowTakesBackWhatItAllowedWhileFramesWereSmall() {
-var rig = new Rig(1);
-long[] frames = {0};
-rig.start(0).run(5);
-rig.resultStreams = streams -> new FrameStreams() {
-@Override
-public void serve(Publisher publisher) { streams.serve(publisher); }
+    @Test
+    void aConsoleNodeThatCannotRenderForNowTakesBackWhatItAllowedWhileFramesWereSmall() {
+        var rig = new Rig(1);
+        long[] frames = {0};
+        rig.start(0).run(5);
+        rig.resultStreams = streams -> new FrameStreams() {
+            @Override
+            public void serve(Publisher publisher) {
+                streams.serve(publisher);
+            }
 
-@Override
-public Subscription subscribe(StreamKey key, long from, List<NodeId> senders, Sink sink) {
-return streams.subscribe(key, from, senders, watch(Sink.class, sink, "frame", _ -> frames[0]++));
-}
-};
-rig.world.machine("a1-3").kill();
-rig.world.machine("a1-3").start();
-rig.run(5);
-rig.on("a1-3").overlay().listen(Messenger.Channel.RESULTS, (_, _) -> {});
-rig.knobs.get("a1-3").noRoomToRender = true;
-rig.run(4);
-for (String node : List.of("a1-2", "a2-2", "b1-2", "b2-2", "c1-2", "c2-2")) rig.knobs.get(node).extraFinalBytes = 2 << 20;
-frames[0] = 0;
-rig.run(14);
-assertThat(frames[0]).isBetween(5L, 10L);
+            @Override
+            public Subscription subscribe(StreamKey key, long from, List<NodeId> senders, Sink sink) {
+                return streams.subscribe(key, from, senders, watch(Sink.class, sink, "frame", _ -> frames[0]++));
+            }
+        };
+        rig.world.machine("a1-3").kill();
+        rig.world.machine("a1-3").start();
+        rig.run(5);
+        rig.on("a1-3").overlay().listen(Messenger.Channel.RESULTS, (_, _) -> {});
+        rig.knobs.get("a1-3").noRoomToRender = true;
+        rig.run(4);
+        for (String node : List.of("a1-2", "a2-2", "b1-2", "b2-2", "c1-2", "c2-2"))
+            rig.knobs.get(node).extraFinalBytes = 2 << 20;
+        frames[0] = 0;
+        rig.run(14);
+        assertThat(frames[0]).isBetween(5L, 10L);
 
-rig.knobs.get("a1-3").noRoomToRender = false;
-rig.run(4);
-rig.assertCurrent();
-}
+        rig.knobs.get("a1-3").noRoomToRender = false;
+        rig.run(4);
+        rig.assertCurrent();
+    }
 
-/** Shows the listener the first argument of each call of one method. */
+    /** Shows the listener the first argument of each call of one method. */
     private static <T> T watch(Class<T> type, T target, String method, LongConsumer listener) {
         InvocationHandler handler = (_, called, arguments) -> {
             if (called.getName().equals(method)) listener.accept((Long) arguments[0]);

@@ -45,7 +45,7 @@ final class ToyQuery implements CompiledQuery {
         int extraSiteBytes;
         int extraFinalBytes;
         int extraResultRows;
-boolean noRoomToRender;
+        boolean noRoomToRender;
 
         int stateBytes = 2000;
         int brokenSalt = -1;
@@ -166,7 +166,7 @@ boolean noRoomToRender;
 
     @Override
     public Rows resultRows(byte[] frame) {
-if (knobs.noRoomToRender) throw new OutOfMemoryError();
+        if (knobs.noRoomToRender) throw new OutOfMemoryError();
 
         var rows = new Rows(OUTPUT);
         rows.longs(0).add(LongStream.of(decode(frame)).sum());

@@ -1,6 +1,5 @@
 package dev.braid.simulator;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.catalog.Query;
@@ -30,6 +29,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that pass a limit as they run. Nodes have tiny heaps, so that a few thousand rows a second are too many. */
 class OverloadTest {
@@ -182,32 +182,36 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     @Test
-@ExpectedToFail("A site stage can't be split, and its tables can't be spilled")
-void aProtectedQueryGetsPastABurstThatItsSiteStageHasNoRoomFor() {
-burstPastASiteStagesRoom(); world.runFor(Duration.ofSeconds(60)); assertThat(consoles).noneMatch(Console::isLagging);
-}
+    @ExpectedToFail("A site stage can't be split, and its tables can't be spilled")
+    void aProtectedQueryGetsPastABurstThatItsSiteStageHasNoRoomFor() {
+        burstPastASiteStagesRoom();
+        world.runFor(Duration.ofSeconds(60));
+        assertThat(consoles).noneMatch(Console::isLagging);
+    }
 
-@Test
-void aLargerHeapGetsItPastThatBurstWithEveryWindowRight() {
-burstPastASiteStagesRoom();
-world.machines().forEach(Machine::kill);
-cluster.heapBytes = 64 << 20;
-world.machines().forEach(Machine::start);
-world.runFor(Duration.ofSeconds(25));
-assertThat(consoles).noneMatch(Console::isLagging);
-new ResultCheck(cluster, sources, deliveries).run();
-}
+    @Test
+    void aLargerHeapGetsItPastThatBurstWithEveryWindowRight() {
+        burstPastASiteStagesRoom();
+        world.machines().forEach(Machine::kill);
+        cluster.heapBytes = 64 << 20;
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(25));
+        assertThat(consoles).noneMatch(Console::isLagging);
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
 
-private void burstPastASiteStagesRoom() {
-start(1, BY_TARGET.formatted(1), 2, 600 << 10);
-raiseLoad(4000);
-world.runFor(Duration.ofSeconds(3));
-sources.forEach(SimulatedSource::stop);
-await(() -> cluster.running(new NodeId("s0-1")).member().replicas().reports().stream()
-.anyMatch(report -> report.partition().stage() == 0 && report.failure() != null), 10);
-}
+    private void burstPastASiteStagesRoom() {
+        start(1, BY_TARGET.formatted(1), 2, 600 << 10);
+        raiseLoad(4000);
+        world.runFor(Duration.ofSeconds(3));
+        sources.forEach(SimulatedSource::stop);
+        await(
+                () -> cluster.running(new NodeId("s0-1")).member().replicas().reports().stream()
+                        .anyMatch(report -> report.partition().stage() == 0 && report.failure() != null),
+                10);
+    }
 
-private void send(String method, String path, String body) {
+    private void send(String method, String path, String body) {
         var request =
                 new Control.Request(method, List.of(path.split("/")), Map.of(), body.getBytes(StandardCharsets.UTF_8));
         var statuses = new ArrayList<Integer>();

@@ -60,20 +60,23 @@ public final class Body {
     }
 
     /** How many of its bytes have this value. */
-public int count(byte value) {
-int count = count(value, head, Math.min(size, head.length));
-int at = head.length;
-for (byte[] block : blocks) { count += count(value, block, Math.min(size - at, block.length)); at += block.length; }
-return count;
-}
+    public int count(byte value) {
+        int count = count(value, head, Math.min(size, head.length));
+        int at = head.length;
+        for (byte[] block : blocks) {
+            count += count(value, block, Math.min(size - at, block.length));
+            at += block.length;
+        }
+        return count;
+    }
 
-private static int count(byte value, byte[] bytes, int length) {
-int count = 0;
-for (int i = 0; i < length; i++) if (bytes[i] == value) count++;
-return count;
-}
+    private static int count(byte value, byte[] bytes, int length) {
+        int count = 0;
+        for (int i = 0; i < length; i++) if (bytes[i] == value) count++;
+        return count;
+    }
 
-public Digest digest() {
+    public Digest digest() {
         return Digest.of(sha -> {
             sha.update(head, 0, Math.min(size, head.length));
             int at = head.length;

@@ -55,11 +55,20 @@ final class UserMethod extends RowKernel {
     @Override
     public void apply(Vector[] args, Vector out, int count) {
         CallWatcher watcher = watcher();
-        watcher.enter(method.getName());
+        watcher.enter(method.getName(), Thread.currentThread()::interrupt);
         try {
             super.apply(args, out, count);
         } finally {
+            leave(watcher);
+        }
+    }
+
+    private static void leave(CallWatcher watcher) {
+        try {
             watcher.leave();
+        } finally {
+            // An interrupt would close the next file that this thread uses.
+            Thread.interrupted();
         }
     }
 

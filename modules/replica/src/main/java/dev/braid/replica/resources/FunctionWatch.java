@@ -40,7 +40,7 @@ public final class FunctionWatch {
             task.progressed = false;
             if (task.idleReviews != PATIENCE_REVIEWS) continue;
             task.givenUp = true;
-            task.thread.interrupt();
+            task.interrupt.run();
             overdue.add(task);
         }
         if (!overdue.isEmpty()) announce();
@@ -56,10 +56,11 @@ public final class FunctionWatch {
     }
 
     private final class Task implements CallWatcher {
-        private final Thread thread = Thread.currentThread();
+
         private final String version;
         private final QueryCode code;
         private volatile String function = "";
+        private volatile Runnable interrupt = () -> {};
         private volatile boolean progressed;
         private volatile boolean givenUp;
         private int idleReviews;
@@ -70,7 +71,8 @@ public final class FunctionWatch {
         }
 
         @Override
-        public void enter(String name) {
+        public void enter(String name, Runnable interrupter) {
+            interrupt = interrupter;
             function = name;
             progressed = true;
             synchronized (FunctionWatch.this) {
@@ -90,8 +92,7 @@ public final class FunctionWatch {
         public void leave() {
             synchronized (FunctionWatch.this) {
                 calling.remove(this);
-                // An interrupt would close the next file that this thread uses.
-                Thread.interrupted();
+
                 announce();
             }
             throwIfGivenUp();

@@ -31,9 +31,11 @@ public final class InputBudget {
     }
 
     /** Whether a run holds so much that its frames must have outgrown what their windows were allowed by. */
-boolean isOverrun(long heldBytes) { return heldBytes > flowingBytes() * 3 / 2; }
+    boolean isOverrun(long heldBytes) {
+        return heldBytes > flowingBytes() * 3 / 2;
+    }
 
-/** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */
+    /** How many windows an input may be ahead of its run. No run gets over half, since others may yet fall behind. */
     int lookAhead(Pace pace, long bytesPerWindow, boolean pilingUp) {
         if (bytesPerWindow == 0) return LIVE_WINDOWS;
         long bytes = (pace.wide() && pilingUp ? STALLED_BYTES : FLOWING_BYTES) / Math.max(2, wideRuns);

@@ -74,8 +74,8 @@ public final class StageRun implements ZoneInput.Listener, TableFetch.Listener {
     private long completeWindow;
     private long completeNanos;
     private long windowBytes;
-/** The size of a window of which the mean doesn't know yet. It fades as the run moves on. */
-private long burstBytes;
+    /** The size of a window of which the mean doesn't know yet. It fades as the run moves on. */
+    private long burstBytes;
 
     private boolean advanceOwed;
     private boolean settled;
@@ -257,8 +257,10 @@ private long burstBytes;
 
     @Override
     public void arrived(ZoneInput input) {
-if (prefetch == null && input.allowedBefore() > next + InputBudget.LIVE_WINDOWS && input.newestBytes() >= FEED_BYTES) curbInputs();
-allow(input, true);
+        if (prefetch == null
+                && input.allowedBefore() > next + InputBudget.LIVE_WINDOWS
+                && input.newestBytes() >= FEED_BYTES) curbInputs();
+        allow(input, true);
         pump();
     }
 
@@ -282,20 +284,24 @@ allow(input, true);
     }
 
     /** Windows are allowed by the size of earlier ones, and a burst may make them a hundred times as large. */
-private void curbInputs() {
-long held = 0;
-for (ZoneInput input : inputs) held += input.heldBytes();
-if (!assignment.context.budget().isOverrun(held)) return;
-burstBytes = Math.max(burstBytes, inputs.stream().mapToLong(ZoneInput::newestBytes).sum());
-long curbed = next + Math.min(InputBudget.LIVE_WINDOWS, lookAhead(false));
-for (ZoneInput input : inputs) input.allowOnlyBefore(curbed);
-}
+    private void curbInputs() {
+        long held = 0;
+        for (ZoneInput input : inputs) held += input.heldBytes();
+        if (!assignment.context.budget().isOverrun(held)) return;
+        burstBytes = Math.max(
+                burstBytes, inputs.stream().mapToLong(ZoneInput::newestBytes).sum());
+        long curbed = next + Math.min(InputBudget.LIVE_WINDOWS, lookAhead(false));
+        for (ZoneInput input : inputs) input.allowOnlyBefore(curbed);
+    }
 
-private int lookAhead(boolean pilingUp) {
-return assignment.context.budget().lookAhead(pace, Math.max(burstBytes, assignment.inputBytes.mean()), pilingUp);
-}
+    private int lookAhead(boolean pilingUp) {
+        return assignment
+                .context
+                .budget()
+                .lookAhead(pace, Math.max(burstBytes, assignment.inputBytes.mean()), pilingUp);
+    }
 
-/** Raising the limit is free while a frame is being acknowledged. At other times it waits until it matters. */
+    /** Raising the limit is free while a frame is being acknowledged. At other times it waits until it matters. */
     private void allow(ZoneInput input, boolean free) {
         boolean blocking = input.window() == next && input.readyBytes() < 0;
         int windows = lookAhead(!blocking && stalled());
@@ -440,7 +446,8 @@ return assignment.context.budget().lookAhead(pace, Math.max(burstBytes, assignme
         finishedNanos = loop.nanos();
         assignment.inputBytes.add(Math.max(1, windowBytes));
         assignment.worker.endWindow();
-        windowBytes = 0; burstBytes = burstBytes * 7 / 8;
+        windowBytes = 0;
+        burstBytes = burstBytes * 7 / 8;
         if (frame != null) listener.produced(frame, Objects.requireNonNull(result.digest()));
         for (ZoneInput input : inputs) allow(input, false);
     }

@@ -40,7 +40,8 @@ final class ZoneInput {
     private final List<Slice> slices = new ArrayList<>();
     private Listener listener;
     private long window;
-    private long allowedBefore; private long heldBytes;
+    private long allowedBefore;
+    private long heldBytes;
     private Pace pace = Pace.LIVE;
     private boolean keptLive;
 
@@ -86,14 +87,16 @@ final class ZoneInput {
                 + slices.stream().mapToInt(slice -> slice.frames.size()).min().orElse(0);
     }
 
-    long heldBytes() { return heldBytes; }
+    long heldBytes() {
+        return heldBytes;
+    }
 
-/** The size of the newest frames that it holds. */
-long newestBytes() {
-long bytes = 0;
-for (Slice slice : slices) if (!slice.frames.isEmpty()) bytes += slice.frames.getLast().length;
-return bytes;
-}
+    /** The size of the newest frames that it holds. */
+    long newestBytes() {
+        long bytes = 0;
+        for (Slice slice : slices) if (!slice.frames.isEmpty()) bytes += slice.frames.getLast().length;
+        return bytes;
+    }
 
     /** The size of the next window's frames, or -1 while some have not come. */
     long readyBytes() {
@@ -124,7 +127,8 @@ return bytes;
     void skip() {
         window++;
         for (Slice slice : slices)
-            if (slice.frames.isEmpty()) slice.subscription.skipTo(window - edge.lagWindows()); else slice.removeFirst();
+            if (slice.frames.isEmpty()) slice.subscription.skipTo(window - edge.lagWindows());
+            else slice.removeFirst();
     }
 
     long allowedBefore() {
@@ -138,14 +142,14 @@ return bytes;
     }
 
     /** A subscription's limit never comes down, so this makes new ones. The frames that have come stay. */
-void allowOnlyBefore(long end) {
-if (end >= allowedBefore) return;
-long former = allowedBefore;
-allowedBefore = end;
-for (Slice slice : slices) if (window + slice.frames.size() < former) slice.subscribeAgain();
-}
+    void allowOnlyBefore(long end) {
+        if (end >= allowedBefore) return;
+        long former = allowedBefore;
+        allowedBefore = end;
+        for (Slice slice : slices) if (window + slice.frames.size() < former) slice.subscribeAgain();
+    }
 
-void pace(Pace changed) {
+    void pace(Pace changed) {
         if (changed == pace) return;
         pace = changed;
         slices.forEach(Slice::tellPace);
@@ -173,7 +177,8 @@ void pace(Pace changed) {
 
     void close() {
         for (Slice slice : slices) slice.subscription.close();
-        slices.clear(); heldBytes = 0;
+        slices.clear();
+        heldBytes = 0;
     }
 
     private final class Slice implements FrameStreams.Sink {
@@ -183,18 +188,28 @@ void pace(Pace changed) {
         List<NodeId> standIns = List.of();
 
         Slice(Producer producer) {
-            this.producer = producer; subscribe(); }
+            this.producer = producer;
+            subscribe();
+        }
 
-byte[] removeFirst() { heldBytes -= frames.getFirst().length; return frames.removeFirst(); }
+        byte[] removeFirst() {
+            heldBytes -= frames.getFirst().length;
+            return frames.removeFirst();
+        }
 
-void subscribeAgain() { subscription.close(); subscribe(); if (!standIns.isEmpty()) tellSenders(); }
+        void subscribeAgain() {
+            subscription.close();
+            subscribe();
+            if (!standIns.isEmpty()) tellSenders();
+        }
 
-private void subscribe() {
-// A shared job gives each member's streams under the member's own name.
+        private void subscribe() {
+            // A shared job gives each member's streams under the member's own name.
             Partition own = producer.partition().of(consumer.query());
             StreamName name =
                     edge.sliced() ? new StreamName(own, consumer.slice(), consumer.slices()) : StreamName.whole(own);
-            subscription = streams.subscribe(name.key(), window + frames.size() - edge.lagWindows(), producer.senders(), this);
+            subscription =
+                    streams.subscribe(name.key(), window + frames.size() - edge.lagWindows(), producer.senders(), this);
             tellPace();
             if (allowedBefore > 0) subscription.allowBefore(allowedBefore - edge.lagWindows());
         }
@@ -234,7 +249,9 @@ private void subscribe() {
             long expected = window + frames.size() - edge.lagWindows();
             if (frameWindow != expected)
                 throw new IllegalStateException(producer + " gave window " + frameWindow + ", not " + expected);
-            frames.add(frame); heldBytes += frame.length; listener.arrived(ZoneInput.this);
+            frames.add(frame);
+            heldBytes += frame.length;
+            listener.arrived(ZoneInput.this);
         }
 
         @Override
