@@ -1,5 +1,6 @@
 package dev.braid.results;
 
+import java.util.ArrayDeque;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
@@ -19,6 +20,7 @@ final class VersionFeed implements FrameReceiver.Listener {
     private static final int LIVE_WINDOWS = 5;
     private static final int CATCH_UP_WINDOWS = 64;
     private static final int PEERS_POLLED = 4;
+    private static final int RECENT_MAINTENANCES = 6;
 
     /** Further behind the final stage than this, a node goes to the front and fetches the rest as history. */
     private static final int FAR_WINDOWS = 200;
@@ -36,6 +38,7 @@ final class VersionFeed implements FrameReceiver.Listener {
     private final ResultBackfill backfill;
     private final Runnable changed;
     private final long startNanos;
+    private final ArrayDeque<Long> recentNexts = new ArrayDeque<>();
     private Query query;
     private @Nullable FrameReceiver receiver;
     private @Nullable String failure;
@@ -87,8 +90,13 @@ final class VersionFeed implements FrameReceiver.Listener {
     }
 
     long oldestKept() {
-        long kept = next - context.dataflow().catalog().keepWindows();
-        return Math.max(Math.max(query.firstWindow(), kept), backfill.lostBefore());
+        return Math.max(Math.max(query.firstWindow(), expiredBefore()), backfill.lostBefore());
+    }
+
+    /** After a long stall, windows come in a rush. Consoles and other nodes get a minute to read them, whatever the retention. */
+    private long expiredBefore() {
+        long byNumber = next - context.dataflow().catalog().keepWindows();
+        return recentNexts.isEmpty() ? byNumber : Math.min(byNumber, recentNexts.getFirst());
     }
 
     long safeBefore() {
@@ -175,7 +183,9 @@ final class VersionFeed implements FrameReceiver.Listener {
 
     /** Syncs, drops what has expired, and has holes filled. */
     void maintain() {
-        long expiredBefore = next - context.dataflow().catalog().keepWindows();
+        if (located()) recentNexts.add(next);
+        if (recentNexts.size() > RECENT_MAINTENANCES) recentNexts.remove();
+        long expiredBefore = expiredBefore();
         results.store.dropBefore(expiredBefore);
         backfill.expired(expiredBefore);
         results.store.checkRoom();
