@@ -1,6 +1,5 @@
 package dev.braid.results;
 
-import java.util.ArrayDeque;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.StopReasons;
 import dev.braid.cluster.NodeId;
@@ -11,6 +10,7 @@ import dev.braid.replica.flow.Producer;
 import dev.braid.replica.flow.QueryCode;
 import dev.braid.replica.protocol.ReplicaMessage;
 import dev.braid.wire.Windows;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,12 @@
 package dev.braid.simulator;
 
-import org.junit.jupiter.api.Test;
 import dev.braid.cluster.Site;
 import dev.braid.simulator.client.Console;
-import dev.braid.world.Machine;
 import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.function.Predicate;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class LongStallTest extends TableScenario {
     @Test
