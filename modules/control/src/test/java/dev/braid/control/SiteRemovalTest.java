@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Beside sites that ingest, there is one of a single node, which is drained. */
+/** Beside sites that ingest, there is one of a single node, which is drained or dies. */
 class SiteRemovalTest {
     private static final NodeId LAST = new NodeId("lon-1");
 
@@ -40,6 +40,21 @@ class SiteRemovalTest {
         assertThat(rig.requestAt(new NodeId("europe1-1"), "POST", "nodes/" + LAST + "/undrain", "")
                         .status())
                 .isEqualTo(200);
+        awaitTwinsApart();
+    }
+
+    @Test
+    void twinsShareTheOnlySiteThatIsLeftUntilTheOtherIsBack() {
+        form(1, 1, false);
+        rig.machine(LAST).kill();
+        rig.await("replacements", 15, () -> !rig.hosts(LAST));
+        assertThat(rig.catalog().replicas())
+                .allMatch(replica -> rig.serving(replica.partition()).size() == 2);
+        rig.machine(LAST).start();
+        awaitTwinsApart();
+    }
+
+    private void awaitTwinsApart() {
         rig.await(
                 "a twin of each at the second site",
                 60,
@@ -48,6 +63,17 @@ class SiteRemovalTest {
     }
 
     private void drain(int otherSites, int otherConsoleSites, boolean consoles) {
+        form(otherSites, otherConsoleSites, consoles);
+        var asked = new NodeId("europe1-1");
+        assertThat(rig.requestAt(asked, "POST", "nodes/" + LAST + "/drain", "").status())
+                .isEqualTo(200);
+        rig.await(
+                "an empty node",
+                60,
+                () -> !rig.hosts(LAST) && !rig.catalog().members().contains(LAST));
+    }
+
+    private void form(int otherSites, int otherConsoleSites, boolean consoles) {
         var sites =
                 new ArrayList<>(Maps.topology(otherSites, 3, otherConsoleSites).sites());
         sites.add(new Site(
@@ -56,11 +82,5 @@ class SiteRemovalTest {
         var asked = new NodeId("europe1-1");
         assertThat(rig.requestAt(asked, "POST", "queries", "direct:q").status()).isEqualTo(200);
         assertThat(rig.hosts(LAST)).isTrue();
-        assertThat(rig.requestAt(asked, "POST", "nodes/" + LAST + "/drain", "").status())
-                .isEqualTo(200);
-        rig.await(
-                "an empty node",
-                60,
-                () -> !rig.hosts(LAST) && !rig.catalog().members().contains(LAST));
     }
 }

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterView {
     private static final long CONTRADICTION_NANOS = Seconds.nanos(2);
     private static final long LATE_NANOS = Seconds.nanos(1.5);
+    private static final long UNREACHABLE_NANOS = Seconds.nanos(3);
     private static final int KEPT_DIGESTS = 32;
     private static final int KEPT_ORIGINS = 3;
 
@@ -66,6 +67,7 @@ public final class ClusterView {
     private LinkHistory links = new LinkHistory();
     private Runnable listener = () -> {};
     private boolean watching;
+    private @Nullable NodeId formerPlacer;
     private boolean wasPaused;
     private long sinceNanos;
     private long periodNanos;
@@ -153,7 +155,7 @@ public final class ClusterView {
     public Health health(NodeId node) {
         Seen seen = nodes.get(node);
         if (seen == null) return Health.UNKNOWN;
-        return loop.nanos() - seen.mentionedNanos > 2 * periodNanos + Seconds.nanos(3) ? Health.UNREACHABLE : seen.said;
+        return loop.nanos() - seen.mentionedNanos > 2 * periodNanos + UNREACHABLE_NANOS ? Health.UNREACHABLE : seen.said;
     }
 
     public boolean isUp(NodeId node) {
@@ -270,6 +272,7 @@ public final class ClusterView {
     private void follow() {
         ClusterState state = store.state();
         if (!state.placer().equals(channel.self())) {
+            formerPlacer = state.placer();
             watching = false;
             originMillis = OptionalLong.empty();
             timeIsAgreed = false;
@@ -283,10 +286,12 @@ public final class ClusterView {
         for (Node node : state.topology().nodes()) {
             if (nodes.containsKey(node.id())) continue;
             var seen = new Seen();
-            seen.mentionedNanos = loop.nanos();
+            // The members have missed it for that long already, and it may have no mate to say so.
+            seen.mentionedNanos = loop.nanos() - (node.id().equals(formerPlacer) ? UNREACHABLE_NANOS : 0);
             seen.aliveNanos = loop.nanos();
             nodes.put(node.id(), seen);
         }
+        formerPlacer = null;
         var moving = new HashSet<Partition>();
         for (Move move : state.moves()) for (ReplicaId joiner : move.joiners()) moving.add(joiner.partition());
         digests.keySet().removeIf(copy -> !moving.contains(copy.partition()));

@@ -70,7 +70,7 @@ public final class MovePlanner {
                     if (leaveBecause == null
                             && !kept.isEmpty()
                             && slot.copies() > 1
-                            && !areApart(kept.getFirst(), node)) leaveBecause = "is at its twin's site";
+                            && !areApart(query, kept.getFirst(), node)) leaveBecause = "is at its twin's site";
                     if (leaveBecause == null) kept.add(node);
                     else reason = node + " " + leaveBecause;
                     needed |= facts.condition(node).mustLeave();
@@ -231,8 +231,8 @@ public final class MovePlanner {
                 .toList();
     }
 
-    private boolean areApart(NodeId one, NodeId other) {
-        return layout.mayHoldTwins(
+    private boolean areApart(Query query, NodeId one, NodeId other) {
+        return layout.mayHoldTwins(query, 
                 layout.topology().siteOf(one), layout.topology().siteOf(other));
     }
 

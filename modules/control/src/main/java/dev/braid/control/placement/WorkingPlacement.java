@@ -37,7 +37,7 @@ public final class WorkingPlacement {
     private final Delays delays;
     private final Slots slots;
     private final Loads loads;
-    private final Set<String> closingSites;
+    private final long sitesLeft;
     private final Set<ReplicaId> leavers = new HashSet<>();
     private final Map<StageZone, Integer> sliceCounts = new HashMap<>();
     private final Map<Partition, List<NodeId>> nodes = new HashMap<>();
@@ -47,8 +47,12 @@ public final class WorkingPlacement {
         this.facts = facts;
         ClusterState state = facts.state();
         delays = new Delays(state.topology(), facts.delays());
-        closingSites = closingSites(state);
-        slots = new Slots(delays, closingSites);
+        slots = new Slots(delays, closingSites(state));
+        sitesLeft = state.topology().sites().stream()
+                .filter(site -> site.nodes().stream()
+                        .map(node -> facts.condition(node.id()))
+                        .anyMatch(node -> !node.mustLeave() && !node.cutOff()))
+                .count();
         loads = new Loads(facts);
         for (Move move : state.moves()) leavers.addAll(move.leavers());
         for (Replica replica : state.catalog().replicas()) {
@@ -63,7 +67,7 @@ public final class WorkingPlacement {
     }
 
     /**
-     * The sites whose every node is being drained, which placement must do without. Two that ingest still count, since a site
+     * The sites whose every node is being drained, which the final replicas must do without. Two that ingest still count, since a site
      * that reads them {@linkplain Dataflow#guards can't finish a window alone}.
      */
     private static Set<String> closingSites(ClusterState state) {
@@ -322,13 +326,13 @@ public final class WorkingPlacement {
         return paths.computeIfAbsent(query.id(), _ -> new DelayModel(this, query, slots.consoles()));
     }
 
-    /** Twins share a site only if there is no other: a final replica doesn't read a producer at its own site. */
-    boolean mayHoldTwins(Site one, Site other) {
-        return !one.name().equals(other.name()) || hasOneSite();
+    /** Twins share a site only if no other is left, and a final replica there may read them. */
+    boolean mayHoldTwins(Query query, Site one, Site other) {
+        return !one.name().equals(other.name()) || (hasOneSite() && !Dataflow.guards(topology(), query, one.name()));
     }
 
     boolean hasOneSite() {
-        return delays.sites().size() - closingSites.size() == 1;
+        return sitesLeft <= 1;
     }
 
     /** Whether a node's replica serves until a move under way ends, so that it can't join another. */

@@ -103,7 +103,8 @@ final class Reconciler {
         plan = null;
         if (ready != null) {
             for (Needed resize : ready.resizes()) begin(state, draft, budget, resize.need(), resize.move());
-            for (Move move : ready.repairs()) begin(state, draft, budget, needOfRepair(state, move), move);
+            // A cut would call any other move off at once.
+            for (Move move : ready.repairs()) if (move.cause() == Move.Cause.REPAIR || !incidents.isStorm()) begin(state, draft, budget, needOfRepair(state, move), move);
             if (!incidents.isStorm())
                 for (Move move : ready.reinforcements())
                     if (draft.moves.stream().noneMatch(other -> other.reslices(move.partition())))
