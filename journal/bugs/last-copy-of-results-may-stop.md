@@ -15,3 +15,6 @@ Of a node of 0.3 the placer knows only the lowest window.
 **Cost.** Swapping console nodes' disks in turn waits for the copy. `ok-to-stop` of a console node asks every other one, so it takes 1.2 s while any of them is down.
 
 **What is left.** A node that is down reports nothing, so it can be removed whatever it holds.
+
+**On real processes.** A third tester (a model) then showed the loss with large windows, by exchanging both console nodes (`removed-consoles-lose-results`). After the fix, on busy cores, that script first said nothing: `ok-to-stop` still said no to the
+second node after the 60 s that the script allows. With 240 s allowed it passed, once.

@@ -6,7 +6,8 @@
 
 **Fix.** Twins may share the only site whose nodes are not all dead, drained or cut off, unless a final replica there would not be allowed to read them. They part when another site is back.
 
-The test still failed then, since the dead node had been the placer and had no mate to report it. Its successor gave it the full 5 s of silence anew. It now counts the 3 s for which the members have missed it.
+The test still failed then, since the dead node had been the placer and had no mate to report it. Its successor gave it the full 5 s of silence anew. It now counts the 3 s for which the members have missed it, once it has word of every other node.
+The first try lacked that condition. With the placer's whole region cut off, that one node was then judged before the rest, and `PlacerTest` saw a needless move.
 
 **Test.** `SiteRemovalTest`, which wants two replicas of everything within 15 s, and at two sites again after the return.
 

@@ -101,6 +101,18 @@ public final class ClusterView {
                 if (group.stream().allMatch(this::isOverdue))
                     channel.send(group.get(polls % group.size()), MessageKind.POLL);
         reckonTime();
+        countFormerPlacersSilence();
+    }
+
+    /**
+     * The members have missed it for a while already, and it may have no mate to say so. If others are silent too, all must
+     * be judged together, or a cut would pass for a death.
+     */
+    private void countFormerPlacersSilence() {
+        if (formerPlacer == null || !(nodes.get(formerPlacer) instanceof Seen former)) return;
+        if (nodes.values().stream().anyMatch(seen -> !seen.equals(former) && seen.said == Health.UNKNOWN)) return;
+        if (former.said == Health.UNKNOWN) former.mentionedNanos -= UNREACHABLE_NANOS;
+        formerPlacer = null;
     }
 
     /**
@@ -155,7 +167,9 @@ public final class ClusterView {
     public Health health(NodeId node) {
         Seen seen = nodes.get(node);
         if (seen == null) return Health.UNKNOWN;
-        return loop.nanos() - seen.mentionedNanos > 2 * periodNanos + UNREACHABLE_NANOS ? Health.UNREACHABLE : seen.said;
+        return loop.nanos() - seen.mentionedNanos > 2 * periodNanos + UNREACHABLE_NANOS
+                ? Health.UNREACHABLE
+                : seen.said;
     }
 
     public boolean isUp(NodeId node) {
@@ -286,12 +300,10 @@ public final class ClusterView {
         for (Node node : state.topology().nodes()) {
             if (nodes.containsKey(node.id())) continue;
             var seen = new Seen();
-            // The members have missed it for that long already, and it may have no mate to say so.
-            seen.mentionedNanos = loop.nanos() - (node.id().equals(formerPlacer) ? UNREACHABLE_NANOS : 0);
+            seen.mentionedNanos = loop.nanos();
             seen.aliveNanos = loop.nanos();
             nodes.put(node.id(), seen);
         }
-        formerPlacer = null;
         var moving = new HashSet<Partition>();
         for (Move move : state.moves()) for (ReplicaId joiner : move.joiners()) moving.add(joiner.partition());
         digests.keySet().removeIf(copy -> !moving.contains(copy.partition()));

@@ -232,8 +232,8 @@ public final class MovePlanner {
     }
 
     private boolean areApart(Query query, NodeId one, NodeId other) {
-        return layout.mayHoldTwins(query, 
-                layout.topology().siteOf(one), layout.topology().siteOf(other));
+        return layout.mayHoldTwins(
+                query, layout.topology().siteOf(one), layout.topology().siteOf(other));
     }
 
     private void note(Move move) {

@@ -166,7 +166,8 @@ final class NodeChooser {
         for (int i = 0; i < firsts.size() && slot.copies() > 1; i++) {
             Candidate one = firsts.get(i);
             for (Candidate other : candidates.subList(kept.isEmpty() ? i + 1 : 0, candidates.size())) {
-                if (one.node().equals(other.node()) || !layout.mayHoldTwins(slot.query(), one.site(), other.site())) continue;
+                if (one.node().equals(other.node()) || !layout.mayHoldTwins(slot.query(), one.site(), other.site()))
+                    continue;
                 double cost = cost(one, other);
                 if (cost - one.bonus() - other.bonus() >= least) continue;
                 cost += weakness(List.of(one.node(), other.node()));

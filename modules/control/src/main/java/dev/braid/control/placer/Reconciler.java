@@ -104,7 +104,9 @@ final class Reconciler {
         if (ready != null) {
             for (Needed resize : ready.resizes()) begin(state, draft, budget, resize.need(), resize.move());
             // A cut would call any other move off at once.
-            for (Move move : ready.repairs()) if (move.cause() == Move.Cause.REPAIR || !incidents.isStorm()) begin(state, draft, budget, needOfRepair(state, move), move);
+            for (Move move : ready.repairs())
+                if (move.cause() == Move.Cause.REPAIR || !incidents.isStorm())
+                    begin(state, draft, budget, needOfRepair(state, move), move);
             if (!incidents.isStorm())
                 for (Move move : ready.reinforcements())
                     if (draft.moves.stream().noneMatch(other -> other.reslices(move.partition())))
