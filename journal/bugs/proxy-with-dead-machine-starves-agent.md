@@ -14,4 +14,4 @@ The tester then showed a second way: a node that is cut off answers 503 with `Re
 
 **Cost.** A slow node that is a sender's only address gets some batches twice. Where other clients' requests come between, both tries can reach the silent node, and that batch still takes 3 s.
 
-**Rerun.** With the frozen node, 680 of 680 rows counted, and the worst window took 0.2 s.
+**Rerun.** With the frozen node, 680 of 680 rows counted, and the worst window took 0.2 s. With the cut-off node, all counted too.

@@ -8,3 +8,5 @@ We first did this only with more than two addresses. Another tester (a model) th
 **Test.** `ClientTest.aReaderLeavesNodesThatAnswerButStayStale`, which timed out before.
 
 **Cost.** One new connection about every six seconds while a query is stale.
+
+**Rerun.** The script with nginx holds.

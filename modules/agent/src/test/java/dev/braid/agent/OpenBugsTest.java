@@ -24,6 +24,18 @@ class OpenBugsTest {
         var text = new StringBuilder();
         for (int sent = 1; sent <= pings; sent++)
             text.repeat("[10:53:57]\n::1 : xmt/rcv/%%loss = %d/0/100%%\n".formatted(sent), 12);
+        assertThat(rowsOf(text.toString())).as("the rows of %d pings", pings).isLessThanOrEqualTo(pings);
+    }
+
+    @Test
+    @ExpectedToFail("In a first interval, a second entry with equal figures looks just like the final summary")
+    void aTargetThatIsListedTwiceCountsEveryPing() throws IOException {
+        String interval = "[10:53:57]\n" + "::1 : xmt/rcv/%%loss = 1/1/0%%, min/avg/max = %1$s/%1$s/%1$s\n".repeat(2);
+        assertThat(rowsOf(interval.formatted("1.0") + interval.formatted("2.0")))
+                .isEqualTo(4);
+    }
+
+    private static int rowsOf(String text) throws IOException {
         var rows = new ArrayList<List<Object>>();
         var sink = new Format.Sink() {
             @Override
@@ -36,8 +48,7 @@ class OpenBugsTest {
                 // Refusing such input is right too.
             }
         };
-        new Fping(new TextValues(null, ZoneOffset.UTC, false))
-                .read(new BufferedReader(new StringReader(text.toString())), sink);
-        assertThat(rows.size()).as("the rows of %d pings", pings).isLessThanOrEqualTo(pings);
+        new Fping(new TextValues(null, ZoneOffset.UTC, false)).read(new BufferedReader(new StringReader(text)), sink);
+        return rows.size();
     }
 }

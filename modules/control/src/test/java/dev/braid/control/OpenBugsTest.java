@@ -2,6 +2,7 @@ package dev.braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.world.Machine;
 import java.util.List;
@@ -10,6 +11,21 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each test asserts the right behaviour, and is reported once it passes. */
 class OpenBugsTest {
+    @Test
+    @ExpectedToFail("A member that has restarted can't tell its disk from an old one, and so waits for the third")
+    void twoOfThreeMembersThatReturnAfterAPowerLossTakeChanges() {
+        Rig rig = Rig.formed(1, Maps.topology(1, 3, 1));
+        List<Machine> members =
+                rig.catalog().members().stream().map(rig::machine).toList();
+        members.forEach(Machine::kill);
+        members.stream().limit(2).forEach(Machine::start);
+        rig.run(90);
+        assertThat(rig.requestAt(
+                                new NodeId(members.getFirst().name()), "POST", "revocations", "{\"token\": \"leaked\"}")
+                        .status())
+                .isEqualTo(200);
+    }
+
     @Test
     @ExpectedToFail("A site that can reach no member takes its own newest catalog for the current one")
     void aSiteThatRestartsWhileCutOffAcceptsNoTokenThatWasRevokedMeanwhile() {
