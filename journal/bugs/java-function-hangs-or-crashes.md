@@ -14,7 +14,7 @@
 **Why three.** `kill -9` leaves the same file as a crash, and must not stop a sound query. The JVM's own error file would tell the two apart, but `Runtime.halt` and a native `exit` leave none.
 Asking for the same window twice fails too, since a restarted site stage begins with the newest window.
 
-**Tests.** `RunQueueTest` (it failed before), `FunctionWatchTest` and `CallMarksTest`. The script runs both faults on three real nodes, and holds (one run): a bystander lagged by 1 s at most, the three hanging queries stopped after a minute, and the crashing one after three deaths of each node.
+**Tests.** `RunQueueTest` (it failed before), `FunctionWatchTest` and `CallMarksTest`. The script runs both faults on three real nodes, and holds in two runs. In the first, a bystander lagged by 1 s at most, the three hanging queries stopped after a minute, and the crashing one after three deaths of each node.
 It was written after the fix, and not run without it.
 
 **Cost.** Two small writes for each chunk of rows that calls a function. A call may no longer take over a minute. A function that crashes still ends each node that runs it up to three times.

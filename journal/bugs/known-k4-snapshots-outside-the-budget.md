@@ -17,4 +17,6 @@
 **Cost.** On a nearly full heap a split or repair replays its history.
 
 **Left.** A stage with unbounded history can't replay, so its snapshot is counted but never refused, and its checkpoints are not counted. The copy of a table, or of a sliding window's keys, that freezing makes is not counted either.
-We did not run `merge.yaml` again, so we don't know how much of the stall is gone.
+
+**Rerun.** The first 115 s of `merge.yaml`, once, with its heaps of 160 MB: both splits went by snapshots, each in under 2 s, every window was right, and the worst took 563 ms.
+Earlier runs on quiet cores had also been on time, so this shows that no snapshot is refused there, and not how much of the stall is gone.

@@ -29,7 +29,7 @@ Two of the guesses were bugs all the same, and are fixed. A cancelled `Transfer`
 `AnswerBudget` bounds the `Found` answers that are being read or sent, at 2 MiB for a peer and 12 MiB for the node in each of four lanes. A question that finds no room is passed over, and asked again.
 
 **Tests.** `SenderMemoryTest` asks the collector what a sender keeps: 76 MiB before for two greedy subscribers, and 18 MiB of frames that had been skipped. `LargeResultsTest` asks 60 times for one window over a narrow link.
-The script holds (one run): no node died, and the healthy node's worst delay was 920 ms.
+The script holds in both runs since: no node died, and the healthy node's worst delay was 920 and 659 ms.
 
 **Cost.** While a node's budget is spent, large frames move two at a time for each subscriber. Those two are outside the budget, so that nobody waits for a stalled subscriber.
 Frames that wait at a hold or a fence (`HeldOutlet`) are still bounded only in windows.
