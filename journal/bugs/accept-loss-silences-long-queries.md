@@ -11,3 +11,5 @@
 **Cost.** A few bytes in each report. The site's new rows count in such a query only after its whole look-back.
 
 **What remains.** A query that reads only that site can't leave it out, and still loses the windows that look back on the loss, and those before.
+
+**The tester's script** gave no verdict at first, since it waited 170 s for the site to count again. A copy that lets the site stay left out, and requires the earlier windows, passed.

@@ -9,3 +9,5 @@
 **Test.** `SiteRepairTest.aSiteThatIsResumedEarlyStaysOutThroughOtherChanges`, whose two cases failed before the fix.
 
 **Cost.** None known. A new query, or a stopped one that is mended, still counts every site that is not suspended.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

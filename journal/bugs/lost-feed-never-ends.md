@@ -9,3 +9,5 @@
 **Test.** `SiteRepairTest.aFeedThatLostItsTableEndsAndHoldsNoInput`. Its first form, with consoles at the lost site, passed without the fix. With the tester's layout it failed.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

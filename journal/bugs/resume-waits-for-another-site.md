@@ -9,3 +9,5 @@
 **Test.** `SiteRepairTest.aResumedSiteRejoinsThoughAnotherIsStillAway`, which failed before the fix.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

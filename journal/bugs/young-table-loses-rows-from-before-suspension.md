@@ -12,3 +12,5 @@ The tester proposed keeping the earlier version's checkpoints. That would hold n
 **Cost.** Logs may hold up to twice the retention time, once.
 
 **What remains.** After a later resume the table still lacks the site's earlier rows. The command and the windows say so.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's repairs of sites and nodes cost no table and no window. */
 class SiteRepairTest extends TableScenario {
@@ -105,16 +106,7 @@ class SiteRepairTest extends TableScenario {
         start("route_changes");
         request("POST sites/s0/suspend", "");
         run(10);
-        var site = site("s0");
-        var nodes = site.nodes().stream().map(SiteRepairTest::json).toList();
-        request(
-                "POST sites",
-                "{\"name\": \"s0\", \"region\": \"%s\", \"consoles\": true, \"location\": [%s, %s], \"streams\": [\"measurements\", \"route_changes\"], \"nodes\": %s}"
-                        .formatted(
-                                site.region(),
-                                site.location().latitude(),
-                                site.location().longitude(),
-                                nodes));
+        gainRouteChanges();
         await(() -> cluster.catalog().topology().site("s0").streams().contains("route_changes"), 30);
         run(2);
         assertThat(newest().leftOutSites()).containsExactly("s0");
@@ -237,6 +229,30 @@ class SiteRepairTest extends TableScenario {
         assertThat(keysAfter(30)).isPositive().isEqualTo(keys);
     }
 
+    @Test
+    void aCheckpointedTableOutlivesTheLossOfOneSitesDisks() {
+        start(DERIVED_TABLE);
+        feed("s0");
+        run(8);
+        sources.forEach(source -> source.stop());
+        long keys = keysAfter(3);
+        loseAndReopen("s2");
+        assertThat(keysAfter(150)).isPositive().isEqualTo(keys);
+        var window = deliveries.of("q").lastEntry().getValue();
+        assertThat(window.leftOutSites()).isEmpty();
+        assertThat(window.tablesLackSites()).containsExactly("s2");
+    }
+
+    @Test
+    @ExpectedToFail("The next version begins at the first held window, which the other site has let go")
+    void aQueryThatHasWaitedPastTheRetentionTimeSkipsNoWindowWhenAnotherSiteGainsItsStream() {
+        start("route_changes WHERE site <> 's1'");
+        loseAndSuspend("s2");
+        expire();
+        gainRouteChanges();
+        keysAfter(30);
+    }
+
     private void loseAndSuspend(String name) {
         site(name).nodes().forEach(node -> cluster.machine(node.id()).kill());
         run(15);
@@ -250,6 +266,19 @@ class SiteRepairTest extends TableScenario {
                         query.plan().stages().get(replica.partition().stage()).historyWindows() == Stage.UNBOUNDED)
                 .map(Replica::node)
                 .toList();
+    }
+
+    private void gainRouteChanges() {
+        var site = site("s0");
+        var nodes = site.nodes().stream().map(SiteRepairTest::json).toList();
+        request(
+                "POST sites",
+                "{\"name\": \"s0\", \"region\": \"%s\", \"consoles\": true, \"location\": [%s, %s], \"streams\": [\"measurements\", \"route_changes\"], \"nodes\": %s}"
+                        .formatted(
+                                site.region(),
+                                site.location().latitude(),
+                                site.location().longitude(),
+                                nodes));
     }
 
     private void loseAndReopen(String name) {

@@ -1,5 +1,6 @@
 package dev.braid.control.lifecycle;
 
+import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -11,6 +12,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.health.ClusterView;
+import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
 import dev.braid.operators.plan.QueryPlan;
@@ -65,8 +67,15 @@ public final class TableSuccession {
         formers = StopReasons.isStateLost(earlier.stoppedBecause()) ? List.of() : StageTable.all(earlier.plan());
     }
 
-    private long keptFrom(QueryPlan plan) {
-        return Math.min(state.catalog().inputKeptFrom(plan), state.oldestInput(Windows.of(view.millis())));
+    /** A trio that comes back may have given up its windows, which the catalog doesn't tell. */
+    private long keptFrom(QueryPlan plan, List<String> trios) {
+        long kept = Math.min(state.catalog().inputKeptFrom(plan), state.oldestInput(Windows.of(view.millis())));
+        for (Feed feed : state.catalog().feeds()) {
+            if (!trios.contains(feed.trio()) || earlier.trios().contains(feed.trio())) continue;
+            long reported = Lag.keptFrom(view, state.topology().trio(feed.trio()));
+            if (reported > feed.firstWindow()) kept = Math.max(kept, reported);
+        }
+        return kept;
     }
 
     /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. */
@@ -91,7 +100,8 @@ public final class TableSuccession {
         if (carried.isEmpty()) return new Start(plan, Query.OPEN, null);
         long first = firstWindowOfTables();
         // The input is on three disks of each trio, and a checkpoint may be on one.
-        if (first >= keptFrom(plan)) return new Start(plan, first, null);
+        long keptFrom = keptFrom(plan, trios);
+        if (first >= keptFrom) return new Start(plan, first, null);
         QueryPlan keeping = checkpointing(plan, carried);
         List<Pair> pairs = pairs(carried(keeping));
         if (pairs.isEmpty())
@@ -99,12 +109,13 @@ public final class TableSuccession {
                     + " would lose the rows whose input has expired, since the new text filters it or places it differently;"
                     + " keep the table as it was, or drop the query first and send its rows again");
         Set<String> regions = regionsOf(trios);
-        Start again = start(keeping, beginningAgain(pairs, regions));
-        Start onward =
-                earlier.stoppedBecause() == null ? start(keeping, goingOn(pairs, chooser(regions), firstWindow)) : null;
+        Start again = start(keeping, keptFrom, beginningAgain(pairs, regions));
+        Start onward = earlier.stoppedBecause() == null
+                ? start(keeping, keptFrom, goingOn(pairs, chooser(regions), firstWindow))
+                : null;
         if (!canWait && onward != null && lacksASecondCopy(onward))
             onward = Objects.requireNonNullElse(
-                    start(keeping, goingOn(pairs, chooser(regions).preferringCopies(), firstWindow)), onward);
+                    start(keeping, keptFrom, goingOn(pairs, chooser(regions).preferringCopies(), firstWindow)), onward);
         boolean beginsAgain = again != null
                 && (onward == null
                         || !earlier.leftOutSites().isEmpty()
@@ -156,7 +167,8 @@ public final class TableSuccession {
                 .toList();
         Set<String> regions = zone.zone().isEmpty() ? regionsOf(earlier.trios()) : Set.of(zone.zone());
         var chooser = new CheckpointChooser(view, state, earlier, regions, replica);
-        return start(earlier.plan(), goingOn(pairs, chooser, firstWindow)) != null;
+        return start(earlier.plan(), keptFrom(earlier.plan(), earlier.trios()), goingOn(pairs, chooser, firstWindow))
+                != null;
     }
 
     private CheckpointChooser chooser(Set<String> regions) {
@@ -227,8 +239,8 @@ public final class TableSuccession {
         return first;
     }
 
-    private @Nullable Start start(QueryPlan plan, @Nullable TableOrigin origin) {
-        return origin == null || origin.inputFromWindow() < keptFrom(plan)
+    private @Nullable Start start(QueryPlan plan, long keptFrom, @Nullable TableOrigin origin) {
+        return origin == null || origin.inputFromWindow() < keptFrom
                 ? null
                 : new Start(plan, origin.inputFromWindow(), origin);
     }
