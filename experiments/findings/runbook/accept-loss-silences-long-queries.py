@@ -26,7 +26,9 @@ if not CONTROL:
 need(c.run("site", "resume", "lon", "--at", "ams-1").returncode == 0, "not resumed")
 need(hourly.flows(), "no windows after the resume")
 
-need(eventually(lambda: hourly.end or hourly.windows[-1].get("left_out_sites") is None, 170), "lon never counted again")
+# A site that has lost the query's history may stay left out for the whole hour.
+back = eventually(lambda: hourly.end or hourly.windows[-1].get("left_out_sites") is None, 170)
+need(back or not CONTROL, "lon never counted again")
 time.sleep(8)
 need(totals.flows(10), "the other query doesn't flow")
 fresh = Console(c, "ams-2", "hourly")
@@ -38,4 +40,6 @@ if hourly.end and not flows:
     verdict(1, f"hourly skips {hourly.end['oldest_window'] - hourly.last() - 1} windows, most of them still to come; its earlier windows get {earlier}; "
                f"a new console gets nothing, with stale={(fresh.status or {}).get('stale')}; `braid status` exits {status.returncode}")
 need(flows, "no windows, and no end")
+if earlier != 200:
+    verdict(1, f"its earlier windows get {earlier}")
 verdict(0, "the query goes on with no gap")
