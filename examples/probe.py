@@ -88,7 +88,7 @@ class Probe:
             self.headers["Braid-Failover-Ms"] = str(FAILOVER_MS)
             # Some may be at a neighbouring site, and would otherwise take the rows for their own site's.
             self.headers["Braid-Nodes"] = ",".join(node.url.netloc for node in self.given)
-        self.trio_check_at = self.complain_at = 0.0
+        self.trio_check_at = self.complain_at = self.saved_asked_at = 0.0
         self.receipt_seconds = FAILOVER_MS / 1000
         self.failures = self.refusals_in_a_row = 0
         self.lock, self.joined, self.stopping = threading.Lock(), threading.Event(), threading.Event()
@@ -161,6 +161,8 @@ class Probe:
         while True:
             now = time.monotonic()
             free = [node for node in self.nodes if node not in asked and node.not_before <= now]
+            # A second copy to the same address would only jam a narrow link, unless a later request has passed this one.
+            free = [node for node in free if all(node.url != other.url or at < self.saved_asked_at for other, at in asked.items())]
             if free and (not asked or (len(asked) == 1 and now >= hedge_at)):
                 asked[free[0]] = now
                 hedge_at = now + min(max(0.05, 3 * self.receipt_seconds), 0.8 * FAILOVER_MS / 1000)
@@ -172,7 +174,7 @@ class Probe:
             took, headers = time.monotonic() - asked.pop(node), reply.pop("headers")
             tried.add(node)
             if status == 200:
-                self.refusals_in_a_row = 0
+                self.refusals_in_a_row, self.saved_asked_at = 0, max(self.saved_asked_at, time.monotonic() - took)
                 self.receipt_seconds += (took - self.receipt_seconds) / 4
                 self.nodes = sorted(self.nodes, key=lambda other: other is not node)
                 self.site = self.site or headers.get("Braid-Site")

@@ -4,8 +4,8 @@
 
 **Cause.** The spool's directory was named by the first address, to keep clusters apart.
 
-**Fix.** A run whose own directory doesn't exist takes that of an earlier run of the same stream and source that had an address in common with it. A spool of 0.3 records only its first address, so run the new agent once before changing that.
+**Fix.** A run whose own directory doesn't exist takes that of an earlier run of the same stream and source that had an address in common with it, and [named the same site](spool-goes-to-another-site.md). Where a site isn't named, the agent says which spool it has passed over.
 
 **Test.** `FeedsTest.aSpoolIsFoundAgainWhenTheFirstAddressIsReplaced`, which failed with the old rule.
 
-**Cost.** One small file. Two agents of one stream and source with a shared address now meet at one spool, and the second is refused.
+**Cost.** One small file. 

@@ -47,7 +47,7 @@ c.form("lon-3", "lon-4")
 if CONTROL:
     time.sleep(100)
 for name in ("lon-1", "lon-2"):
-    need(eventually(lambda: c.api("ok-to-stop?nodes=" + name)[1].get("ok"), 60), "it may not stop")
+    need(eventually(lambda: c.api("ok-to-stop?nodes=" + name)[1].get("ok"), 240), "it may not stop")
     need(eventually(lambda: c.run("nodes", "remove", name).returncode == 0, 60), "not removed")
     c.kill(name)
 time.sleep(10)

@@ -76,6 +76,8 @@ public final class ExportCommand implements Tool {
             throw new MalformedException("--to must be a window that has ended; the present one is " + now);
         // A site refuses windows that it hasn't sealed, and on an ordinary day it has by then.
         Thread.sleep(Math.max(0, Windows.deadlineMillis(last) - System.currentTimeMillis()));
+        // A node that is cut off hasn't heard that its site was suspended.
+        int status = cluster.seekCurrentCatalog();
         JsonNode definition = cluster.get("streams/" + Connection.escape(stream));
         var filter = new ExportFilter(definition, only);
         List<SiteExport> sites = sites(filter);
@@ -106,7 +108,7 @@ public final class ExportCommand implements Tool {
                         .put("to", last),
                 _ -> Screen.print("Wrote %d rows of windows %d to %d, from %d sites, to %s."
                         .formatted(rows, first, last, sites.size(), file)));
-        return 0;
+        return status;
     }
 
     private static Schema schemaOf(JsonNode stream) {

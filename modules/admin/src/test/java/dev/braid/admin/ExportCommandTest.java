@@ -39,6 +39,8 @@ class ExportCommandTest {
 
     private final List<String> shownMeanwhile = new CopyOnWriteArrayList<>();
     private HttpServer node;
+    private volatile boolean hearsPlacer = true;
+    private int status;
 
     @BeforeEach
     void start() throws IOException {
@@ -49,6 +51,7 @@ class ExportCommandTest {
             shownMeanwhile.addAll(List.of(directory.toFile().list((_, name) -> !name.startsWith("."))));
             String answer =
                     path.endsWith("batches") ? BATCH : path.endsWith("/s") ? STREAM : CATALOG.formatted(address);
+            if (path.endsWith("status")) answer = "{\"from_placer\": " + hearsPlacer + "}";
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(answer.getBytes(StandardCharsets.UTF_8));
             exchange.close();
@@ -89,6 +92,13 @@ class ExportCommandTest {
     }
 
     @Test
+    void aCatalogThatMayLackASuspensionIsNotTrustedInSilence() throws Exception {
+        hearsPlacer = false;
+        assertThat(export("--only=site=ams")).isNotEmpty();
+        assertThat(status).isOne();
+    }
+
+    @Test
     void aMisspeltSiteIsNotIgnored() {
         assertThatThrownBy(() -> export("--without-site=asm")).hasMessageContaining("no site is named asm");
     }
@@ -104,7 +114,7 @@ class ExportCommandTest {
         var command = CommandLine.populateCommand(
                 new ExportCommand(), "s", file.toString(), "--from=100", "--to=102", option);
         command.cluster.clusterFile.path = directory.resolve("cluster.yaml");
-        command.call();
+        status = command.call();
         return Files.readString(file);
     }
 }

@@ -134,7 +134,7 @@ public final class AgentCommand implements Tool {
         Nodes reached = nodes();
         Schema schema = input.schema();
         Schema sent = schema;
-        Path directory = SpoolDirectories.find(spool, input.stream(), name, nodes);
+        Path directory = SpoolDirectories.find(spool, input.stream(), name, site, nodes, this::log);
         if (schema.equals(RouteChanges.SCHEMA)) {
             sent = RouteChanges.upToPeer(columns(reached, name, directory));
             if (sent.equals(RouteChanges.WITHOUT_PEER)) schema = sent;

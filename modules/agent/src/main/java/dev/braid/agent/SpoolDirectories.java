@@ -9,39 +9,59 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each stream, source and site a spool of its own. A site is known by its addresses, any of which may be replaced, so a
- * run takes the spool of an earlier one that had an address in common with it.
+ * Gives each stream, source and site a spool of its own. Any of a site's addresses may be replaced, so a run takes the spool
+ * of an earlier one that had an address in common with it. Small sites share nodes, so both must name the same site.
  */
 final class SpoolDirectories {
-    private static final String ADDRESSES = "addresses";
+    /** The site that the last run named, or an empty line, and then its addresses. */
+    private static final String LAST_RUN = "last-run";
 
     private SpoolDirectories() {}
 
-    static Path find(Path root, String stream, String source, List<URI> nodes) throws IOException {
+    static Path find(
+            Path root, String stream, String source, @Nullable String site, List<URI> nodes, Consumer<String> remark)
+            throws IOException {
         String prefix = encode(stream + " " + source + " ");
-        List<String> addresses =
-                nodes.stream().map(node -> encode(node.getAuthority())).toList();
-        Path found = root.resolve(prefix + addresses.getFirst());
+        var run = new ArrayList<>(List.of(site == null ? "" : encode(site)));
+        nodes.forEach(node -> run.add(encode(node.getAuthority())));
+        Path found = root.resolve(prefix + run.get(1));
+        if (site != null && !List.of("", run.getFirst()).contains(lastRun(found).getFirst()))
+            found = Path.of(found + "@" + run.getFirst());
         if (!Files.exists(found))
-            try (Stream<Path> spools = Files.list(Files.createDirectories(root))) {
-                for (Path spool : spools.sorted().toList())
-                    if (!Collections.disjoint(addressesOf(spool, prefix), addresses)) found = spool;
+            for (Path earlier : sharingAnAddress(root, prefix, run.subList(1, run.size()))) {
+                String named = lastRun(earlier).getFirst();
+                if (site != null && named.equals(run.getFirst())) found = earlier;
+                else if (site == null || named.isEmpty())
+                    remark.accept(earlier + " may be this source's spool, but its site isn't known to be this one."
+                            + " To send what it holds, give its address first in --to");
             }
-        Files.write(Files.createDirectories(found).resolve(ADDRESSES), addresses);
+        Files.write(Files.createDirectories(found).resolve(LAST_RUN), run);
         return found;
     }
 
-    /** None for another source's spool. Its name has the first address of its first run. */
-    private static List<String> addressesOf(Path spool, String prefix) throws IOException {
-        String name = spool.getFileName().toString();
-        if (!name.startsWith(prefix) || name.indexOf('+', prefix.length()) >= 0) return List.of();
-        var addresses = new ArrayList<>(List.of(name.substring(prefix.length())));
-        if (Files.exists(spool.resolve(ADDRESSES)))
-            addresses.addAll(Files.readAllLines(spool.resolve(ADDRESSES), StandardCharsets.ISO_8859_1));
-        return addresses;
+    /** A spool's name has the first address of its first run. */
+    private static List<Path> sharingAnAddress(Path root, String prefix, List<String> addresses) throws IOException {
+        var sharing = new ArrayList<Path>();
+        try (Stream<Path> spools = Files.list(Files.createDirectories(root))) {
+            for (Path spool : spools.sorted().toList()) {
+                String name = spool.getFileName().toString();
+                if (!name.startsWith(prefix) || name.indexOf('+', prefix.length()) >= 0) continue;
+                if (addresses.contains(name.substring(prefix.length()))
+                        || !Collections.disjoint(lastRun(spool), addresses)) sharing.add(spool);
+            }
+        }
+        return sharing;
+    }
+
+    private static List<String> lastRun(Path spool) throws IOException {
+        Path file = spool.resolve(LAST_RUN);
+        List<String> lines = Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
+        return lines.isEmpty() ? List.of("") : lines;
     }
 
     private static String encode(String text) {

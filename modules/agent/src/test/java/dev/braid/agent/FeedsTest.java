@@ -262,16 +262,30 @@ class FeedsTest {
 
     @Test
     void aSpoolIsFoundAgainWhenTheFirstAddressIsReplaced() throws Exception {
-        Path first = SpoolDirectories.find(directory, "m", "p", addresses(1, 2, 3));
-        assertThat(SpoolDirectories.find(directory, "m", "p", addresses(4, 2, 3)))
-                .isEqualTo(first);
-        assertThat(SpoolDirectories.find(directory, "m", "p", addresses(4, 5, 6)))
-                .isEqualTo(first);
-        assertThat(SpoolDirectories.find(directory, "m", "p", addresses(7, 8))).isNotEqualTo(first);
-        assertThat(SpoolDirectories.find(directory, "m", "p q", addresses(4))).isNotEqualTo(first);
+        Path first = spool("p", "ams", 1, 2, 3);
+        assertThat(spool("p", "ams", 4, 2, 3)).isEqualTo(first);
+        assertThat(spool("p", "ams", 4, 5, 6)).isEqualTo(first);
+        assertThat(spool("p", "ams", 7, 8)).isNotEqualTo(first);
+        assertThat(spool("p q", "ams", 4)).isNotEqualTo(first);
         Path released = Files.createDirectory(directory.resolve("m+old+127.0.0.1%3A2"));
-        assertThat(SpoolDirectories.find(directory, "m", "old", addresses(1, 2)))
-                .isEqualTo(released);
+        assertThat(spool("old", "ams", 2, 3)).isEqualTo(released);
+        assertThat(remarks).isEmpty();
+    }
+
+    @Test
+    void butNeverByAnotherSitesAgent() throws Exception {
+        Path ams = spool("p", "ams", 1, 2, 4);
+        Path behindTheSameProxy = spool("p", "rtm", 1);
+        assertThat(List.of(ams, behindTheSameProxy, spool("p", "fra", 4, 5, 1))).doesNotHaveDuplicates();
+        assertThat(spool("p", "rtm", 1)).isEqualTo(behindTheSameProxy);
+        assertThat(spool("p", null, 2, 9)).isNotEqualTo(ams);
+        assertThat(remarks).singleElement().asString().contains(ams.toString());
+    }
+
+    private final List<String> remarks = new ArrayList<>();
+
+    private Path spool(String source, String site, int... ports) throws Exception {
+        return SpoolDirectories.find(directory, "m", source, site, addresses(ports), remarks::add);
     }
 
     private static List<URI> addresses(int... ports) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The oldest batch goes first. A batch whose receipt is slower than recent ones is hedged, which means offered to a
  * second node too. Early hedges have a budget, and the one that keeps the declared {@link FailoverTime} needs none.
  * While the whole site is slow, a source spreads its batches over the nodes, so that each takes what it can. After a
- * timeout, the {@link Uplink} limits the bytes in flight, hedges included. A single address gets the hedge too, since it
- * may be a proxy that picks another node.
+ * timeout, the {@link Uplink} limits the bytes in flight, hedges included. A single address gets the hedge too, once a later batch has
+ * passed, since it may be a proxy that picks another node.
  *
  * @param <N> a node
  * @param <B> a batch
@@ -32,12 +32,13 @@ public final class SendSchedule<N, B> {
     private static final long MOST_BACKOFF_MILLIS = 400;
     private static final long HOME_RETRY_MILLIS = 10_000;
     private static final int PROXY_RETRIES = 5;
+    private static final int HEADER_BYTES = 600;
 
     /** Four batches in flight carry four a second only while receipts take under a second. */
     private static final long SLOW_RECEIPT_MILLIS = 750;
 
     /** Too little to jam a narrow link, whose receipts are slow too. */
-    private static final long MOST_BYTES_ON_A_LONG_PATH = 32 << 10;
+    private static final long MOST_BYTES_ON_A_LONG_PATH = 8 << 10;
 
     /**
      * One request. Report its outcome once, to {@link #saved} or {@link #failed}.
@@ -65,6 +66,9 @@ public final class SendSchedule<N, B> {
         final List<Offer<N, B>> open = new ArrayList<>(2);
         int offers;
         long firstOfferMillis;
+
+        /** A batch of its size that left later has been saved, so the link is not what holds it up. */
+        boolean overtaken;
 
         Pending(B batch, long order, int bytes) {
             this.bytes = bytes;
@@ -164,6 +168,7 @@ public final class SendSchedule<N, B> {
             if (batch.offers++ == 0) batch.firstOfferMillis = nowMillis;
             Target asked = triesHome ? home : target;
             asked.unanswered++;
+            batch.overtaken = false;
             batch.open.add(new Offer<>(
                     asked.node,
                     batch.batch,
@@ -193,6 +198,10 @@ public final class SendSchedule<N, B> {
         }
         if (batch == null) return;
         remove(offer.batch());
+        for (Pending other : pending)
+            if (!other.open.isEmpty()
+                    && other.open.getLast().atMillis() < offer.atMillis()
+                    && other.bytes <= 2L * batch.bytes + HEADER_BYTES) other.overtaken = true;
         uplink.saved(batch.bytes, offer.bytesInFlight(), tookMillis, !pending.isEmpty());
         failover.saved(batch.order, offer.failoverMillis(), tookMillis);
         // A busy site needs all its nodes, also those that were the last to start.
@@ -263,7 +272,7 @@ public final class SendSchedule<N, B> {
         int first = targets.indexOf(preferred);
         for (int i = 0; i < targets.size(); i++) {
             Target target = targets.get((first + i) % targets.size());
-            if (isAsked(batch, target) && targets.size() > 1) continue;
+            if (isAsked(batch, target) && (targets.size() > 1 || !batch.overtaken)) continue;
             int sooner = best == null
                     ? -1
                     : Long.compare(

@@ -571,18 +571,6 @@ class ClientTest {
                 .hasMessageNotContaining("secret");
     }
 
-    @Test
-    void aSilentNodeBehindAProxyHoldsNoBatchUntilItsTimeout() throws Exception {
-        var requests = new AtomicLong();
-        String proxy = node(exchange -> {
-            if (requests.getAndIncrement() % 3 != 0) save(exchange);
-        });
-        var sender = new BatchSender(Nodes.of("t", proxy), null, "m", SCHEMA);
-        var troubles = new ArrayList<IOException>();
-        sender.send(empty(0), troubles::add);
-        assertThat(troubles).isEmpty();
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {421, 401, 404})
     void oneNodesRefusalBehindAProxyEndsNeitherAWriterNorAReader(int status) throws Exception {

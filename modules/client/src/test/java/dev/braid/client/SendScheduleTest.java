@@ -67,6 +67,29 @@ class SendScheduleTest {
     }
 
     @Test
+    void aSingleAddressGetsAHedgeOnlyOnceALikeBatchHasOvertaken() {
+        var proxy = new SendSchedule<String, Integer>(List.of("proxy"), 4, 50, 500, new SplittableRandom(1));
+        proxy.add(0, 0, 3000);
+        proxy.next(0);
+        assertThat(proxy.next(500)).as("the link may be narrow").isNull();
+        proxy.add(1, 1, 100);
+        proxy.saved(proxy.next(500), 510);
+        assertThat(proxy.next(750))
+                .as("a small batch passes on a narrow link too")
+                .isNull();
+        proxy.add(2, 2, 2500);
+        proxy.saved(proxy.next(750), 760);
+        assertThat(proxy.next(760)).isNotNull().returns(0, Offer::batch);
+    }
+
+    @Test
+    void slowReceiptsPutNoMoreLargeBatchesOnALinkThatMayBeNarrow() {
+        receiptsTake(900, 40);
+        for (int batch = 0; batch < 20; batch++) schedule.add(made, made++, 3000);
+        assertThat(due()).hasSize(4);
+    }
+
+    @Test
     void aSourceKeepsUpThoughReceiptsTakeTwoSeconds() {
         var open = new ArrayDeque<Offer<String, Integer>>();
         int newestSaved = 0;
