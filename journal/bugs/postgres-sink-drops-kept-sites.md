@@ -2,9 +2,9 @@
 
 **Found by** an independent tester of the connectors (a model), by reading. After a forced suspension, a row said that a site was left out, although its earlier rows still counted.
 
-**Cause.** The field is new in this round, and the table had no column for it.
+**Cause.** The field is new in this round, and the table had no column for it. `tables_lack_sites`, which came later the same day, was missed likewise, as another tester (a model) pointed out.
 
-**Fix.** New tables have the column. An older table gains it when the first such window comes, so a sink with no right to alter it runs on until then, and then exits with the reason.
+**Fix.** New tables have both columns. An older table gains each when the first such window comes, so a sink with no right to alter it runs on until then, and then exits with the reason.
 
 **Test.** The end of `SinkTest.postgresGetsEachWindowOnce`, which failed before.
 

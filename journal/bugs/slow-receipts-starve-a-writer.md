@@ -4,7 +4,7 @@
 
 **Cause.** A writer makes four batches a second, and had at most four in flight.
 
-**Fix.** While receipts take over 750 ms and the site refuses nothing, up to 16 small batches are in flight, 8 KiB in all. It was [32 KiB at first](one-address-stays-behind-on-narrow-link.md).
+**Fix.** While receipts take over 750 ms and the site refuses nothing, up to 16 small batches are in flight, 8 KiB in all. It was [32 KiB at first](agent-stays-behind-on-narrow-link.md).
 We dropped two other ways on paper. Cutting fewer batches breaks the promise that rows reach the spool in 250 ms. Merging waiting ones would overlap a batch that may be saved already.
 
 **Left.** A writer of over about 4 KiB a second still can't keep up with such receipts, since more bytes in flight would jam a narrow link, which looks the same.

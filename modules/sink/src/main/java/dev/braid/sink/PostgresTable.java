@@ -1,6 +1,5 @@
 package dev.braid.sink;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.braid.client.WindowReader;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
@@ -10,10 +9,12 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +27,11 @@ final class PostgresTable implements Destination {
     private static final String COLUMNS = """
             query text NOT NULL, window_number bigint NOT NULL, window_start timestamptz NOT NULL,
             missing_sources integer NOT NULL, left_out_sites json, more_rows bigint NOT NULL, rows json NOT NULL,
-            kept_in_tables json,
+            kept_in_tables json, tables_lack_sites json,
             PRIMARY KEY (query, window_number)""";
+
+    /** A table that release 0.3 made lacks these. They are added only when needed, since that takes the owner's rights. */
+    private static final List<String> RARE_COLUMNS = List.of("kept_in_tables", "tables_lack_sites");
 
     private final Connection connection;
     private final String table;
@@ -89,12 +93,12 @@ final class PostgresTable implements Destination {
     /** Only while the last window is still there, since a restore may take it and leave the connection open. */
     @Override
     public void write(WindowReader.Window window) throws IOException {
-        JsonNode kept = window.event().get("kept_in_tables");
-        if (kept != null) addColumnForKeptSites();
+        List<String> rare = RARE_COLUMNS.stream().filter(window.event()::has).toList();
+        for (String column : rare) addIfAbsent(column);
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table
                 + " (query, window_number, window_start, missing_sources, left_out_sites, more_rows, rows"
-                + (kept == null ? ")" : ", kept_in_tables)")
-                + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json" + (kept == null ? "" : ", ?::json")
+                + rare.stream().map(column -> ", " + column).collect(Collectors.joining()) + ")"
+                + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json" + ", ?::json".repeat(rare.size())
                 + " WHERE ? OR EXISTS (SELECT FROM " + table
                 + " WHERE query = ? AND window_number = ?) ON CONFLICT DO NOTHING")) {
             insert.setString(1, query);
@@ -105,7 +109,8 @@ final class PostgresTable implements Destination {
             insert.setLong(6, window.event().path("more_rows").asLong());
             insert.setString(7, window.rows().toString());
             int next = 8;
-            if (kept != null) insert.setString(next++, kept.toString());
+            for (String column : rare)
+                insert.setString(next++, window.event().path(column).toString());
             insert.setBoolean(next++, last.isEmpty());
             insert.setString(next++, query);
             insert.setLong(next, last.orElse(0));
@@ -118,15 +123,14 @@ final class PostgresTable implements Destination {
         }
     }
 
-    /** A table that release 0.3 made lacks it. It is added only when needed, since that takes the owner's rights. */
-    private void addColumnForKeptSites() throws IOException {
+    private void addIfAbsent(String name) throws IOException {
         try (Statement statement = connection.createStatement();
                 ResultSet none = statement.executeQuery("SELECT * FROM " + table + " LIMIT 0")) {
             for (int column = none.getMetaData().getColumnCount(); column > 0; column--)
-                if (none.getMetaData().getColumnName(column).equals("kept_in_tables")) return;
-            statement.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS kept_in_tables json");
+                if (none.getMetaData().getColumnName(column).equals(name)) return;
+            statement.execute("ALTER TABLE " + table + " ADD COLUMN IF NOT EXISTS " + name + " json");
         } catch (SQLException e) {
-            throw failure(new SQLException("adding the column kept_in_tables: " + e.getMessage(), e.getSQLState(), e));
+            throw failure(new SQLException("adding the column " + name + ": " + e.getMessage(), e.getSQLState(), e));
         }
     }
 

@@ -110,11 +110,12 @@ class SinkTest {
                 try (var owner = new PostgresTable(url, null, "braid_windows", "forced")) {
                     WindowReader.Window forced = window(1);
                     ((ObjectNode) forced.event()).putArray("kept_in_tables").add("fra");
+                    ((ObjectNode) forced.event()).putArray("tables_lack_sites").add("syd");
                     owner.resume();
                     owner.write(forced);
-                    var kept =
-                            statement.executeQuery("SELECT kept_in_tables FROM braid_windows WHERE query = 'forced'");
-                    assertThat(kept.next() ? kept.getString(1) : "").isEqualTo("[\"fra\"]");
+                    var kept = statement.executeQuery(
+                            "SELECT concat(kept_in_tables, tables_lack_sites) FROM braid_windows WHERE query = 'forced'");
+                    assertThat(kept.next() ? kept.getString(1) : "").isEqualTo("[\"fra\"][\"syd\"]");
                 }
                 admin.setAutoCommit(false);
                 statement.execute("LOCK braid_windows");

@@ -1,4 +1,4 @@
-# An agent with one address stayed behind on a narrow link after one short stall
+# An agent stayed behind on a narrow link after one short stall
 
 **Found by** an independent tester of this round's fixes (a model). On 128 kbit/s, 80% full, agents were still behind 75 s after a stall of 6 s. Those of 0.3 caught up in 30 s.
 
