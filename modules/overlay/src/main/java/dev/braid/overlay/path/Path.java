@@ -43,7 +43,7 @@ public final class Path {
     private static final int MAX_OVERDUE = 1024;
     private static final long BACKOFF_NANOS = 50 * Nanos.MILLI;
     private static final long QUEUED_NANOS = 80 * Nanos.MILLI;
-    private static final long CUT_SILENCE_NANOS = 2500 * Nanos.MILLI;
+    private static final long CUT_SILENCE_NANOS = 1200 * Nanos.MILLI;
     private static final long EXCUSED_NANOS = 5 * Nanos.SECOND;
     private static final long QUEUE_MEMORY_NANOS = 10 * Nanos.SECOND;
 

@@ -1,0 +1,50 @@
+package dev.braid.overlay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The worst of 32 random networks: a cable with a third to spare is cut, and most detours are capped too. */
+class CutOfAFullCableTest {
+    private static final long SEED = 30;
+    private static final long WORST_MILLIS = worstLargeFrameMillis();
+
+    @Test
+    void theCutIsNotLongTakenForAJam() {
+        assertThat(WORST_MILLIS).isLessThan(4000);
+    }
+
+    @Test
+    @ExpectedToFail("For its first second, the cut of a full cable looks like a jam")
+    void everyFrameIsOnTime() {
+        assertThat(WORST_MILLIS).isLessThan(2000);
+    }
+
+    private static long worstLargeFrameMillis() {
+        var globe = new Globe(SEED, 20, 3);
+        var job = new Lanternet(globe, true);
+        var random = new SplittableRandom(SEED * 7919);
+        // The draws that gave this network no loss, little jitter and the usual distances.
+        for (int bound = 3; bound <= 5; bound++) random.nextInt(bound);
+        globe.run(2);
+        globe.changeWide(path -> {
+            path.loss = 0;
+            path.jitterNanos = 1_000_000;
+        });
+        var before = new HashMap<String, Long>();
+        Job.forEachLink((a, b) -> before.put(a + b, globe.bytes(a, b)));
+        globe.run(10);
+        Job.forEachLink((a, b) -> {
+            double megabits = (globe.bytes(a, b) - before.get(a + b)) * 8e-7 * 1.25 * Math.pow(4, random.nextDouble());
+            int queueMillis = random.nextInt(40, 400);
+            if (random.nextBoolean()) globe.cap(a, b, Math.max(0.2, megabits), queueMillis);
+        });
+        globe.after(12.175473525006838, () -> globe.cut(Globe.AMERICA, Globe.OCEANIA));
+        long from = job.traffic.window();
+        globe.run(25);
+        return Traffic.percentile(Traffic.delays(job.large, from), 100);
+    }
+}
