@@ -14,3 +14,5 @@ So ordinary gaps reached 950 ms, and any stall could break the promise.
 **What is left.** A process that gets no processor, or is stopped for a collection, sends nothing, so no code in it can keep either promise. A second thread for statuses would stand still with the
 first in both cases, so we didn't build one. Nor can `stale` be sent ahead, since the window may yet come in time. A console must take silence for staleness.
 `soDoesOneThatStandsStillForLonger` is marked as expected to fail.
+
+**Rerun.** `island` on aff7d516, on a machine that was 75 to 85% busy, still had 293 gaps, some of 1.3 to 1.5 s. Three nodes that [shared one core](known-k8-saturated-site.md) had them too. The fix doesn't cure a starved node.

@@ -6,6 +6,7 @@ import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
 class FallingBehindTest {
@@ -92,6 +93,18 @@ class FallingBehindTest {
             site.run(200);
         }
         assertThat(site.worstDelayMillis(window)).isLessThan(500);
+    }
+
+    @Test
+    @ExpectedToFail("A slow clock whose lag wavers looks like a source that is working off a backlog")
+    void aSlowClockIsGivenUpOnHoweverUnevenItsReceiptsAre() {
+        TestSite site = steady(1);
+        Probe slow = site.addProbe(0, false);
+        slow.clockMillis = -4000;
+        slow.batchMillis = 200;
+        long window = site.window();
+        for (int turn = 0; turn < 120; turn++) site.run(200).probes.getLast().queueMillis = turn % 2 * 150;
+        assertThat(site.worstDelayMillis(window + 10)).isLessThan(2000);
     }
 
     /** A short cut takes a request and TCP's first retry. The second comes 600 ms after the request. */
