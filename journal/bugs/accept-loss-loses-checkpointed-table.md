@@ -9,3 +9,5 @@
 **Test.** `SiteRepairTest.aCheckpointedTableOutlivesTheLossOfOneSitesDisks`, which failed before the fix. The tester's script was not run again.
 
 **Cost.** The site rejoins such a query a minute or two later.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

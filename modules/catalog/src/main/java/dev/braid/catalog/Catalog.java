@@ -96,7 +96,7 @@ public record Catalog(
     public long inputKeptFrom(QueryPlan plan) {
         List<String> trios = Zones.trios(topology, plan);
         return feeds.stream()
-                .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(safeBeforeWindow))
+                .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(topology, plan, safeBeforeWindow))
                 .mapToLong(feed -> Math.min(safeBeforeWindow, feed.heldFromWindow()))
                 .max()
                 .orElse(safeBeforeWindow);

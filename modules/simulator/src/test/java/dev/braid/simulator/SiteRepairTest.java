@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's repairs of sites and nodes cost no table and no window. */
 class SiteRepairTest extends TableScenario {
@@ -243,14 +242,21 @@ class SiteRepairTest extends TableScenario {
         assertThat(window.tablesLackSites()).containsExactly("s2");
     }
 
-    @Test
-    @ExpectedToFail("The next version begins at the first held window, which the other site has let go")
-    void aQueryThatHasWaitedPastTheRetentionTimeSkipsNoWindowWhenAnotherSiteGainsItsStream() {
-        start("route_changes WHERE site <> 's1'");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "route_changes WHERE site <> 's1'",
+                "LATEST((SELECT * FROM route_changes WHERE site <> 's1'), DESCRIPTOR(ts), DESCRIPTOR(site))",
+                "LATEST((SELECT MAX(ts) AS ts, kind FROM route_changes WHERE site <> 's1' GROUP BY kind), DESCRIPTOR(ts), DESCRIPTOR(kind))"
+            })
+    void aQueryThatHasWaitedPastTheRetentionTimeSkipsNoWindowWhenAnotherSiteGainsItsStream(String rows) {
+        start(rows);
         loseAndSuspend("s2");
         expire();
         gainRouteChanges();
         keysAfter(30);
+        assertThat(deliveries.of("q"))
+                .hasSize((int) (console.nextWindow() - deliveries.of("q").firstKey()));
     }
 
     private void loseAndSuspend(String name) {

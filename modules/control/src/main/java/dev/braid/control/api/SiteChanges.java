@@ -11,10 +11,12 @@ import dev.braid.cluster.Names;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.cluster.Trio;
 import dev.braid.cluster.Trios;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.health.Lag;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.TableSuccession;
 import java.util.ArrayList;
@@ -63,6 +65,7 @@ final class SiteChanges {
                         KeptResults.checkMayGo(context, old.name(), old.nodes());
                     }
                     NodeChanges.setSite(draft, changed);
+                    if (old != null) noteGains(draft, old, changed);
                     if (changed.trios().isEmpty() && !changed.streams().isEmpty()) formTrios(draft, changed, groups);
                 },
                 () -> call.confirm(
@@ -207,6 +210,19 @@ final class SiteChanges {
                 old.nodes(),
                 old.trios(),
                 gained);
+    }
+
+    /** A query that has waited may go on from windows that the site has let go. They had no rows of its new streams, so nobody asks for them. */
+    private void noteGains(Draft draft, Site old, Site changed) {
+        if (!context.state().catalog().isUpgraded()) return;
+        for (String stream : changed.gainedStreams().keySet()) {
+            if (old.gainedStreams().containsKey(stream)) continue;
+            for (Trio trio : old.trios()) {
+                // The site takes the stream only once it seals on time, and so has passed both.
+                long window = Math.max(Lag.sealedBefore(context.view(), trio), draft.safeBeforeWindow);
+                draft.feeds.replaceAll(feed -> feed.trio().equals(trio.name()) ? feed.gaining(stream, window) : feed);
+            }
+        }
     }
 
     private static void formTrios(Draft draft, Site site, List<List<NodeId>> groups) {

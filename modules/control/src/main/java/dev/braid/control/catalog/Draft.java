@@ -186,7 +186,7 @@ public final class Draft {
                 ? feed.heldFrom(Math.min(feed.heldFromWindow(), fromWindow))
                 : feed);
         List<Feed> read = feeds.stream()
-                .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(safeBeforeWindow))
+                .filter(feed -> trios.contains(feed.trio()) && feed.mayHaveExpired(topology, plan, safeBeforeWindow))
                 .toList();
         if (read.isEmpty() || !read.stream().allMatch(Feed::isHeld))
             safeBeforeWindow = Math.min(safeBeforeWindow, fromWindow);

@@ -22,6 +22,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class StateCodec {
     private static final String LEVEL = "level";
     private static final String BINDINGS = "bindings";
     private static final String HELD_FEEDS = "held-feeds";
+    private static final String GAINS = "gains";
     private static final String REQUESTS = "requests";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
@@ -71,6 +73,17 @@ final class StateCodec {
     private record Streams(List<StreamDefinition> streams, List<Definitions.Definition> definitions) {}
 
     private record Members(long id, List<Long> all, List<Long> served) {}
+
+    private record Gain(String trio, String stream, long window) {
+        static Stream<Gain> of(Feed feed) {
+            return feed.gainedAt().entrySet().stream()
+                    .map(gain -> new Gain(feed.trio(), gain.getKey(), gain.getValue()));
+        }
+
+        Feed addTo(Feed feed) {
+            return feed.trio().equals(trio) ? feed.gaining(stream, window) : feed;
+        }
+    }
 
     private record Head(
             NodeId placer,
@@ -103,6 +116,12 @@ final class StateCodec {
         if (!held.isEmpty())
             section.apply(HELD_FEEDS)
                     .list(held, (out, feed) -> out.text(feed.trio()).varint(feed.heldFromWindow()));
+        if (catalog.feeds().stream().anyMatch(feed -> !feed.gainedAt().isEmpty()))
+            section.apply(GAINS)
+                    .list(
+                            catalog.feeds().stream().flatMap(Gain::of).toList(),
+                            (out, gain) ->
+                                    out.text(gain.trio()).text(gain.stream()).varint(gain.window()));
         section.apply(STREAMS)
                 .list(catalog.streams(), QueryCodec::writeStream)
                 .list(
@@ -206,6 +225,9 @@ final class StateCodec {
 
     private static List<Feed> readFeeds(Sections sections) {
         List<Feed> feeds = sections.read(FEEDS, StateCodec::readSpans);
+        for (Gain gain : sections.<List<Gain>>readOr(
+                GAINS, in -> Fields.readList(in, _ -> new Gain(in.text(), in.text(), in.varint())), List.of()))
+            feeds = feeds.stream().map(gain::addTo).toList();
         if (!sections.has(HELD_FEEDS)) return feeds;
         Map<String, Long> held = sections.read(
                 HELD_FEEDS,

@@ -119,7 +119,8 @@ public final class QuerySites {
             Trio trio = state.topology().trio(feed.trio());
             if (version.leftOutSites().contains(trio.site())
                     && (!Lag.sealsOnTime(view, trio)
-                            || Lag.keptFrom(view, trio) > Math.max(neededFrom, feed.firstWindow())))
+                            || Lag.keptFrom(view, trio)
+                                    > Math.max(neededFrom, feed.firstWindowOf(state.topology(), version.plan()))))
                 sites.add(trio.site());
         }
         return sites;

@@ -73,7 +73,7 @@ public final class TableSuccession {
         for (Feed feed : state.catalog().feeds()) {
             if (!trios.contains(feed.trio()) || earlier.trios().contains(feed.trio())) continue;
             long reported = Lag.keptFrom(view, state.topology().trio(feed.trio()));
-            if (reported > feed.firstWindow()) kept = Math.max(kept, reported);
+            if (reported > feed.firstWindowOf(state.topology(), plan)) kept = Math.max(kept, reported);
         }
         return kept;
     }

@@ -29,13 +29,13 @@ public final class Dataflow {
     private final NodeId self;
     private final Map<Long, Query> queries = new HashMap<>();
 
-    private final Map<String, Long> firstSeals = new HashMap<>();
+    private final Map<String, Feed> feeds = new HashMap<>();
 
     public Dataflow(Catalog catalog, NodeId self) {
         this.catalog = catalog;
         this.self = self;
         for (Query query : catalog.queriesAndJobs()) queries.put(query.id(), query);
-        for (Feed feed : catalog.feeds()) firstSeals.merge(feed.trio(), feed.firstWindow(), Math::min);
+        for (Feed feed : catalog.feeds()) feeds.putIfAbsent(feed.trio(), feed);
     }
 
     public Catalog catalog() {
@@ -116,12 +116,19 @@ public final class Dataflow {
     /** The first window for which a zone has frames. Earlier ones count as empty. */
     public long firstFrame(Query query, int stage, String zone) {
         long first = query.inputFromWindow();
-        return isSiteStage(query, stage) ? Math.max(first, firstSeal(zone)) : first;
+        return query.plan().stages().get(stage).stream() instanceof String stream
+                ? Math.max(first, firstRows(zone, stream))
+                : first;
     }
 
     /** The first window that a trio seals. */
     public long firstSeal(String trio) {
-        return firstSeals.getOrDefault(trio, 0L);
+        return feeds.get(trio) instanceof Feed feed ? feed.firstWindow() : 0;
+    }
+
+    /** The first window in which a trio can have rows of a stream. */
+    public long firstRows(String trio, String stream) {
+        return feeds.get(trio) instanceof Feed feed ? feed.firstWindowOf(stream) : 0;
     }
 
     /** Every replica of a zone, serving or not, however it is sliced. */

@@ -9,6 +9,7 @@ import dev.braid.replica.table.TableFetch;
 import dev.braid.replica.table.TableName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,9 @@ final class TableSeeds {
         for (LatestTable table : assignment.tables)
             for (String trio : assignment.zonesFeeding(edge(table))) {
                 var name = TableName.of(assignment.query(), table, trio);
-                if (window <= Math.max(name.firstWindow(), assignment.dataflow().firstSeal(trio))) continue;
+                String stream =
+                        Objects.requireNonNull(assignment.query().plan().stages().get(table.siteStage()).stream());
+                if (window <= Math.max(name.firstWindow(), assignment.dataflow().firstRows(trio, stream))) continue;
                 var fetch = new TableFetch(
                         assignment.context.streams(),
                         name,
