@@ -556,6 +556,7 @@ final class TrioMember implements Peer.Handler {
             long now = peers.siteMillis();
             if (!seal.missing().isEmpty()) LOG.debug("Window {} is sealed without {}", window, seal.missing());
             roster.sealed(window, seal.missing(), now);
+            closer.sealed();
             givenUp.add(seal.missing().size());
             sealDelay.record(Math.max(0, now - Windows.endMillis(window)) * 1_000_000);
         }

@@ -35,6 +35,7 @@ public final class Closer {
 
     private long waitingWindow;
     private long peerJudgedAt;
+    private boolean waitsForSeal;
     private boolean hurried;
     private boolean askedStalled;
     private boolean askedForAll;
@@ -80,6 +81,10 @@ public final class Closer {
         if (in.bool()) agreement.receivePlain(peer, judgedBefore - 1);
     }
 
+    public void sealed() {
+        if (waitsForSeal) pulse.wake();
+    }
+
     public void forget(Peer peer) {
         polls.forget(peer);
         toldBefore[peer.slot()] = 0;
@@ -97,13 +102,16 @@ public final class Closer {
             wakeIn(due - now);
             return false;
         }
+        // The seal says whether those who were given up on are still owed in this window.
+        waitsForSeal = roster.givingUpIsUnsealed();
+        if (waitsForSeal) return false;
         if (peerWatch.hasJustWoken()
                 || (!peers.get(0).isCaughtUp() && !peers.get(1).isCaughtUp())) return false;
         List<SourceId> absent = roster.covered(window) ? List.of() : giveUp(window, now);
         if (absent == null) return false;
         agreement.judged(window, absent);
         ledger.judged(window);
-        roster.gaveUp(window, absent, now);
+        roster.judged(window, absent, now);
         return true;
     }
 

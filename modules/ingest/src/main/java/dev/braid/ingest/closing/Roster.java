@@ -16,8 +16,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,9 @@ public final class Roster {
 
     /** Shared by nearly all the batches of a window. */
     private Marks awaitedMarks = new Marks(0, 0, 0);
+
+    /** Those that this member gave up on in the last window that it judged. */
+    private List<SourceId> lastAbsent = List.of();
 
     // Coverage only grows, so each source is looked at about once a window.
     private long checkedWindow;
@@ -193,14 +198,41 @@ public final class Roster {
     /** Follows a seal. Silent sources that several seals in a row have done without are awaited here alone. */
     public void sealed(long window, List<SourceId> missing, long nowMillis) {
         gaveUp(window, missing, nowMillis);
+        if (window == ledger.judgedBefore() - 1) awaitThoseJustInTime(window, missing);
         for (int index = awaited.size() - 1; index >= 0; index--) {
             Source source = awaited.get(index);
             if (isLeftBehind(source, window) && !source.covers(window)) lapse(source, window);
         }
     }
 
+    /** Follows this member's own judgement of a window. */
+    void judged(long window, List<SourceId> absent, long nowMillis) {
+        gaveUp(window, absent, nowMillis);
+        lastAbsent = absent;
+    }
+
+    /** Whether the last window that was judged gave up on sources, and has no seal yet. */
+    boolean givingUpIsUnsealed() {
+        return !lastAbsent.isEmpty() && ledger.sealedBefore() < ledger.judgedBefore();
+    }
+
+    /** A seal doesn't name a source whose batch came before the closing, so a later one must, unless the source keeps up. */
+    private void awaitThoseJustInTime(long window, List<SourceId> missing) {
+        Set<SourceId> named = Set.copyOf(missing);
+        for (SourceId id : lastAbsent)
+            if (sources.get(id) instanceof Source source
+                    && !named.contains(id)
+                    && !source.awaited
+                    && source.lapsedInWindow == window
+                    && source.newestUntil >= Windows.endMillis(window)) {
+                source.awaited = true;
+                awaited.add(source);
+            }
+        lastAbsent = List.of();
+    }
+
     /** Stops awaiting the sources given up on in a window, unless they are back already. */
-    void gaveUp(long window, List<SourceId> missing, long nowMillis) {
+    private void gaveUp(long window, List<SourceId> missing, long nowMillis) {
         for (SourceId id : missing) {
             Source source = sources.get(id);
             if (source == null || !source.awaited) continue;
@@ -399,7 +431,15 @@ public final class Roster {
     private boolean isLeftBehind(Source source, long window) {
         return source.newestUntil < Windows.startMillis(window)
                 && (!isOwedSince(source, Math.max(source.awaitedFromWindow, source.markedFromWindow))
-                        || sealedWithout.names(Windows.of(source.newestUntil), source.id));
+                        || wasNamedSinceItsNewest(source, window));
+    }
+
+    /** A source whose first batch was held up is given up on in a later window than its batches reach. */
+    private boolean wasNamedSinceItsNewest(Source source, long window) {
+        long newest = Windows.of(source.newestUntil);
+        return sealedWithout.names(newest, source.id)
+                || LongStream.range(Math.max(newest + 1, window - Ledger.LOOKBACK_WINDOWS), window)
+                        .anyMatch(later -> sealedWithout.names(later, source.id));
     }
 
     /** Whether the seals from a window on are here, and none has given up on the source. */
