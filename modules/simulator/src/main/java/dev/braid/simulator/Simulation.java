@@ -172,6 +172,7 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
             new ExportCheck(cluster, firstWindow - 1, Windows.of(world.millis()) - ON_TIME_WINDOWS).run(sources);
         }
 
+        await("not-begun", churn::haveDeathsBeenSeen, () -> "a new trio's first window does not come");
         sources.forEach(SimulatedSource::stop);
         await(
                 "no-receipt",

@@ -24,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 
 /** Holds every delivered window against one fault-free, unreplicated run over the batches that have receipts. */
@@ -32,14 +31,13 @@ public final class ResultCheck {
     private record Feeder(Site site, String stream) {}
 
     private final Catalog catalog;
-    private final List<SimulatedSource> sources;
+    private final MissingSourcesCheck missingSources;
     private final Deliveries deliveries;
-    private final Map<Long, Set<String>> lateSources = new HashMap<>();
     private final Map<Long, Map<Feeder, List<Batch>>> counted = new HashMap<>();
 
     public ResultCheck(SimulatedCluster cluster, List<SimulatedSource> sources, Deliveries deliveries) {
         catalog = cluster.catalog();
-        this.sources = sources;
+        missingSources = new MissingSourcesCheck(sources);
         this.deliveries = deliveries;
         for (SimulatedSource source : sources)
             for (SentBatch sent : source.batches)
@@ -48,10 +46,6 @@ public final class ResultCheck {
                         counted.computeIfAbsent(window, _ -> new LinkedHashMap<>())
                                 .computeIfAbsent(new Feeder(sent.site, sent.stream), _ -> new ArrayList<>())
                                 .add(sent.batch);
-                    else
-                        lateSources
-                                .computeIfAbsent(window, _ -> new HashSet<>())
-                                .add(source.name);
     }
 
     public void run() {
@@ -118,18 +112,8 @@ public final class ResultCheck {
                 throw new Violation(
                         "wrong-sites",
                         what + " leaves out " + query.leftOutSites() + " but named " + got.leftOutSites());
-            Set<String> lateOnes = lateSources.getOrDefault(got.window(), Set.of());
-            long late = sources.stream()
-                    .filter(source -> lateOnes.contains(source.name)
-                            || source.diedBefore(got.window())
-                            || source.leftUnheardBefore(got.window()))
-                    .count();
-            if (got.missingSources() > late)
-                throw new Violation(
-                        "gave-up-wrongly",
-                        what + " misses " + got.missingSources() + " sources, and only " + late
-                                + " were late for it or dead");
         }
+        missingSources.check(query, delivered.values());
     }
 
     private List<String> keptInTables(Query query) {

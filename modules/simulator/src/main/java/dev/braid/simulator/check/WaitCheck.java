@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 
 /**
  * An ordinary day: a probe dies or drops out while one member of its trio fails in any way, or none does. No window of
@@ -72,28 +73,30 @@ public final class WaitCheck {
                 probe.stop();
             }
         });
+        LongSupplier heldUntilMillis = () -> 0;
         if (memberFails) {
             NodeId member = new Dice(random).one(trio.members());
             List<NodeId> peers =
                     trio.members().stream().filter(peer -> !peer.equals(member)).toList();
             Duration length = Duration.ofMillis(random.nextLong(random.nextBoolean() ? 1000 : 8000));
-            world.after(Duration.ofMillis(random.nextLong(2000)), () -> nemesis.strikeOnly(member, peers, length));
+            Duration start = Duration.ofMillis(random.nextLong(2000));
+            world.after(start, () -> nemesis.strikeOnly(member, peers, length));
+            // Only the struck member has reason to hold a request, and only while its fault lasts.
+            long mendedMillis = world.millis() + start.plus(length).toMillis();
+            heldUntilMillis = () -> Math.min(probe.heldUntilMillis(member), mendedMillis + RECONNECT_MILLIS);
         }
-        // At a site with several trios, any of its batches may be forwarded.
-        boolean declared = probe.failoverMillis > 0
-                && cluster.topology.site(probe.site.name()).trios().size() == 1;
-        long allowedMillis = !memberFails
-                ? stream.graceMillis()
-                : declared ? stream.graceMillis() + probe.failoverMillis : stream.failoverGraceMillis();
-        watch(
-                trio,
-                allowedMillis + SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio),
-                probe,
-                memberFails && !declared);
-        cluster.census.add("wait checked", !memberFails ? "grace" : declared ? "declared failover" : "failover grace");
+        watch(trio, probe, stream, memberFails, heldUntilMillis);
+        cluster.census.add(
+                "wait checked", !memberFails ? "grace" : isDeclared(probe) ? "declared failover" : "failover grace");
     }
 
-    private void watch(Trio trio, long allowedMillis, SimulatedSource probe, boolean byIdleTime) {
+    /** A node that forwards a batch ignores what it declares. */
+    private static boolean isDeclared(SimulatedSource probe) {
+        return probe.failoverMillis > 0 && !probe.wasForwarded;
+    }
+
+    private void watch(Trio trio, SimulatedSource probe, StreamDefinition stream, boolean memberFails, LongSupplier heldUntilMillis) {
+        long slackMillis = SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio);
         long sealedBefore = 0;
         for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
             for (NodeId member : trio.members()) {
@@ -102,9 +105,12 @@ public final class WaitCheck {
                         running == null ? null : running.member().ingest().sealedLog(trio.name());
                 if (log != null) sealedBefore = Math.max(sealedBefore, log.sealedBefore());
             }
+            boolean byIdleTime = memberFails && !isDeclared(probe);
+            long allowedMillis = slackMillis
+                    + (byIdleTime ? stream.failoverGraceMillis() : stream.graceMillis() + (memberFails ? probe.failoverMillis : 0));
             // A member that holds the probe's request stops its idle time, which is what failover_grace is measured in.
             long sinceMillis = Math.max(
-                    Windows.endMillis(sealedBefore), byIdleTime ? probe.heldUntilMillis + RECONNECT_MILLIS : 0);
+                    Windows.endMillis(sealedBefore), byIdleTime ? heldUntilMillis.getAsLong() + RECONNECT_MILLIS : 0);
             if (world.millis() - sinceMillis > allowedMillis)
                 throw new Violation(
                         "waited-too-long",

@@ -10,9 +10,11 @@ import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.wire.Windows;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Probes that join, and later die, drop out or leave. */
@@ -26,6 +28,7 @@ public final class Churn {
     private final SplittableRandom random;
     private final Dice dice;
     private final Map<String, Integer> deathsByTrio = new HashMap<>();
+    private final Set<String> bereaved = new HashSet<>();
     private int joined;
 
     public Churn(SimulatedCluster cluster, List<SimulatedSource> sources, Traffic traffic) {
@@ -44,19 +47,29 @@ public final class Churn {
             Duration stay = Duration.ofMillis(random.nextLong(storm.toMillis() - joinsIn));
             cluster.world.after(Duration.ofMillis(joinsIn), () -> {
                 Site site = anySite();
-                // An operator's release may be on its way, and would rightly give up on a newcomer too.
-                if (sources.stream()
+                List<SimulatedSource> others = sources.stream()
                         .filter(source -> source.site.name().equals(site.name()))
-                        .allMatch(SimulatedSource::isPardoned)) return;
+                        .toList();
                 SimulatedSource visitor = join(
                         site,
                         dice.one(List.of(
                                 SimulatedSource.Manner.DECLARING,
                                 SimulatedSource.Manner.HEDGING,
                                 SimulatedSource.Manner.NAIVE)));
+                if (isBeingReleased(others)) endAfterRelease(visitor.pardon(), others);
                 cluster.world.after(stay, () -> depart(visitor));
             });
         }
+    }
+
+    private static boolean isBeingReleased(List<SimulatedSource> ofSite) {
+        return ofSite.stream().allMatch(SimulatedSource::isPardoned);
+    }
+
+    /** An operator's release that is on its way may rightly give up on a newcomer too. */
+    private void endAfterRelease(Runnable endPardon, List<SimulatedSource> ofSite) {
+        if (isBeingReleased(ofSite)) cluster.world.after(Duration.ofMillis(20), () -> endAfterRelease(endPardon, ofSite));
+        else endPardon.run();
     }
 
     public Site anySite() {
@@ -86,18 +99,18 @@ public final class Churn {
                 .count();
     }
 
-    /** The steady sources may have stopped by a new trio's first window, and a lone death would then be an outage. */
-    private boolean hasBegun(Trio trio) {
+    /** The steady sources must run until then: in a new trio's first window, a lone death would be an outage. */
+    public boolean haveDeathsBeenSeen() {
         return cluster.catalog().feeds().stream()
-                .anyMatch(feed ->
-                        feed.trio().equals(trio.name()) && feed.firstWindow() <= Windows.of(cluster.world.millis()));
+                .noneMatch(feed -> bereaved.contains(feed.trio()) && feed.firstWindow() >= Windows.of(cluster.world.millis()));
     }
 
     private void depart(SimulatedSource visitor) {
         Trio trio = trioOf(visitor);
         int way = random.nextInt(4);
-        if (way < 2 && hasBegun(trio) && deathsByTrio.merge(trio.name(), 1, Integer::sum) < steadySources(trio)) {
+        if (way < 2 && deathsByTrio.merge(trio.name(), 1, Integer::sum) < steadySources(trio)) {
             visitor.die();
+            bereaved.add(trio.name());
             cluster.census.add("churn", "dies, " + visitor.manner);
         } else if (way == 2) {
             visitor.fallSilent(Duration.ofMillis(random.nextLong(300, 12_000)));

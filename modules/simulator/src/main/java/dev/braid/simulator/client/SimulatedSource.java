@@ -16,9 +16,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,14 +56,17 @@ public final class SimulatedSource {
 
     public final List<SentBatch> batches = new ArrayList<>();
 
-    /** When a node last gave a receipt that it had long kept this source waiting for. */
-    public long heldUntilMillis;
+    public final StreamDefinition stream;
+
+    /** Whether it has offered a batch to a node outside its trio. */
+    public boolean wasForwarded;
 
     final int number;
 
     private final SimulatedCluster cluster;
     private final World world;
-    private final StreamDefinition stream;
+    private final Map<NodeId, Long> heldUntilMillis = new HashMap<>();
+    private final List<Long> awaitedFromWindows = new ArrayList<>();
     private final SplittableRandom random;
     private final Deque<SentBatch> backlog = new ArrayDeque<>();
     private final int nodes;
@@ -70,6 +78,7 @@ public final class SimulatedSource {
     private long pardonEndedMillis;
     private long awaitedFromMillis = NOT_AWAITED;
     private long unheardBeforeWindow;
+    private long stalledUntilMillis;
     private boolean introduced;
     private boolean stopping;
     private boolean stopped;
@@ -111,20 +120,47 @@ public final class SimulatedSource {
         stopping = stopped = dead = true;
     }
 
-    /** Whether it has died, and this is the first window that the site waited for it in vain. */
-    public boolean diedBefore(long window) {
-        return dead && window >= Windows.of(batches.getLast().batch.until()) && window <= lastWindowAwaited();
+    /** Whether the site may have waited for it in vain in this window, which its batches don't reach. */
+    public boolean isGoneIn(long window) {
+        return window >= firstUncoveredWindow() && window <= lastWindowAwaited();
     }
 
-    /** Whether its own silence kept its last batch back until this later window, in which it has no rows, had closed. */
-    public boolean leftUnheardBefore(long window) {
-        return window >= Windows.of(batches.getLast().batch.until()) && window < unheardBeforeWindow;
-    }
-
-    /** A source whose first batch was held up is awaited from a later window than its batches reach. */
-    private long lastWindowAwaited() {
+    /**
+     * A source whose first batch was held up is awaited from a later window than its batches reach, and so is one whose own
+     * silence kept its last batch back.
+     */
+    public long lastWindowAwaited() {
+        if (!dead) return unheardBeforeWindow - 1;
         SentBatch last = batches.getLast();
         return Windows.of(Math.max(last.batch.until(), last.receipt == null ? 0 : last.receipt.openFromMillis()));
+    }
+
+    private long firstUncoveredWindow() {
+        return Windows.of(batches.getLast().batch.until());
+    }
+
+    public NavigableSet<Long> lateWindows() {
+        var late = new TreeSet<Long>();
+        for (SentBatch sent : batches) if (sent.receipt != null) late.addAll(sent.receipt.lateWindows());
+        return late;
+    }
+
+    /** The windows that must have given up on it: the first without all its rows, after each promise to wait for it. */
+    public Set<Long> lapses() {
+        NavigableSet<Long> late = lateWindows();
+        var lapses = new TreeSet<Long>();
+        for (long from : awaitedFromWindows) {
+            // A site may await a source sooner than it has promised, and may then have given up on it sooner.
+            if (late.contains(from - 1)) continue;
+            if (late.ceiling(from) instanceof Long window) lapses.add(window);
+            else if (dead && from <= firstUncoveredWindow()) lapses.add(firstUncoveredWindow());
+        }
+        return lapses;
+    }
+
+    /** When the node last gave a receipt that it had long kept this source waiting for, or 0. */
+    public long heldUntilMillis(NodeId node) {
+        return heldUntilMillis.getOrDefault(node, 0L);
     }
 
     /** Whether it has fallen silent, or died with this window still to give up on it. */
@@ -201,13 +237,13 @@ public final class SimulatedSource {
             if (!introduced && pardonEndedMillis == 0) awaitedFromMillis = receipt.openFromMillis();
             else if (hasCaughtUp(sent.batch))
                 awaitedFromMillis = Math.max(receipt.openFromMillis(), Windows.endMillis(sent.lastWindow()));
+            if (awaitedFromMillis != NOT_AWAITED) awaitedFromWindows.add(Windows.of(awaitedFromMillis));
         }
         introduced = true;
         if (sent.batch.last() && awaitedFromMillis == NOT_AWAITED)
             unheardBeforeWindow = Windows.of(receipt.openFromMillis());
         for (long window : receipt.lateWindows())
-            if (Windows.startMillis(window) >= awaitedFromMillis
-                    && !(manner == Manner.NAIVE && cluster.clientsAloneWereCut(site, window)))
+            if (Windows.startMillis(window) >= awaitedFromMillis && !lostItsWay(window))
                 throw new Violation("late-through-no-fault", sent + ", " + manner + ", got " + receipt);
         if (random.nextInt(20) == 0)
             world.afterNanos(random.nextLong(8_000_000_000L), () -> send(sent, random.nextInt(nodes), _ -> {}));
@@ -215,12 +251,26 @@ public final class SimulatedSource {
         pump();
     }
 
+    /** Whether a cut that no node could see kept its only request under way past the window's end. */
+    private boolean lostItsWay(long window) {
+        boolean lost = manner == Manner.NAIVE
+                && stalledUntilMillis >= Windows.endMillis(window)
+                && cluster.clientsAloneWereCut(site, window);
+        if (lost) cluster.census.add("excused", "late in a cut that no node can see");
+        return lost;
+    }
+
+    private NodeId node(int member) {
+        return cluster.ingestNodes(site).get(member % nodes);
+    }
+
     private boolean hasCaughtUp(Batch saved) {
         return saved.from() >= pardonEndedMillis && world.millis() - saved.until() < PROMPT_MILLIS;
     }
 
     private void send(SentBatch sent, int member, Consumer<Boolean> settled) {
-        NodeId node = cluster.ingestNodes(site).get(member % nodes);
+        NodeId node = node(member);
+        wasForwarded |= !Ingest.trioOf(cluster.topology.site(site.name()).trios(), name).members().contains(node);
         cluster.<SaveOutcome>call(
                 node,
                 (running, reply) -> running.ingest().save(site.name(), sent.stream, sent.batch, failoverMillis, reply),
@@ -250,9 +300,11 @@ public final class SimulatedSource {
             long sentMillis = world.millis();
             send(sent, member, settled -> {
                 busy[member] = false;
-                if (settled && world.millis() - sentMillis > PROMPT_MILLIS) {
-                    heldUntilMillis = world.millis();
-                    LOG.debug("{} was held by member {} for {} ms", sent, member, heldUntilMillis - sentMillis);
+                long tookMillis = world.millis() - sentMillis;
+                if (tookMillis >= PROMPT_MILLIS) stalledUntilMillis = world.millis();
+                if (settled && tookMillis > PROMPT_MILLIS) {
+                    heldUntilMillis.put(node(member), world.millis());
+                    LOG.debug("{} was held by member {} for {} ms", sent, member, tookMillis);
                 }
                 if (settled && !done) {
                     done = true;
