@@ -14,6 +14,20 @@ A reviewer (a model) read each change against release 0.3, and asked what the ol
 | `PythonProbeTest` | New since 0.3, and only added to | Nothing was eased. It is skipped without `python3`. |
 | `RecoveryTest` in `ingest`, the size limit | It sets `retention_size` to 14 MB, where the default gave 70% of 20 MB | As strict: the same limit, load and assertions. The default was removed on purpose, and `RoomTest` covers the new one. |
 | The simulator's `NodeFaults` | It spares a second disk only if no other could give some table | Harsher than before, with one blind spot: it goes by the files that the product wrote. If a bug leaves too few copies, the last is spared. The first disk of a storm never is, and `TableCheck` demands two holders for a new version, but not later. A check that each table survives any one disk when a storm begins would close that. |
+| `OverlapModel`, disk loss only at the first member | One loss at any member became any number at one, with abandoned disks coming back | Stricter. The model is the same under a rotation of the members, so the old runs are among the new. It later also dropped the assumption that a member takes no rival, which only adds states. |
+| `OperationsTest` and `FormationTest`, versions | They compare with the version that they read first, not with 1 or 2 | As strict for what they test: a refusal changes nothing, and a restart loses nothing. They no longer show in passing that a new cluster stays at version 1, which is no longer true. `PlacerTest` holds a quiet catalog still. |
+| `UnrulyClientsTest`, bodies that fill their budget | A refusal must name its source, wherever that is in the body | Stricter. The old assertion stays, for a body with no source. |
+| `SiteMessengerTest`, `Requests`, `RankingTest` | Set-up moved, a parameter, a planner with one more method | As strict. No assertion was touched, and `Requests.ok` still demands 200. |
+| `BodyTest` | A digest in place of a CRC | As strict. |
+| `ReleasedDataTest` | More releases and cases. `start` was split in two. | Stricter: the old cases still wait for every node. The case of a bound on time could return without asserting anything, and now can't. |
+| `TestSite` | New settings | As strict: their defaults are the old behaviour, except that the cluster counts as upgraded. Only single tests turn `follows` or `opened` off. |
+| `RecoveryTest` and `LostDisksTest`, two empty disks | They give `stop-waiting`, or bring a second disk back | As strict on data. They ask less of availability, as the [fix](bugs/one-site-forgets-its-seal-mark.md) intends, and one also asserts that the trio waits until then. |
+| The simulator's open bug of a cut-off feed | It expected 200 during the cut, and now 503 | As strict on rows. The refusal is a cost in availability, and the test shows that it ends with the cut. The test of a missed replacement switches the feeds off first, and keeps its assertions. |
+| Its open bugs of a suspended site's log and of a regional table | Moved to `TableCustodyTest` | Stricter: they check rows after the resume. The first cuts the site off where it killed it, which is the same to the others. |
+| `TableIdentityTest`, an added column | Four scripts, and the answer must be 409 | Stricter. |
+| `ConnectionTest`, a change is not sent twice | It counts changes, not requests | As strict: a second change at either node still fails it. |
+| The open bug of a former member's log | Moved to `MembershipTest`, with 100 s of retention for 60 | Stricter: the log must also stay until then. |
+| `RunQueueTest`, `ToyQuery`, `SectorsTest`, `IdentityTest`, `TlsTest`, `FenceModel`, `FiringAlertsTest`, `SendersTest`, `RealCluster`, `DataPath`, `Probe` | Signatures, new settings or more assertions | As strict. |
 
 After the restoring, all of `TableTest` passed.
 
@@ -25,10 +39,13 @@ These scripts of the testers were mended. The copies are in `experiments/finding
 | [A revoked token](bugs/revoked-token-after-site-restart.md) | The far site must have a minority of the catalog's members, not exactly one | As strict: only a precondition changed, and it is the same one for three members. With two members at the site a start may take another path, so the unit test is the better proof. Read, not run. |
 | The two scripts of `catalog recover` | Two more sites, and a majority of the members is killed | As strict: the checks are unchanged. Read, not run. |
 | [Full disks](bugs/full-disks-never-recover.md) | Two members must report a full disk, and 8 MiB must be free afterwards, not 1 | Stricter. Read, not run. |
+| The lagging console node | The dead nodes are no longer restarted at the end | As strict. That step asserted nothing, and could only hide a death, by restarting the node before the verdict. Read, not run. |
+| Moved consoles | It repeats "consoles off" while that is refused for want of a copy | As strict: it checks the same windows at the first yes, and fails if none comes in 90 s. Read, not run. |
+| [A restored old query](bugs/restore-reorders-old-query.md) | A refusal that names the query and the remedy passes | Mended by the reviewer, so nobody else has judged it. It shows the bug on the commit before the fix. |
 
 ## Eased before 0.3
 
-None of these was changed now. The simulator's checks were read in the code. The other tests were judged from the [audit of 0.3](audit-0.3.md), the [one on separate machines](machines-audit.md)
+This is the first review, which changed none of them; the [next section](#tightened-since) says which were then tightened. The simulator's checks were read in the code. The other tests were judged from the [audit of 0.3](audit-0.3.md), the [one on separate machines](machines-audit.md)
 and, for `merge`, `overload`, `surge` and `scan`, their files. One experiment was run, that of the second row.
 
 | Check | May it hide a bug? | How to find out |
@@ -49,3 +66,19 @@ and, for `merge`, `overload`, `surge` and `scan`, their files. One experiment wa
 | `overload.yaml`, `scan.yaml`, `surge.yaml` | Of delay only: they excuse most or all of the run. `overload.yaml` also checks only two windows' rows, and next to none of the exports, so **it would hardly notice a loss under overload**. | Run it once at a lower rate with every window checked. |
 | `full-relays`, `one-way`, `slice-faults`, `NarrowCableTest` | Of delay only. Each lost the case that had failed: a relay that must drop, a return soon after a cut, a surge near a restart, and untuned seeds. | Run the old forms, and fresh seeds. |
 | `witness.py` accepts 404 for a repeated drop | No. The first drop had taken effect. | |
+
+## Tightened since
+
+| Check | What it now demands |
+| --- | --- |
+| `missing_sources`, at least | After each promise to wait for a source, the first window that lacks its rows counts it, in every query that reads that site's stream in that second. |
+| `missing_sources`, at most | Only the sources of those sites and streams count, where any did. After its last rows a source counts once in a version of a query. |
+| `WaitCheck` | Only a hold at the struck member restarts the 10 s, and only until half a second after its fault ends. A declaring probe gets the short limit at any site, unless it has sent a batch outside its trio. |
+| `Churn` | Probes die at trios that have not begun, and the steady sources run until those have. A probe may join during a release, and is pardoned only while the others are. |
+| `SimulatedSource` | A naive source is excused in a brief cut only if a request of its own was stalled past the window's end. The census counts these. |
+| `NodeFaults` | When a storm begins, every table must survive the loss of any one disk. So too few copies fail the seed, where they used to spare the last. Copies lost during a storm still spare it. |
+
+The first form of the lower bound was wrong, and failed 5 of the first 81 seeds. A site may await a source sooner than it has promised, and so give up on it a window sooner; the bound now leaves that case out.
+
+Of 455 small seeds from 29000000, one then failed, and it was [a bug](bugs/source-dropped-without-a-word.md). No other check failed, and no naive source needed its excuse.
+The scenarios and the other tests of the table above are as they were.

@@ -6,7 +6,8 @@
 
 **Fix.** Once the settings have worked, it is a reason to wait.
 
-**Test.** The end of `SinkTest.kafkaGetsEachWindowOnce`, which provokes the same exception with a malformed address. It was written with the fix, so only the bug's script showed the failure before.
+**Test.** The end of `SinkTest.kafkaGetsEachWindowOnce`, which provokes the same exception with a malformed address. It was written with the fix.
+A reviewer (a model) later took the fix out, and the test failed for the right reason: the sink took "Invalid url in bootstrap.servers" as final.
 
 **Cost.** None.
 

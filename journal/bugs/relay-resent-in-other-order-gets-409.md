@@ -6,7 +6,7 @@
 
 **Fix.** Two batches are compared part by part, in any order.
 
-**Test.** `ReorderedRelayTest`, written with the fix.
+**Test.** `ReorderedRelayTest`, written with the fix. A reviewer (a model) later took the fix out, and the test failed for the right reason: the reordered batch got `Overlaps`.
 
 **Cost.** None.
 

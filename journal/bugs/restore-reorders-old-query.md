@@ -13,4 +13,5 @@ We first refused that `ORDER BY` everywhere. Two tests that compare with DuckDB 
 
 **Cost.** Such a query has to be edited before it is restored. Sending its text again as a script gives it the new meaning, as the changelog says.
 
-**Rerun.** `restore-refuses-old-comment` passes. The other script says nothing, since it waits for rows from a query that is now refused.
+**Rerun.** `restore-refuses-old-comment` passes. The other script waited for rows from a query that is now refused, so a reviewer (a model) mended it: a query that is not restored must be named, with the remedy,
+and the control's must be restored. It passes on real processes, with its control, and still shows the bug on the commit before the fix.

@@ -9,6 +9,7 @@
 **What is left.** Exports of such huge batches still wait for each other, for as long as the first one's reader takes.
 
 **Test.** `BatchesTest.aSlowReaderOfAHugeBatchHoldsUpNoOrdinaryExport`, written with the fix.
+A reviewer (a model) later gave all lines one budget again, and the test failed for the right reason: the ordinary export timed out after a minute.
 
 **Cost.** Exports may hold 16 MiB more.
 

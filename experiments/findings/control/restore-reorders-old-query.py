@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """A query made by 0.3 has `ORDER BY ABS(v)`, where `v` is both a selected name and an input column. The cluster is upgraded and backed
 up, and the query is dropped and restored. It must give the rows that it gave, or the restore must name it in `problems`.
+If it is refused, the problem must say how to mend it. The control's query must be restored.
 --control selects the column by another name. Needs a built 0.3 in $RELEASE_0_3 (default ../release-0.3)."""
 import os, sys, time
 sys.dont_write_bytecode = True
@@ -20,6 +21,10 @@ def rows():
     return need([event["rows"] for event in list(console.windows.values()) if event["rows"]], "no rows")[-1]
 
 
+def is_running():
+    return any(query["name"] == "worst" for query in c.must("queries")["queries"])
+
+
 def test():
     c.probe("ams", "m", lambda: [{"k": 1, "v": 10}, {"k": 2, "v": 120}])
     before = rows()
@@ -34,8 +39,14 @@ def test():
     backups["this release's backup"] = c.must("catalog")
     wrong = []
     for which, backup in backups.items():
-        c.must("queries/worst", method="DELETE")
+        if is_running():
+            c.must("queries/worst", method="DELETE")
         answer = c.must("catalog/restore", backup)
+        if not is_running():
+            say(which, answer)
+            if CONTROL or not any("worst" in problem and "another name" in problem for problem in answer["problems"]):
+                wrong.append(f"{which} leaves `worst` out, with the problems {answer['problems']}")
+            continue
         after = rows()
         say(which, backup["queries"][0].get("plan"), c.must("catalog")["queries"][0]["plan"], answer, before, "->", after)
         if after != before and not any("worst" in problem for problem in answer["problems"]):
