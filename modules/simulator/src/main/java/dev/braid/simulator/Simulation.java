@@ -163,6 +163,8 @@ SELECT COUNT(*) AS prefixes, SUM(n) AS total FROM LATEST(TABLE counts, DESCRIPTO
         if (prelude == Prelude.EXPIRY) firstWindow = Windows.of(world.millis()) - Prelude.UNEXPIRED_WINDOWS;
         if (settings.storms() == 0) world.runFor(settings.stormLength());
         for (int storm = 0; storm < settings.storms(); storm++) {
+            // Otherwise a table with too few copies would have its last disk spared.
+            await("table-on-one-disk", () -> tables.soleDisks().isEmpty(), () -> "a table needs " + tables.soleDisks());
             onCall.actDuring(settings.stormLength());
             churn.during(settings.stormLength());
             nemesis.storm(settings.stormLength());

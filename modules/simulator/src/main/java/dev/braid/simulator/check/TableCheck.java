@@ -5,6 +5,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableOrigin;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.operators.plan.Stage;
 import dev.braid.replica.flow.Horizons;
@@ -59,6 +60,11 @@ public final class TableCheck {
                 .allMatch(version -> partitionsOf(version).stream()
                         .allMatch(
                                 partition -> couldGoOn(version, partition, node -> !lost.contains(node), _ -> false)));
+    }
+
+    /** The nodes without whose disk some table could not go on. */
+    public List<NodeId> soleDisks() {
+        return cluster.topology.nodes().stream().map(Node::id).filter(node -> !survivesWithout(List.of(node))).toList();
     }
 
     private List<Partition> partitionsOf(Query version) {

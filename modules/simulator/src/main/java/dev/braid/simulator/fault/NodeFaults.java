@@ -7,7 +7,6 @@ import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.simulator.cluster.Dice;
 import dev.braid.simulator.cluster.SimulatedCluster;
-import dev.braid.simulator.cluster.Violation;
 import dev.braid.world.Machine;
 import dev.braid.world.VirtualDisk;
 import java.time.Duration;
@@ -106,10 +105,6 @@ final class NodeFaults {
 
     /** Call only when every earlier loss has been repaired. */
     void chooseUnluckyNodes() {
-        // Otherwise a table with too few copies would have its last disk spared.
-        for (NodeId node : everyNode())
-            if (!tablesSurviveWithout.test(Set.of(node)))
-                throw new Violation("table-on-one-disk", "before a storm, only " + node + " could give some table");
         var groups = new ArrayList<List<NodeId>>();
         groups.add(cluster.catalog().members());
         cluster.topology.trios().forEach(trio -> groups.add(trio.members()));
