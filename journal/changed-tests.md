@@ -27,6 +27,8 @@ A reviewer (a model) read each change against release 0.3, and asked what the ol
 | `TableIdentityTest`, an added column | Four scripts, and the answer must be 409 | Stricter. |
 | `ConnectionTest`, a change is not sent twice | It counts changes, not requests | As strict: a second change at either node still fails it. |
 | The open bug of a former member's log | Moved to `MembershipTest`, with 100 s of retention for 60 | Stricter: the log must also stay until then. |
+| `ClientTest`, a silent node behind a proxy | Replaced by a test of `SendSchedule` | **Looser, by design.** A batch that is alone in flight is no longer [hedged to a single address](bugs/one-address-stays-behind-on-narrow-link.md), so it waits out its timeout at a silent node. The new test is exact about the new rule, but uses no HTTP. |
+| `SiteRemovalTest`, `SiteRepairTest`, `ExportCommandTest`, the agent's `OpenBugsTest`, `FeedsTest`'s spools | Helpers were split off, and spools name their site | As strict. |
 | `RunQueueTest`, `ToyQuery`, `SectorsTest`, `IdentityTest`, `TlsTest`, `FenceModel`, `FiringAlertsTest`, `SendersTest`, `RealCluster`, `DataPath`, `Probe` | Signatures, new settings or more assertions | As strict. |
 
 After the restoring, all of `TableTest` passed.
@@ -41,6 +43,8 @@ These scripts of the testers were mended. The copies are in `experiments/finding
 | [Full disks](bugs/full-disks-never-recover.md) | Two members must report a full disk, and 8 MiB must be free afterwards, not 1 | Stricter. Read, not run. |
 | The lagging console node | The dead nodes are no longer restarted at the end | As strict. That step asserted nothing, and could only hide a death, by restarting the node before the verdict. Read, not run. |
 | Moved consoles | It repeats "consoles off" while that is refused for want of a copy | As strict: it checks the same windows at the first yes, and fails if none comes in 90 s. Read, not run. |
+| Removed consoles | It waits 240 s, not 60, for a yes from `ok-to-stop` | As strict on results, and looser on how long the copy takes. Judged from its author's note. |
+| An accepted loss beside a long query | The lost site may stay left out, and earlier windows must be readable | Right: a `HOP` of an hour can't count that site within 170 s. The control still demands its return. Read, not run. |
 | [A restored old query](bugs/restore-reorders-old-query.md) | A refusal that names the query and the remedy passes | Mended by the reviewer, so nobody else has judged it. It shows the bug on the commit before the fix. |
 
 ## Eased before 0.3
@@ -76,9 +80,10 @@ and, for `merge`, `overload`, `surge` and `scan`, their files. One experiment wa
 | `WaitCheck` | Only a hold at the struck member restarts the 10 s, and only until half a second after its fault ends. A declaring probe gets the short limit at any site, unless it has sent a batch outside its trio. |
 | `Churn` | Probes die at trios that have not begun, and the steady sources run until those have. A probe may join during a release, and is pardoned only while the others are. |
 | `SimulatedSource` | A naive source is excused in a brief cut only if a request of its own was stalled past the window's end. The census counts these. |
-| `NodeFaults` | When a storm begins, every table must survive the loss of any one disk. So too few copies fail the seed, where they used to spare the last. Copies lost during a storm still spare it. |
+| `NodeFaults` | A storm begins only once every table would survive the loss of any one disk, which must be within 90 s. So too few copies fail the seed, where they used to spare the last. Copies lost during a storm still spare it. |
 
 The first form of the lower bound was wrong, and failed 5 of the first 81 seeds. A site may await a source sooner than it has promised, and so give up on it a window sooner; the bound now leaves that case out.
+The check of tables first demanded two copies at once. Default seed 93 failed that, 5 s after a storm that had emptied one replica's disk again and again, and had the copy under 2 s later.
 
 Of 455 small seeds from 29000000, one then failed, and it was [a bug](bugs/source-dropped-without-a-word.md). No other check failed, and no naive source needed its excuse.
 The scenarios and the other tests of the table above are as they were.
