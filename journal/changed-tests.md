@@ -28,6 +28,8 @@ A reviewer (a model) read each change against release 0.3, and asked what the ol
 | `ConnectionTest`, a change is not sent twice | It counts changes, not requests | As strict: a second change at either node still fails it. |
 | The open bug of a former member's log | Moved to `MembershipTest`, with 100 s of retention for 60 | Stricter: the log must also stay until then. |
 | `ClientTest`, a silent node behind a proxy | Replaced by a test of `SendSchedule` | **Looser, by design.** A batch that is alone in flight is no longer [hedged to a single address](bugs/one-address-stays-behind-on-narrow-link.md), so it waits out its timeout at a silent node. The new test is exact about the new rule, but uses no HTTP. |
+| `AvailabilityTest`, a source that dies long after its member | It passed, and is now expected to fail, with its body unchanged | **Looser, and rightly.** It demands the shortcut that made a moving probe's rows late, and both can't hold. But it now bounds nothing; the simulator's `WaitCheck` still holds such a wait to `failover_grace`. Read before it was merged. |
+| `SinkTest`'s kept sites, and `SiteRepairTest`'s gained stream | A further column, and two more queries | Stricter. |
 | `SiteRemovalTest`, `SiteRepairTest`, `ExportCommandTest`, the agent's `OpenBugsTest`, `FeedsTest`'s spools | Helpers were split off, and spools name their site | As strict. |
 | `RunQueueTest`, `ToyQuery`, `SectorsTest`, `IdentityTest`, `TlsTest`, `FenceModel`, `FiringAlertsTest`, `SendersTest`, `RealCluster`, `DataPath`, `Probe` | Signatures, new settings or more assertions | As strict. |
 
@@ -83,7 +85,8 @@ and, for `merge`, `overload`, `surge` and `scan`, their files. One experiment wa
 | `NodeFaults` | A storm begins only once every table would survive the loss of any one disk, which must be within 90 s. So too few copies fail the seed, where they used to spare the last. Copies lost during a storm still spare it. |
 
 The first form of the lower bound was wrong, and failed 5 of the first 81 seeds. A site may await a source sooner than it has promised, and so give up on it a window sooner; the bound now leaves that case out.
-The check of tables first demanded two copies at once. Default seed 93 failed that, 5 s after a storm that had emptied one replica's disk again and again, and had the copy under 2 s later.
+The check of tables first demanded two copies at once. Default seed 93 failed that, 5 s after a storm that had emptied one replica's disk again and again, and had the copy under 2 s later. Seeds 169, 230 and 311 failed it too, and pass with the wait.
 
 Of 455 small seeds from 29000000, one then failed, and it was [a bug](bugs/source-dropped-without-a-word.md). No other check failed, and no naive source needed its excuse.
+With that fixed, the 320 seeds of CI ran once, some commits before these checks were merged. None failed another of these checks; seed 233 failed an older one, as `invented-window`.
 The scenarios and the other tests of the table above are as they were.

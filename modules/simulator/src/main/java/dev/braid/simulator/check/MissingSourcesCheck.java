@@ -42,8 +42,7 @@ final class MissingSourcesCheck {
             List<SimulatedSource> lapsed =
                     read.stream().filter(source -> has(lapses, source, window)).toList();
             if (got.missingSources() < lapsed.size())
-                throw new Violation(
-                        "gave-up-silently", what + ", but lacks rows of the awaited " + names(lapsed));
+                throw new Violation("gave-up-silently", what + ", but lacks rows of the awaited " + names(lapsed));
             List<SimulatedSource> late = read.stream()
                     .filter(source -> has(lateWindows, source, window))
                     .toList();
@@ -53,7 +52,8 @@ final class MissingSourcesCheck {
                     .toList();
             if (got.missingSources() > late.size() + gone.size())
                 throw new Violation(
-                        "gave-up-wrongly", what + ", but only " + names(late) + " were late and " + names(gone) + " gone");
+                        "gave-up-wrongly",
+                        what + ", but only " + names(late) + " were late and " + names(gone) + " gone");
             unspent.removeAll(gone.subList(0, Math.max(0, got.missingSources() - late.size())));
             unspent.removeIf(source -> lapsed.contains(source) && !late.contains(source));
         }

@@ -64,7 +64,10 @@ public final class TableCheck {
 
     /** The nodes without whose disk some table could not go on. */
     public List<NodeId> soleDisks() {
-        return cluster.topology.nodes().stream().map(Node::id).filter(node -> !survivesWithout(List.of(node))).toList();
+        return cluster.topology.nodes().stream()
+                .map(Node::id)
+                .filter(node -> !survivesWithout(List.of(node)))
+                .toList();
     }
 
     private List<Partition> partitionsOf(Query version) {

@@ -95,7 +95,12 @@ public final class WaitCheck {
         return probe.failoverMillis > 0 && !probe.wasForwarded;
     }
 
-    private void watch(Trio trio, SimulatedSource probe, StreamDefinition stream, boolean memberFails, LongSupplier heldUntilMillis) {
+    private void watch(
+            Trio trio,
+            SimulatedSource probe,
+            StreamDefinition stream,
+            boolean memberFails,
+            LongSupplier heldUntilMillis) {
         long slackMillis = SLACK_MILLIS + SLACK_TRIPS * longestTripMillis(trio);
         long sealedBefore = 0;
         for (long end = world.millis() + 16_000; world.millis() < end; world.runFor(STEP)) {
@@ -107,7 +112,9 @@ public final class WaitCheck {
             }
             boolean byIdleTime = memberFails && !isDeclared(probe);
             long allowedMillis = slackMillis
-                    + (byIdleTime ? stream.failoverGraceMillis() : stream.graceMillis() + (memberFails ? probe.failoverMillis : 0));
+                    + (byIdleTime
+                            ? stream.failoverGraceMillis()
+                            : stream.graceMillis() + (memberFails ? probe.failoverMillis : 0));
             // A member that holds the probe's request stops its idle time, which is what failover_grace is measured in.
             long sinceMillis = Math.max(
                     Windows.endMillis(sealedBefore), byIdleTime ? heldUntilMillis.getAsLong() + RECONNECT_MILLIS : 0);

@@ -68,7 +68,8 @@ public final class Churn {
 
     /** An operator's release that is on its way may rightly give up on a newcomer too. */
     private void endAfterRelease(Runnable endPardon, List<SimulatedSource> ofSite) {
-        if (isBeingReleased(ofSite)) cluster.world.after(Duration.ofMillis(20), () -> endAfterRelease(endPardon, ofSite));
+        if (isBeingReleased(ofSite))
+            cluster.world.after(Duration.ofMillis(20), () -> endAfterRelease(endPardon, ofSite));
         else endPardon.run();
     }
 
@@ -102,7 +103,8 @@ public final class Churn {
     /** The steady sources must run until then: in a new trio's first window, a lone death would be an outage. */
     public boolean haveDeathsBeenSeen() {
         return cluster.catalog().feeds().stream()
-                .noneMatch(feed -> bereaved.contains(feed.trio()) && feed.firstWindow() >= Windows.of(cluster.world.millis()));
+                .noneMatch(feed ->
+                        bereaved.contains(feed.trio()) && feed.firstWindow() >= Windows.of(cluster.world.millis()));
     }
 
     private void depart(SimulatedSource visitor) {

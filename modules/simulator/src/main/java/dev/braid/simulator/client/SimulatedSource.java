@@ -270,7 +270,9 @@ public final class SimulatedSource {
 
     private void send(SentBatch sent, int member, Consumer<Boolean> settled) {
         NodeId node = node(member);
-        wasForwarded |= !Ingest.trioOf(cluster.topology.site(site.name()).trios(), name).members().contains(node);
+        wasForwarded |= !Ingest.trioOf(cluster.topology.site(site.name()).trios(), name)
+                .members()
+                .contains(node);
         cluster.<SaveOutcome>call(
                 node,
                 (running, reply) -> running.ingest().save(site.name(), sent.stream, sent.batch, failoverMillis, reply),
