@@ -1,5 +1,6 @@
 package dev.braid.operators;
 
+import dev.braid.operators.plan.Expr;
 import java.util.function.Supplier;
 
 /** Hears, on the calling thread, when work is inside users' functions, which may hang or end the process. */
@@ -9,7 +10,7 @@ public interface CallWatcher {
     CallWatcher NOBODY = new CallWatcher() {};
 
     /** A run of calls of one function begins. Until it ends, {@code interrupt} may be run on any thread. */
-    default void enter(String function, Runnable interrupt) {}
+    default void enter(Expr.UserCall function, Runnable interrupt) {}
 
     /** One of them has returned. */
     default void returned() {}

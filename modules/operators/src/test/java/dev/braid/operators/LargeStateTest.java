@@ -23,6 +23,7 @@ import dev.braid.operators.plan.SortKey;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireWriter;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -181,6 +182,34 @@ class LargeStateTest {
         gathering.meter(meter);
         byte[] frame = siteFrame(query, 0, 0, 500_000);
         assertThatThrownBy(() -> gathering.accept(0, frame)).hasMessage("full");
+    }
+
+    @Test
+    void aMeterSeesComputedTextsBeforeAChunkOfThemIsDoneAndUntilTheyAreGone() {
+        builder.endStage(builder.project(scan, List.of(Expr.call(Op.CHAR_LENGTH, Type.BIGINT, longText()))), 0, List.of());
+        SiteRunner site = end(builder.input(0, false, 0)).siteRunner(0, "r", "s");
+        var seen = new ArrayList<Long>();
+        site.meter(seen::add);
+        site.run(0, batches(0, 0, 1000));
+        assertThat(seen).anyMatch(bytes -> bytes > 4 << 20 && bytes < 16 << 20).anyMatch(bytes -> bytes > 60_000_000);
+        site.run(1, batches(1, 0, 1));
+        assertThat(seen.getLast()).isLessThan(1 << 20);
+    }
+
+    /** The meter is also what lets other work have the core, and ends the work of a dropped query. */
+    @Test
+    void aMeterHearsFromWithinOneCostlyLike() {
+        Expr pattern = new Expr.Literal("%" + "a_".repeat(200) + "b%", Type.VARCHAR);
+        builder.endStage(builder.filter(scan, Expr.call(Op.LIKE, Type.BOOLEAN, longText(), pattern)), 0, List.of());
+        SiteRunner site = end(builder.input(0, false, 0)).siteRunner(0, "r", "s");
+        var seen = new ArrayList<Long>();
+        site.meter(seen::add);
+        site.run(0, batches(0, 0, 1));
+        assertThat(seen).hasSizeGreaterThan(15);
+    }
+
+    private Expr longText() {
+        return Expr.call(Op.CONCAT, Type.VARCHAR, new Expr.Literal("a".repeat(60_000), Type.VARCHAR), scan.ref(1));
     }
 
     @Test

@@ -11,16 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Names the query that is about to end this process, so that the next start stops it instead of running it again. */
 public record CrashNote(String version, String reason) {
-    /** In the data directory. The dying process writes it, since its loop may be past working. */
+    /** In the data directory. The dying process adds a line to it, since its loop may be past working. */
     public static final String FILE = "crash-note";
 
-    private static final int MOST_BYTES = 4096;
+    private static final int MOST_BYTES = 1 << 20;
 
-    /** A function may have filled the heap in an earlier call, so one that isn't running is a suspect too. */
+    /**
+     * What a query holds between its tasks is within the budget, so only one at work can have outgrown that. But a function
+     * may have filled the heap in an earlier call, so one that isn't running is a suspect too.
+     */
     static @Nullable CrashNote ofFullHeap(
             Collection<QueryCode> underWay, @Nullable QueryCode largest, List<QueryCode> running) {
         QueryCode suspect = leastImportantCaller(underWay);
-        if (suspect == null) suspect = largest;
+        if (suspect == null && largest != null && underWay.contains(largest)) suspect = largest;
         if (suspect == null) suspect = leastImportantCaller(running);
         return suspect == null ? null : of(suspect, "it ran a node out of memory");
     }
@@ -32,18 +35,28 @@ public record CrashNote(String version, String reason) {
         return null;
     }
 
-    static @Nullable CrashNote read(Disk disk) {
-        if (!disk.exists(FILE)) return null;
-        DiskFile file = disk.open(FILE);
-        var bytes = new byte[MOST_BYTES];
-        String[] fields =
-                new String(bytes, 0, file.read(0, bytes, 0, bytes.length), StandardCharsets.UTF_8).split(" ", 2);
-        file.close();
-        return fields.length == 2 ? new CrashNote(fields[0], fields[1]) : null;
+    static List<CrashNote> read(Disk disk) {
+        return pairsIn(disk, FILE).stream()
+                .map(pair -> new CrashNote(pair.get(0), pair.get(1)))
+                .toList();
     }
 
+    /** The first word and the rest of each line. */
+    static List<List<String>> pairsIn(Disk disk, String name) {
+        if (!disk.exists(name)) return List.of();
+        DiskFile file = disk.open(name);
+        var bytes = new byte[MOST_BYTES];
+        var text = new String(bytes, 0, file.read(0, bytes, 0, bytes.length), StandardCharsets.UTF_8);
+        file.close();
+        return text.lines()
+                .map(line -> List.of(line.split(" ", 2)))
+                .filter(fields -> fields.size() == 2)
+                .toList();
+    }
+
+    /** It begins with the line break, since the line before may be torn. */
     public byte[] encode() {
-        return (version + " " + reason).getBytes(StandardCharsets.UTF_8);
+        return ("\n" + version + " " + reason).getBytes(StandardCharsets.UTF_8);
     }
 
     private static @Nullable QueryCode leastImportantCaller(Collection<QueryCode> queries) {

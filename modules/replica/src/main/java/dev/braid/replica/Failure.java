@@ -2,6 +2,8 @@ package dev.braid.replica;
 
 /** Why a node doesn't run some work that it should. */
 public record Failure(Kind kind, String reason) {
+    private static final String SUSPICION = "a node's JVM kept dying inside the Java function ";
+
     /** Sent by ordinal. */
     public enum Kind {
         /** Running it again would fail again, so its query must stop. */
@@ -10,12 +12,21 @@ public record Failure(Kind kind, String reason) {
         OVER_LIMIT,
         /** It is paused until there is room, which a split may make. */
         SHORT_OF_MEMORY,
-        /** It is paused while more important work needs the processors. */
+        /** It is paused while more important work needs the processors, or as a {@linkplain #isSuspicion suspect}. */
         SHORT_OF_CPU
     }
 
     public static Failure broken(String reason) {
         return new Failure(Kind.BROKEN, reason);
+    }
+
+    static Failure suspicion(String function) {
+        return new Failure(Kind.SHORT_OF_CPU, SUSPICION + function);
+    }
+
+    /** Whether a function that it calls may crash the JVM. One node can't tell, since kills leave the same trace. */
+    public boolean isSuspicion() {
+        return kind == Kind.SHORT_OF_CPU && reason.startsWith(SUSPICION);
     }
 
     public boolean isPause() {

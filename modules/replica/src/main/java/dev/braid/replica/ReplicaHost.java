@@ -92,7 +92,8 @@ public final class ReplicaHost implements Replicas {
     private final LoadShedder shedder;
     private Set<String> directories = new HashSet<>(List.of(""));
     private @Nullable Dataflow dataflow;
-    private @Nullable CrashNote crashNote;
+    private List<CrashNote> crashNotes;
+    private List<SuspectFunction> suspects;
     private volatile List<QueryCode> runningCode = List.of();
     private boolean beating;
 
@@ -117,7 +118,8 @@ public final class ReplicaHost implements Replicas {
                 (partition, bytes, reason) ->
                         giveUp(partition, new Failure(Failure.Kind.SHORT_OF_MEMORY, reason), bytes));
         shedder = new LoadShedder(platform.loop());
-        crashNote = CrashNote.read(platform.disk());
+        crashNotes = CrashNote.read(platform.disk());
+        suspects = SuspectFunction.read(platform.disk());
         context = new StageContext(
                 platform,
                 self,
@@ -171,7 +173,8 @@ public final class ReplicaHost implements Replicas {
                 .toList();
         shedder.forgetAllBut(runningCode);
         followShedder();
-        heedCrashNote();
+        heedCrashNotes();
+        heedSuspects();
         tables.follow(flow, this::codeOf);
         shared.follow(flow);
         follow(flow);
@@ -231,8 +234,8 @@ public final class ReplicaHost implements Replicas {
     }
 
     @Override
-    public void tellOfCalls(Consumer<List<String>> versions) {
-        context.meter().functions.tell(versions);
+    public void tellOfCalls(Consumer<List<String>> functions) {
+        context.meter().functions.tell(functions);
     }
 
     /** The work that failed may be of a run or a replica that has gone since, and another try would cost another thread. */
@@ -243,18 +246,30 @@ public final class ReplicaHost implements Replicas {
         follow(Objects.requireNonNull(dataflow));
     }
 
-    /** The note stays for as long as its version runs, so that no later start runs that either. */
-    private void heedCrashNote() {
-        if (crashNote == null) return;
-        for (QueryCode suspect : runningCode) {
-            Query query = suspect.query();
-            if (!Dataflow.fileName(query).equals(crashNote.version())) continue;
-            if (failures.of(query.finalPartition()) == null)
-                failures.add(query, query.finalPartition(), Failure.broken(crashNote.reason() + ": " + self), 0);
-            return;
-        }
+    /** The notes stay for as long as any of their versions runs, so that no later start runs that either. */
+    private void heedCrashNotes() {
+        if (crashNotes.isEmpty()) return;
+        boolean needed = false;
+        for (CrashNote note : crashNotes)
+            for (QueryCode suspect : runningCode) {
+                Query query = suspect.query();
+                if (!Dataflow.fileName(query).equals(note.version())) continue;
+                needed = true;
+                if (failures.of(query.finalPartition()) == null)
+                    failures.add(query, query.finalPartition(), Failure.broken(note.reason() + ": " + self), 0);
+            }
+        if (needed) return;
         platform.disk().delete(CrashNote.FILE);
-        crashNote = null;
+        crashNotes = List.of();
+    }
+
+    /** Only the versions that ran when the node died are meant. A later one may call a mended function. */
+    private void heedSuspects() {
+        for (SuspectFunction suspect : suspects)
+            for (QueryCode caller : runningCode)
+                if (caller.calls(suspect.name()))
+                    failures.add(caller.query(), caller.query().finalPartition(), suspect.failure(), 0);
+        suspects = List.of();
     }
 
     private void followShedder() {

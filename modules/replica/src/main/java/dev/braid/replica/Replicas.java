@@ -76,8 +76,8 @@ public interface Replicas {
         return null;
     }
 
-    /** Has workers say which versions are inside Java functions, whenever that changes. They are named as in a {@link CrashNote}. */
-    default void tellOfCalls(Consumer<List<String>> versions) {}
+    /** Has workers say which Java functions they are inside, each as {@code class.method}, whenever that changes. */
+    default void tellOfCalls(Consumer<List<String>> functions) {}
 
     /** About how many more site stages, each with the later stages of its query, this node has the time for. */
     default int roomForSiteStages() {

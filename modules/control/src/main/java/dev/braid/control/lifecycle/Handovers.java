@@ -397,12 +397,18 @@ public final class Handovers {
                 .removeIf(id -> !(state.findQuery(id) instanceof Query query
                         && state.chain(query.name()).contains(query)));
         new TreeMap<>(disputes).forEach((id, reason) -> stop(state, draft, id, reason));
+        var firstToSuspect = new HashMap<Long, Node>();
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.report(node.id());
             if (report == null) continue;
-            for (Replicas.Report replica : report.replicas())
-                if (replica.failure() instanceof Failure(var kind, String reason) && kind == Failure.Kind.BROKEN)
-                    stop(state, draft, replica.partition().query(), reason);
+            for (Replicas.Report replica : report.replicas()) {
+                if (!(replica.failure() instanceof Failure failure)) continue;
+                long id = replica.partition().query();
+                boolean confirmed = failure.isSuspicion()
+                        && (!firstToSuspect.computeIfAbsent(id, _ -> node).equals(node)
+                                || state.topology().nodes().size() == 1);
+                if (confirmed || failure.kind() == Failure.Kind.BROKEN) stop(state, draft, id, failure.reason());
+            }
             for (Results.Standing standing : report.standings())
                 if (standing.failure() != null) stop(state, draft, standing.query(), standing.failure());
         }

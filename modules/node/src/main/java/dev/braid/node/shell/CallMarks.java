@@ -1,6 +1,6 @@
 package dev.braid.node.shell;
 
-import dev.braid.replica.CrashNote;
+import dev.braid.replica.SuspectFunction;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
@@ -18,17 +18,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A JVM that crashes has no last words, so a file says beforehand which versions are inside Java functions. The kernel keeps what
+ * A JVM that crashes has no last words, so a file says beforehand which Java functions are being called. The kernel keeps what
  * was written, and no sync is needed. A kill leaves the same trace as a crash, so one such death proves nothing.
  */
 final class CallMarks {
     private static final Logger LOG = LoggerFactory.getLogger(CallMarks.class);
     private static final String FILE = "function-calls";
-    private static final int DEATHS_TO_BLAME = 3;
     /** A function that crashes does so again as soon as its window is computed. */
     private static final Duration IN_A_ROW = Duration.ofMinutes(10);
 
-    /** A version, and how many deaths in a row it will have been there for. Only the file's first line counts. */
+    /** A function, and how many deaths in a row it will have been there for. Only the file's first line counts. */
     private static final Pattern MARK = Pattern.compile("(\\S+):([0-9]) ");
 
     private final Path path;
@@ -44,7 +43,7 @@ final class CallMarks {
         path = data.resolve(FILE);
         if (!Files.exists(path)) return;
         try {
-            String line = Files.readString(path, StandardCharsets.ISO_8859_1).split("\n", 2)[0];
+            String line = new String(Files.readAllBytes(path), StandardCharsets.UTF_8).split("\n", 2)[0];
             for (Matcher mark = MARK.matcher(line); mark.find(); )
                 deaths.put(mark.group(1), Integer.valueOf(mark.group(2)));
             Files.delete(path);
@@ -53,28 +52,27 @@ final class CallMarks {
         }
     }
 
-    @Nullable
-    CrashNote blame() {
+    List<SuspectFunction> suspects() {
         return deaths.entrySet().stream()
-                .filter(mark -> mark.getValue() >= DEATHS_TO_BLAME)
-                .map(mark -> new CrashNote(
-                        mark.getKey(),
-                        "a node's JVM died " + DEATHS_TO_BLAME + " times in a row inside a Java function of it"))
-                .findFirst()
-                .orElse(null);
+                .filter(mark -> mark.getValue() >= SuspectFunction.DEATHS_TO_PAUSE)
+                .map(mark -> new SuspectFunction(mark.getKey(), mark.getValue()))
+                .toList();
     }
 
-    synchronized void mark(List<String> versions) {
-        if (closed || (file == null && versions.isEmpty())) return;
-        boolean inARow = System.nanoTime() - startNanos < IN_A_ROW.toNanos();
-        String line = versions.stream()
-                .map(version -> version + ":"
-                        + (inARow ? Math.min(DEATHS_TO_BLAME, 1 + deaths.getOrDefault(version, 0)) : 1) + " ")
+    /** A death inside one function keeps the counts of the others, or two that crash by turns would never be found. */
+    synchronized void mark(List<String> functions) {
+        if (closed || (file == null && functions.isEmpty())) return;
+        var counts = new TreeMap<String, Integer>();
+        if (!functions.isEmpty() && System.nanoTime() - startNanos < IN_A_ROW.toNanos())
+            deaths.forEach((function, count) -> counts.put(function, Math.min(count, SuspectFunction.DEATHS_TO_PAUSE)));
+        for (String function : functions) counts.merge(function, 1, Integer::sum);
+        String line = counts.entrySet().stream()
+                .map(count -> count.getKey() + ":" + count.getValue() + " ")
                 .collect(Collectors.joining("", "", "\n"));
         try {
             if (file == null) file = new RandomAccessFile(path.toFile(), "rw");
             file.seek(0);
-            file.write(line.getBytes(StandardCharsets.ISO_8859_1));
+            file.write(line.getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             LOG.debug("Can't note which Java functions run", e);
         }

@@ -5,7 +5,9 @@ import dev.braid.replica.Replicas;
 import dev.braid.replica.resources.Worker;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import dev.braid.replica.SuspectFunction;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -40,7 +42,13 @@ public final class LastWords {
     /** Call once the data directory is this process's, and before any replica starts. */
     public void readLastDeath() {
         var left = new CallMarks(data);
-        write(left.blame());
+        Path suspects = data.resolve(SuspectFunction.FILE);
+        try {
+            if (left.suspects().isEmpty()) Files.deleteIfExists(suspects);
+            else Files.write(suspects, SuspectFunction.encode(left.suspects()));
+        } catch (IOException e) {
+            LOG.error("Can't note which Java functions ended this node", e);
+        }
         marks = left;
     }
 
@@ -80,7 +88,7 @@ public final class LastWords {
 
     private void write(@Nullable CrashNote note) {
         if (note == null) return;
-        try (var out = new FileOutputStream(file.toFile())) {
+        try (var out = new FileOutputStream(file.toFile(), true)) {
             out.write(note.encode());
             out.getFD().sync();
         } catch (IOException e) {

@@ -2,6 +2,7 @@ package dev.braid.node.shell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.replica.SuspectFunction;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,33 +13,44 @@ class CallMarksTest {
     Path data;
 
     @Test
-    void theVersionThatWasInAFunctionAtThreeDeathsInARowIsBlamed() {
-        dieDuring("1-bystander", "2-crasher");
-        dieDuring("2-crasher");
-        dieDuring("1-bystander", "2-crasher");
-        assertThat(new CallMarks(data).blame().version()).isEqualTo("2-crasher");
+    void theFunctionThatWasBeingCalledAtThreeDeathsInARowIsSuspected() {
+        dieDuring("F.bystander", "F.crasher");
+        dieDuring("F.crasher");
+        dieDuring("F.bystander", "F.crasher");
+        assertThat(new CallMarks(data).suspects()).containsExactly(new SuspectFunction("F.crasher", 3));
     }
 
     @Test
-    void aDeathOutsideItsCallsOrAnOrderlyEndClearsAVersion() {
+    void functionsThatCrashByTurnsAreAllSuspectedInTheEnd() {
+        for (int round = 0; round < 3; round++) {
+            new CallMarks(data).mark(List.of("F.one"));
+            new CallMarks(data).mark(List.of("F.other"));
+        }
+        new CallMarks(data).mark(List.of("F.other"));
+        assertThat(new CallMarks(data).suspects())
+                .containsExactly(new SuspectFunction("F.one", 3), new SuspectFunction("F.other", 4));
+    }
+
+    @Test
+    void aDeathOutsideItsCallsOrAnOrderlyEndClearsAFunction() {
         for (int round = 0; round < 2; round++) {
-            dieDuring("1-busy");
-            dieDuring("1-busy");
-            CallMarks third = dieDuring("1-busy");
+            dieDuring("F.busy");
+            dieDuring("F.busy");
+            CallMarks third = dieDuring("F.busy");
             if (round == 0) third.mark(List.of());
             else {
                 third.close();
-                third.mark(List.of("1-busy"));
+                third.mark(List.of("F.busy"));
             }
         }
-        dieDuring("1-busy");
-        assertThat(new CallMarks(data).blame()).isNull();
+        dieDuring("F.busy");
+        assertThat(new CallMarks(data).suspects()).isEmpty();
     }
 
-    private CallMarks dieDuring(String... versions) {
+    private CallMarks dieDuring(String... functions) {
         var marks = new CallMarks(data);
-        assertThat(marks.blame()).isNull();
-        marks.mark(List.of(versions));
+        assertThat(marks.suspects()).isEmpty();
+        marks.mark(List.of(functions));
         return marks;
     }
 }

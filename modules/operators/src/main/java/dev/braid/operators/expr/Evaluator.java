@@ -4,8 +4,10 @@ import dev.braid.operators.plan.Expr;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Computes expressions over chunks, a function at a time. What they have in common is computed once. */
 public final class Evaluator {
@@ -15,25 +17,57 @@ public final class Evaluator {
     /** An input column's slot. */
     record Binding(int column, int slot) {}
 
+    /** What the texts in one vector take. A short row can give a long text, so a chunk of them is not bounded by its input. */
+    private static final class TextBytes {
+        private final Scope scope;
+        private long held;
+
+        TextBytes(Scope scope) {
+            this.scope = scope;
+        }
+
+        void add(int characters) {
+            set(held / Character.BYTES + characters);
+        }
+
+        void set(long characters) {
+            long before = held;
+            held = Character.BYTES * characters;
+            scope.holdTexts(held - before);
+        }
+    }
+
     private final Vector[] slots;
     private final Binding[] bindings;
     private final Step[] steps;
     private final int[] results;
 
-    /** @param window gives the window being run */
-    public Evaluator(List<Expr> exprs, LongSupplier window) {
-        var compiler = new ExprCompiler(window);
+    /** By step, for those that give text. Steps that share a vector share this too. */
+    private final @Nullable TextBytes[] texts;
+
+    public Evaluator(List<Expr> exprs, Scope scope) {
+        var compiler = new ExprCompiler(scope);
         results = new int[exprs.size()];
         for (int i = 0; i < results.length; i++) results[i] = compiler.slotOf(exprs.get(i));
         slots = compiler.slots.toArray(new Vector[0]);
         bindings = compiler.bindings.toArray(new Binding[0]);
         steps = compiler.steps.toArray(new Step[0]);
         shareVectors();
+        texts = new TextBytes[steps.length];
+        var byVector = new IdentityHashMap<Vector, TextBytes>();
+        for (int s = 0; s < steps.length; s++) {
+            Vector out = slots[steps[s].target()];
+            TextBytes bytes = out.isText() ? byVector.computeIfAbsent(out, _ -> new TextBytes(scope)) : null;
+            texts[s] = bytes;
+            if (!(steps[s].kernel() instanceof RowKernel kernel)) continue;
+            kernel.progress = scope::progress;
+            if (bytes != null) kernel.made = bytes::add;
+        }
     }
 
     /** For {@link #test}. */
-    public static Evaluator ofCondition(Expr condition, LongSupplier window) {
-        return new Evaluator(List.of(ExprAnalysis.isTrue(condition)), window);
+    public static Evaluator ofCondition(Expr condition, Scope scope) {
+        return new Evaluator(List.of(ExprAnalysis.isTrue(condition)), scope);
     }
 
     /** Lets a step write over a result that nothing reads any more, so that a long expression stays in the cache. */
@@ -58,10 +92,19 @@ public final class Evaluator {
     /** The results, good until the next call and while the input is. */
     public Chunk evaluate(Chunk input) {
         for (Binding binding : bindings) slots[binding.slot()] = input.column(binding.column());
-        for (Step step : steps) {
+        for (int s = 0; s < steps.length; s++) {
+            Step step = steps[s];
             Vector[] args = step.args();
             for (int i = 0; i < args.length; i++) args[i] = slots[step.sources()[i]];
-            run(step.kernel(), args, slots[step.target()], input.size());
+            Vector out = slots[step.target()];
+            TextBytes bytes = texts[s];
+            if (bytes != null && bytes.held > 0) {
+                Arrays.fill(out.texts(), "");
+                bytes.set(0);
+            }
+            run(step.kernel(), args, out, input.size());
+            // A CASE makes no texts, but keeps those of vectors that are written over.
+            if (bytes != null) bytes.set(new Chunk(new Vector[] {out}, input.size()).characters());
         }
         return new Chunk(slots, input.size()).pick(results);
     }

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /** Chooses a kernel for each call, adds the casts that it needs, and folds constants. */
@@ -21,10 +20,10 @@ final class ExprCompiler {
     final List<Evaluator.Step> steps = new ArrayList<>();
 
     private final Map<String, Integer> known = new HashMap<>();
-    private final LongSupplier window;
+    private final Scope scope;
 
-    ExprCompiler(LongSupplier window) {
-        this.window = window;
+    ExprCompiler(Scope scope) {
+        this.scope = scope;
     }
 
     int slotOf(Expr expr) {
@@ -152,7 +151,7 @@ final class ExprCompiler {
             case FAMILY, PREFIX_LENGTH -> step(new Nets(op), Type.BIGINT, args);
             case WINDOW_START ->
                 step(
-                        (_, out, count) -> Arrays.fill(out.values(), 0, count, Windows.startMillis(window.getAsLong())),
+                        (_, out, count) -> Arrays.fill(out.values(), 0, count, Windows.startMillis(scope.window())),
                         Type.TIMESTAMP);
         };
     }

@@ -110,12 +110,13 @@ final class Texts extends RowKernel {
     }
 
     /** Goes back only to the latest %, so no pattern takes exponential time. */
-    private static boolean like(String text, String pattern, String escape) {
+    private boolean like(String text, String pattern, String escape) {
         int at = 0;
         int next = 0;
         int resumePattern = -1;
         int resumeText = 0;
-        while (at < text.length() || next < pattern.length()) {
+        for (long steps = 1; at < text.length() || next < pattern.length(); steps++) {
+            if (steps % WORK_BETWEEN_REPORTS == 0) progress.run();
             if (next < pattern.length()) {
                 boolean escaped = !escape.isEmpty()
                         && pattern.startsWith(escape, next)

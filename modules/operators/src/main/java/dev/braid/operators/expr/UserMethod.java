@@ -19,8 +19,10 @@ final class UserMethod extends RowKernel {
     private static final int MOST_CAUSES = 16;
 
     private final Method method;
+    private final Expr.UserCall call;
 
-    private UserMethod(Method method) {
+    private UserMethod(Method method, Expr.UserCall call) {
+        this.call = call;
         this.method = method;
     }
 
@@ -35,7 +37,7 @@ final class UserMethod extends RowKernel {
                         && method.isAnnotationPresent(UserFunction.class)
                         && Modifier.isStatic(method.getModifiers())
                         && method.getParameterCount() == call.args().size()) found.add(method);
-            if (found.size() == 1) return new UserMethod(found.getFirst());
+            if (found.size() == 1) return new UserMethod(found.getFirst(), call);
         } catch (ClassNotFoundException | LinkageError e) {
             throw new QueryLimitException(name + " can't be loaded on this node (" + e + "). Install its jar on all.");
         }
@@ -55,7 +57,7 @@ final class UserMethod extends RowKernel {
     @Override
     public void apply(Vector[] args, Vector out, int count) {
         CallWatcher watcher = watcher();
-        watcher.enter(method.getName(), Thread.currentThread()::interrupt);
+        watcher.enter(call, Thread.currentThread()::interrupt);
         try {
             super.apply(args, out, count);
         } finally {

@@ -23,7 +23,7 @@ import dev.braid.operators.vector.Vector;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import dev.braid.operators.expr.Scope;
 
 /** Keeps each key's newest row, unless that row deletes it. */
 public final class LatestNode extends OperatorNode implements Lookup {
@@ -39,7 +39,7 @@ public final class LatestNode extends OperatorNode implements Lookup {
     private final BitSet live = new BitSet();
     private final BitSet seenThisWindow = new BitSet();
     private final BitSet changedSinceCheckpoint = new BitSet();
-    private final LongSupplier window;
+    private final Scope scope;
     private KeyTable keys;
     private Chunk held;
     private long liveWeight;
@@ -47,20 +47,20 @@ public final class LatestNode extends OperatorNode implements Lookup {
     private boolean renumberedSinceCheckpoint;
     private long firstWindow = Long.MIN_VALUE;
 
-    public LatestNode(Shape shape, Operator.Latest latest, LongSupplier window) {
+    public LatestNode(Shape shape, Operator.Latest latest, Scope scope) {
         this.shape = shape;
-        this.window = window;
+        this.scope = scope;
         keyTypes = Shape.pick(shape.types(), latest.keys());
         keyColumns = Shape.array(latest.keys());
         order = Order.total(latest.order(), shape.types().size());
         Expr never = new Expr.Literal("false", Type.BOOLEAN);
-        deleted = new Evaluator(List.of(latest.deleted() == null ? never : latest.deleted()), window);
+        deleted = new Evaluator(List.of(latest.deleted() == null ? never : latest.deleted()), scope);
         empty();
     }
 
     @Override
     public void push(Chunk chunk) {
-        if (window.getAsLong() < firstWindow) return;
+        if (scope.window() < firstWindow) return;
         inputWeight += chunk.weight(0, chunk.size());
         Limits.checkTable(inputWeight, "one window's changes to a table");
         store(chunk, deleted.test(chunk));

@@ -7,7 +7,7 @@ import dev.braid.operators.expr.Evaluator;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
-import java.util.function.LongSupplier;
+import dev.braid.operators.expr.Scope;
 
 /** Emits each left row with aggregates over its matches. A row's place in its chunk is its group, so no key is hashed. */
 public final class JoinAggregateNode extends ProbeNode implements Matcher.Pairs {
@@ -17,9 +17,9 @@ public final class JoinAggregateNode extends ProbeNode implements Matcher.Pairs 
     private final long growthPerRow;
     private long growthThisWindow;
 
-    public JoinAggregateNode(Shape left, Matcher matcher, Aggregation aggregation, LongSupplier window) {
+    public JoinAggregateNode(Shape left, Matcher matcher, Aggregation aggregation, Scope scope) {
         super(left, matcher);
-        inputs = new Evaluator(aggregation.inputs(), window);
+        inputs = new Evaluator(aggregation.inputs(), scope);
         states = new States(aggregation);
         finisher = new Finisher(aggregation);
         growthPerRow = aggregation.growthPerRow();

@@ -12,7 +12,7 @@ import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.LongSupplier;
+import dev.braid.operators.expr.Scope;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the right rows that match a chunk of left rows. Containment takes a look for each prefix length in use. */
@@ -49,7 +49,7 @@ public final class Matcher {
      * @param keyOrder for each of the lookup's keys, its position among the match's {@link #columns}
      * @param needed the columns of the pairs that are read
      */
-    public Matcher(Match match, Lookup right, int[] keyOrder, BitSet needed, LongSupplier window) {
+    public Matcher(Match match, Lookup right, int[] keyOrder, BitSet needed, Scope scope) {
         this.right = right;
         int[] leftColumns = columns(match, true);
         keyColumns = new int[keyOrder.length];
@@ -64,7 +64,7 @@ public final class Matcher {
         prefixKey = prefix;
         filter = new PrefixFilter(prefix);
         longestOnly = match.containment() != null && match.containment().longestOnly();
-        condition = match.condition() == null ? null : Evaluator.ofCondition(match.condition(), window);
+        condition = match.condition() == null ? null : Evaluator.ofCondition(match.condition(), scope);
         leftSelector = new Selector(needed);
     }
 

@@ -7,7 +7,7 @@ import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Sink;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import dev.braid.operators.expr.Scope;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates rows, or merges partial rows, and emits one partial row for each key. */
@@ -30,10 +30,10 @@ public final class GroupNode extends OperatorNode {
         groups = new Groups(shape);
     }
 
-    public static GroupNode aggregating(Shape shape, List<Expr> keys, LongSupplier window) {
+    public static GroupNode aggregating(Shape shape, List<Expr> keys, Scope scope) {
         var exprs = new ArrayList<>(keys);
         exprs.addAll(shape.partial().inputs());
-        return new GroupNode(shape, new Evaluator(exprs, window), Chunk.everyRow(keys.size()), keys.size());
+        return new GroupNode(shape, new Evaluator(exprs, scope), Chunk.everyRow(keys.size()), keys.size());
     }
 
     /** Merges by some of the input's {@code inputKeys} keys. */

@@ -2,14 +2,20 @@ package dev.braid.operators.node;
 
 import dev.braid.frame.Batch;
 import java.util.List;
-import java.util.function.LongSupplier;
+import dev.braid.operators.expr.Scope;
 
 /** What a pipeline is running on just now. It supplies the window. */
-public final class WindowContext implements LongSupplier {
+public final class WindowContext implements Scope {
+    private static final long UNMEASURED_BYTES = 1 << 20;
+
     final String region;
     final String site;
     public long window;
     public List<Batch> batches = List.of();
+
+    private Runnable measure = () -> {};
+    private long textBytes;
+    private long measuredTextBytes;
 
     public WindowContext(String region, String site) {
         this.region = region;
@@ -17,7 +23,30 @@ public final class WindowContext implements LongSupplier {
     }
 
     @Override
-    public long getAsLong() {
+    public long window() {
         return window;
+    }
+
+    /** A new pipeline takes over, which holds no texts yet. */
+    public void measureWith(Runnable pipelinesMeasure) {
+        measure = pipelinesMeasure;
+        textBytes = measuredTextBytes = 0;
+    }
+
+    public long textBytes() {
+        return textBytes;
+    }
+
+    @Override
+    public void holdTexts(long bytes) {
+        textBytes += bytes;
+        measuredTextBytes = Math.min(measuredTextBytes, textBytes);
+        if (textBytes - measuredTextBytes >= UNMEASURED_BYTES) progress();
+    }
+
+    @Override
+    public void progress() {
+        measuredTextBytes = textBytes;
+        measure.run();
     }
 }

@@ -11,8 +11,12 @@ import dev.braid.wire.MalformedException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * What a stage computes in each window. An operator that several others read runs once. The last one's rows are the
@@ -36,6 +40,9 @@ public record Program(
 
     /** An expression's level is an object and its list of arguments. */
     private static final int MAX_NESTING = 2 * MAX_LEVELS + 10;
+
+    /** A literal can't match, since its quotes are escaped. */
+    private static final Pattern USER_CALL = Pattern.compile("\"className\":\"([^\"]+)\",\"method\":\"([^\"]+)\"");
 
     private static final ObjectMapper JSON = mapper();
 
@@ -73,6 +80,14 @@ public record Program(
                 throw new MalformedException("an expression has over " + MAX_LEVELS + " levels; simplify its views");
             throw new MalformedException("a stage's program can't be read: " + e.getMessage());
         }
+    }
+
+    /** The Java functions that a plan calls, each as {@code class.method}. It need not be a plan that can be decoded. */
+    public static Set<String> functionsOf(QueryPlan plan) {
+        return plan.stages().stream()
+                .flatMap(stage -> USER_CALL.matcher(new String(stage.program(), StandardCharsets.UTF_8)).results())
+                .map(call -> call.group(1) + "." + call.group(2))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Such a plan can't be decoded. Its query stops when it is compiled, and all other work must pass it by. */

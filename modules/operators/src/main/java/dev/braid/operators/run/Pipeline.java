@@ -52,6 +52,7 @@ final class Pipeline implements StageRunner {
         for (OperatorNode node : nodes.reversed())
             for (OperatorNode source : node.sources) source.leadsToProbe |= node.leadsToProbe;
         optionalInputs = builder.optionalEdges();
+        context.measureWith(this::measure);
     }
 
     @Override
@@ -179,6 +180,6 @@ final class Pipeline implements StageRunner {
         for (FrameOutput output : outputs) working += output.bytes();
         for (OperatorNode node : nodes) working += node.workingBytes();
         // A window's tables have spare room, and are copied when they are sorted.
-        meter.accept(stateBytes() + 2 * working);
+        meter.accept(stateBytes() + context.textBytes() + 2 * working);
     }
 }

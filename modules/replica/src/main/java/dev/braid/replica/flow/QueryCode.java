@@ -3,10 +3,10 @@ package dev.braid.replica.flow;
 import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.operators.CompiledQuery;
-import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.QueryPlan;
-import java.nio.charset.StandardCharsets;
+import dev.braid.operators.plan.Program;
+import java.util.Set;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -21,7 +21,7 @@ public final class QueryCode {
             .thenComparingLong(code -> -code.query.id());
 
     private final Function<QueryPlan, CompiledQuery> compiler;
-    private final boolean callsJava;
+    private final Set<String> functions;
     private volatile Query query;
     private @Nullable CompiledQuery compiled;
     private @Nullable List<LatestTable> tables;
@@ -29,9 +29,7 @@ public final class QueryCode {
     public QueryCode(Query query, Function<QueryPlan, CompiledQuery> compiler) {
         this.query = query;
         this.compiler = compiler;
-        callsJava = query.plan().stages().stream()
-                .anyMatch(stage -> new String(stage.program(), StandardCharsets.ISO_8859_1)
-                        .contains(Expr.UserCall.class.getSimpleName()));
+        functions = Program.functionsOf(query.plan());
     }
 
     /** As the newest catalog has it. Any thread may ask. */
@@ -54,7 +52,11 @@ public final class QueryCode {
 
     /** Whether it calls a user's function, whose memory no meter sees. */
     public boolean callsJava() {
-        return callsJava;
+        return !functions.isEmpty();
+    }
+
+    public boolean calls(String function) {
+        return functions.contains(function);
     }
 
     /** Call on the loop. */

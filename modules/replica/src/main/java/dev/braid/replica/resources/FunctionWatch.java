@@ -2,7 +2,7 @@ package dev.braid.replica.resources;
 
 import dev.braid.operators.CallWatcher;
 import dev.braid.operators.QueryLimitException;
-import dev.braid.replica.flow.Dataflow;
+import dev.braid.operators.plan.Expr;
 import dev.braid.replica.flow.QueryCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ public final class FunctionWatch {
     private final List<Task> calling = new ArrayList<>();
     private Consumer<List<String>> listener = _ -> {};
 
-    /** The listener hears which versions are inside a function, on a worker's thread, before that calls it. */
+    /** The listener hears which functions are being called, on a worker's thread, before that calls one. */
     public synchronized void tell(Consumer<List<String>> changed) {
         listener = changed;
         announce();
@@ -50,15 +50,14 @@ public final class FunctionWatch {
     private void announce() {
         listener.accept(calling.stream()
                 .filter(task -> !task.givenUp)
-                .map(task -> task.version)
+                .map(task -> task.className + "." + task.function)
                 .distinct()
                 .toList());
     }
 
     private final class Task implements CallWatcher {
-
-        private final String version;
         private final QueryCode code;
+        private volatile String className = "";
         private volatile String function = "";
         private volatile Runnable interrupt = () -> {};
         private volatile boolean progressed;
@@ -67,13 +66,13 @@ public final class FunctionWatch {
 
         Task(QueryCode code) {
             this.code = code;
-            version = Dataflow.fileName(code.query());
         }
 
         @Override
-        public void enter(String name, Runnable interrupter) {
+        public void enter(Expr.UserCall call, Runnable interrupter) {
             interrupt = interrupter;
-            function = name;
+            className = call.className();
+            function = call.method();
             progressed = true;
             synchronized (FunctionWatch.this) {
                 calling.add(this);

@@ -12,13 +12,13 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Runs everything at once, at a time and a load that the test sets. */
-final class TestLoop implements Loop {
+public final class TestLoop implements Loop {
     final List<Priority> priorities = new ArrayList<>();
     long nanos;
     double load;
 
     /** A query with a higher id is newer. */
-    static QueryCode code(long id, dev.braid.catalog.Priority priority) {
+    public static QueryCode code(long id, dev.braid.catalog.Priority priority) {
         var plan = new QueryPlan(1, Schema.of(), List.of());
         var query = new Query(id, "q" + id, "", plan, 0, Query.OPEN, null, Query.OPEN, 0, List.of(), List.of());
         return new QueryCode(query.with(priority), _ -> null);
