@@ -8,6 +8,8 @@
 
 **Test.** `RetentionTest` in `results`, which failed before.
 
-**Cost.** If only the dead node has such a window, this node refuses it until its next restart.
+**Cost.** If only the dead node has such a window, this node refuses it from then until its next restart.
 
-**What is left.** The memory is lost with a restart, and the reader then waits until the dead node is back or removed. `OpenBugsTest` in `results` shows that. The cure is to keep the mark in the catalog.
+**After a restart.** At first that memory was lost with a restart, and the reader waited again. A test that was expected to fail showed it, and is now in `RetentionTest`.
+`ExpiryMark` writes one small file beside a version's results when the retention grows. We had thought of the catalog, but what a node has deleted is its own knowledge, and a file needs no new format between nodes.
+A node that is killed between storing the new catalog and writing that file still forgets.

@@ -21,5 +21,7 @@ It was written after the fix, and not run without it.
 A sound query is stopped if its node is killed inside its function three times in a row, each within ten minutes of the start.
 Java can't end a thread, so a call that ignores the interrupt keeps its thread, its memory and any CPU that it burns until the node is restarted.
 
+Testers then broke that rule [both](crashing-function-in-several-queries.md) [ways](kills-stop-a-sound-query.md), and it was changed.
+
 **A bug in the fix.** To give its signs of life, a thread now remembered its whole task, and went on doing so while idle, with all that the task referred to. A heap dump from `LimitsTest` showed 50 MB held that way.
 `SchedulerTest.anIdleThreadKeepsNothingOfItsLastTask` covers it.

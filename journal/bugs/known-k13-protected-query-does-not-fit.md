@@ -1,4 +1,4 @@
-# A protected query whose site stage doesn't fit waits for good, and crowded slices can stop another query (open)
+# A protected query whose site stage doesn't fit waits for good (open), and paused slices stayed on full nodes
 
 **Found by** our own runs in the simulator, with tiny heaps.
 
@@ -13,6 +13,16 @@ Restarting the nodes with a larger heap gets it through with every window right.
 
 **Crowded slices.** We ran an unprotected query on nine nodes with 8 MiB heaps at three loads, for 105 s each. No node got two slices, so that form did not show.
 A kindred one did, at the two higher loads: at the most slices allowed, both replicas of a slice stayed paused while another node held no slice at all. We did not check whether that node had room.
-A pause that lasts becomes a stop. The place to start is the placer, which should move a replica that stays paused for memory.
+A pause that lasts becomes a stop.
 
-**Tests.** `OverloadTest.aProtectedQueryGetsPastABurstThatItsSiteStageHasNoRoomFor` is expected to fail, and the test beside it shows the way out. The slices have no test.
+**Its cause.** The placer's only answer to a pause for memory was a split. A paused replica also weighed nothing in its search for better places.
+
+**Its fix.** `Rehousing` moves such a replica to a node with heap to spare, once no split will help, and waits twice as long after each try. It took three attempts:
+
+- The first move never ended. A joiner learns where to start from its twins or its consumers, and had neither. So it now serves at once if all the twins are paused for memory.
+- The second filled nodes to 40% of their heaps, going by what the replica had held when it was paused. That paused the sound slices there.
+  The size of the other slices now counts too, and a node that holds anything is filled to 30% only.
+
+Replicas of checkpointed tables, and of queries under ten minutes old, are not moved.
+
+**Tests.** `OverloadTest.aProtectedQueryGetsPastABurstThatItsSiteStageHasNoRoomFor` is expected to fail, and the test beside it shows the way out. `aSliceThatIsPausedOnBothItsNodesMovesToOneWithRoom` fails without the move.

@@ -28,6 +28,10 @@ final class ResultBackfill implements FrameReceiver.Listener {
     private final ResultsContext context;
     private final VersionFeed version;
     private final ResultStore results;
+
+    /** A longer retention makes expired windows wanted again, but they are no reason to wait for a silent node. */
+    private final ExpiryMark expired;
+
     private final TreeMap<Long, List<Reader>> readers = new TreeMap<>();
     private final Map<NodeId, Long> lacking = new HashMap<>();
     private Loop.@Nullable Timer timer;
@@ -39,9 +43,9 @@ final class ResultBackfill implements FrameReceiver.Listener {
     private int turn;
     private long filledBefore;
     private long lostBefore;
-    private long expiredBefore;
 
-    ResultBackfill(ResultsContext context, VersionFeed version, ResultStore results) {
+    ResultBackfill(ResultsContext context, VersionFeed version, ResultStore results, ExpiryMark expired) {
+        this.expired = expired;
         this.context = context;
         this.version = version;
         this.results = results;
@@ -50,11 +54,6 @@ final class ResultBackfill implements FrameReceiver.Listener {
     /** Some window below this one is held nowhere and can't be computed again. */
     long lostBefore() {
         return lostBefore;
-    }
-
-    /** A longer retention makes these windows wanted again, but they are no reason to wait for a silent node. */
-    void expired(long before) {
-        expiredBefore = Math.max(expiredBefore, before);
     }
 
     void fetch(long window, Consumer<List<ResultWindow>> reply, Runnable gone) {
@@ -188,10 +187,10 @@ final class ResultBackfill implements FrameReceiver.Listener {
     private boolean concludeIfLost() {
         boolean running = context.finalStage(version.query()) != null;
         boolean allLack = lacking.keySet().containsAll(context.peers());
-        boolean forgone = sought < expiredBefore && asked > context.peers().size();
+        boolean forgone = sought < expired.before() && asked > context.peers().size();
         if ((running && !beyondRecomputing) || !(allLack || forgone)) return false;
         long end = results.stretchEnd(
-                false, sought + 1, allLack ? version.next() : Math.min(version.next(), expiredBefore));
+                false, sought + 1, allLack ? version.next() : Math.min(version.next(), expired.before()));
         if (running) end = Math.min(end, sought + FETCH_WINDOWS);
         for (NodeId peer : context.peers()) end = Math.min(end, lacking.getOrDefault(peer, end));
         if (!running && version.query().stoppedBecause() != null && end == version.next()) {

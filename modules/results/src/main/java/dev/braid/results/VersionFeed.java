@@ -36,6 +36,7 @@ final class VersionFeed implements FrameReceiver.Listener {
     private final QueryCode code;
     private final ResultStore results;
     private final ResultBackfill backfill;
+    private final ExpiryMark expired;
     private final Runnable changed;
     private final long startNanos;
     private final ArrayDeque<Long> recentNexts = new ArrayDeque<>();
@@ -61,7 +62,8 @@ final class VersionFeed implements FrameReceiver.Listener {
         this.changed = changed;
         results = new ResultStore(
                 context.platform, query, context.dataflow().catalog().topology());
-        backfill = new ResultBackfill(context, this, results);
+        expired = new ExpiryMark(context.platform.disk(), ResultStore.directory(query));
+        backfill = new ResultBackfill(context, this, results, expired);
         next = Math.max(query.firstWindow(), results.store.end());
         startNanos = context.loop.nanos();
         arrivalNanos = startNanos - QUIET_NANOS;
@@ -119,6 +121,7 @@ final class VersionFeed implements FrameReceiver.Listener {
         boolean disputed = takeBackDisputed(query.stoppedBecause());
         overran |= !disputed && next > query.endWindow();
         if (next > end() || (context.finalStage(query) == null && !query.isOpen())) next = end();
+        expired.follow(expiredBefore());
     }
 
     /** A stopped query may end some windows after the last that it gave. Those are not lost, and take no earlier ones along. */
@@ -187,7 +190,7 @@ final class VersionFeed implements FrameReceiver.Listener {
         if (recentNexts.size() > RECENT_MAINTENANCES) recentNexts.remove();
         long expiredBefore = expiredBefore();
         results.store.dropBefore(expiredBefore);
-        backfill.expired(expiredBefore);
+        expired.follow(expiredBefore);
         results.store.checkRoom();
         if (safeBefore >= end()) {
             results.rest();

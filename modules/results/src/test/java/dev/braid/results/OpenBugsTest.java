@@ -21,17 +21,4 @@ class OpenBugsTest {
         rig.run(15);
         assertThat(rig.worstDelayFrom(Rig.FIRST + 3)).isLessThan(Windows.DEADLINE_MILLIS);
     }
-
-    @Test
-    @ExpectedToFail(
-            "A node that has restarted doesn't know that the window had expired, and waits for the dead node's word")
-    void aWindowThatExpiredUnderAShorterRetentionIsRefusedAfterARestart() {
-        RetentionTest.expireAndLengthen(rig);
-        rig.world.machine("a1-3").kill();
-        rig.world.machine("a1-3").start();
-        rig.run(5);
-        Console console = rig.read("a1-3", Rig.FIRST + 10);
-        rig.run(30);
-        assertThat(console.refused).isTrue();
-    }
 }

@@ -18,8 +18,20 @@ class RetentionTest {
         assertThat(kept.next).isGreaterThan(rig.now() - 2);
     }
 
+    @Test
+    void aWindowThatExpiredUnderAShorterRetentionIsRefusedAfterARestart() {
+        var rig = new Rig(1);
+        expireAndLengthen(rig);
+        rig.world.machine("a1-3").kill();
+        rig.world.machine("a1-3").start();
+        rig.run(5);
+        Console console = rig.read("a1-3", Rig.FIRST + 10);
+        rig.run(30);
+        assertThat(console.refused).isTrue();
+    }
+
     /** Runs until the first windows have left every disk, and then kills a console node and keeps windows for longer. */
-    static void expireAndLengthen(Rig rig) {
+    private static void expireAndLengthen(Rig rig) {
         rig.keepWindows = 100;
         rig.start(5).run(700);
         rig.oldestInput = rig.now() - 100;

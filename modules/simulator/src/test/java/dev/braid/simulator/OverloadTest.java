@@ -2,7 +2,9 @@ package dev.braid.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
 import dev.braid.cluster.ClusterFile;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
@@ -123,6 +125,28 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
         world.runFor(Duration.ofSeconds(5));
         sources.forEach(SimulatedSource::stop);
         await(() -> consoles.stream().noneMatch(Console::isLagging), 120);
+        assertCarriesOn();
+    }
+
+    @Test
+    void aSliceThatIsPausedOnBothItsNodesMovesToOneWithRoom() {
+        start(1, BY_TARGET.formatted(20), 3, HEAP_BYTES);
+        send("PUT", "priorities/costly", "{\"priority\": \"normal\"}");
+        raiseLoad(900);
+        await(() -> slices() == cluster.topology.nodes().size() / 2, 90);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(consoles).noneMatch(Console::isLagging);
+        List<Replica> twins = cluster.catalog().replicas().stream()
+                .filter(replica -> replica.partition().equals(new Partition(costly().id(), 2, "", 0, slices())))
+                .toList();
+        assertThat(twins).hasSize(2);
+        cluster.heapBytes = 1 << 20;
+        for (Replica twin : twins) {
+            cluster.machine(twin.node()).kill();
+            cluster.machine(twin.node()).start();
+        }
+        await(() -> costly().pausedBecause() != null, 30);
+        await(() -> consoles.stream().noneMatch(Console::isLagging), 60);
         assertCarriesOn();
     }
 

@@ -9,6 +9,7 @@ import dev.braid.control.catalog.ReplicaId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -115,6 +116,30 @@ public final class MovePlanner {
                                                 facts.condition(member).cutOff())
                                         .count()
                                 < 2);
+    }
+
+    /** Moves replicas that are paused for memory, each to one of the given nodes. No node gets two, nor a slot two moves. */
+    public List<Move> rehousings(Map<ReplicaId, Set<NodeId>> roomy) {
+        var moves = new ArrayList<Move>();
+        var taken = new HashSet<NodeId>();
+        for (Query query : running)
+            roomy.forEach((copy, nodes) -> {
+                if (copy.partition().query() != query.id()) return;
+                for (Slot slot : layout.slotsOf(query, copy.partition())) {
+                    if (!isSettled(slot) || !layout.nodesIn(slot).contains(copy.node())) continue;
+                    List<NodeId> present = layout.takeOut(slot);
+                    var kept = new ArrayList<>(present);
+                    kept.remove(copy.node());
+                    List<NodeId> chosen = new NodeChooser(layout, slot, present)
+                            .choose(kept, node -> nodes.contains(node) && !present.contains(node) && !taken.contains(node))
+                            .nodes();
+                    boolean found = chosen.size() == present.size();
+                    if (found) taken.addAll(chosen);
+                    settle(slot, present, found ? chosen : present, Move.Cause.IMPROVEMENT, copy.node() + " has no room for it")
+                            .ifPresent(moves::add);
+                }
+            });
+        return moves;
     }
 
     /** Moves that leave fewer {@link WeakPoints}. */

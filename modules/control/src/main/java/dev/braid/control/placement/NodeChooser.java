@@ -148,7 +148,7 @@ final class NodeChooser {
         return choice.nodes().size() < slot.copies() ? choose(List.of()) : choice;
     }
 
-    private Choice choose(List<NodeId> kept, Predicate<NodeId> allowed) {
+    Choice choose(List<NodeId> kept, Predicate<NodeId> allowed) {
         Choice usual = best(kept, candidates(allowed, false));
         if (usual.nodes().isEmpty() || weakPoints.with(usual.nodes()) == 0) return usual;
         Choice wider = best(kept, candidates(allowed, true));

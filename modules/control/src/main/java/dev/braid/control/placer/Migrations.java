@@ -229,6 +229,10 @@ final class Migrations {
         boolean rebuilds = repairs && !hasUnboundedHistory(state, joiner.partition());
         if (rebuilds && twins.stream().allMatch(twin -> fitness.isCutOff(twin.node()))) return true;
         if (hasNotBegun(state, joiner.partition())) return true;
+        // Twins that are paused for memory give no frames, and no hint of where to start. Only consumers can say that.
+        if (move.cause() != Move.Cause.RESLICE
+                && !twins.isEmpty()
+                && sizing.crowdedOut().keySet().containsAll(twins)) return true;
         Replicas.Report report = view.report(joiner);
         // Twins that lack input give no more frames to compare, and no snapshot.
         boolean heldUp = repairs

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ final class Reconciler {
 
     private record Needed(Move move, Need need) {}
 
-    private record Plan(List<Move> repairs, List<Needed> resizes, List<Move> reinforcements, List<ReplicaId> surplus) {}
+    private record Plan(List<Move> repairs, List<Needed> resizes, List<Move> rehousings, List<Move> reinforcements, List<ReplicaId> surplus) {}
 
     /** For a zone whose resize found no room or was given up. */
     private record Backoff(int failures, long untilNanos) {}
@@ -47,6 +48,7 @@ final class Reconciler {
     private final Incidents incidents;
     private final Sizing sizing;
     private final Rebalancer rebalancer;
+    private final Rehousing rehousing;
     private final TableCustody custody;
     private final Runnable planned;
     private final Map<StageZone, Backoff> backoffs = new HashMap<>();
@@ -64,6 +66,7 @@ final class Reconciler {
         this.sizing = sizing;
         this.planned = planned;
         rebalancer = new Rebalancer(loop, view, fitness, incidents, planned);
+        rehousing = new Rehousing(loop, view, sizing);
         custody = new TableCustody(view, fitness);
         reviewedNanos = loop.nanos();
     }
@@ -75,7 +78,9 @@ final class Reconciler {
         backoffs.keySet().removeIf(zone -> state.findQuery(zone.query()) == null);
         List<Sizing.Resize> resizes = affordableResizes(state);
         Map<NodeId, PlacementInput.Condition> conditions = fitness.conditions();
+        Map<ReplicaId, Set<NodeId>> crowded = incidents.isStorm() ? Map.of() : rehousing.due(state);
         if (resizes.isEmpty()
+                && crowded.isEmpty()
                 && loop.nanos() - reviewedNanos < REVIEW_NANOS
                 && reviewedVersion == state.catalog().version()
                 && conditions.equals(reviewedConditions)) return;
@@ -85,8 +90,9 @@ final class Reconciler {
         PlacementInput facts = fitness.facts();
         long now = view.millis();
         planning = true;
-        loop.offload(Loop.Priority.PROTECTED_QUERY, () -> plan(facts, now, resizes), done -> {
+        loop.offload(Loop.Priority.PROTECTED_QUERY, () -> plan(facts, now, resizes, crowded), done -> {
             planning = false;
+            crowded.keySet().stream().map(ReplicaId::partition).distinct().forEach(rehousing::tried);
             for (Sizing.Resize resize : resizes)
                 if (done.resizes().stream()
                         .noneMatch(found -> Draft.sameZone(found.move().partition(), resize.zone())))
@@ -107,6 +113,7 @@ final class Reconciler {
             for (Move move : ready.repairs())
                 if (move.cause() == Move.Cause.REPAIR || !incidents.isStorm())
                     begin(state, draft, budget, needOfRepair(state, move), move);
+            for (Move move : ready.rehousings()) begin(state, draft, budget, Need.REDUNDANCY, move);
             if (!incidents.isStorm())
                 for (Move move : ready.reinforcements())
                     if (draft.moves.stream().noneMatch(other -> other.reslices(move.partition())))
@@ -164,7 +171,7 @@ final class Reconciler {
         };
     }
 
-    private static Plan plan(PlacementInput facts, long now, List<Sizing.Resize> wanted) {
+    private static Plan plan(PlacementInput facts, long now, List<Sizing.Resize> wanted, Map<ReplicaId, Set<NodeId>> crowded) {
         var planner = new MovePlanner(facts, now);
         List<Move> repairs = planner.repairs();
         List<ReplicaId> surplus = planner.surplus();
@@ -179,7 +186,7 @@ final class Reconciler {
             if (planner.reslice(resize.query(), resize.zone(), resize.slices(), resize.reason(), hosts)
                     instanceof Move move) resizes.add(new Needed(move, needOf(resize)));
         }
-        return new Plan(repairs, resizes, planner.reinforcements(), surplus);
+        return new Plan(repairs, resizes, planner.rehousings(crowded), planner.reinforcements(), surplus);
     }
 
     /** When many nodes fail or stall together, even repairs take turns, since they could feed the cause. */

@@ -105,6 +105,7 @@ public final class Sizing {
     private final Map<StageZone, HeatTrend> trends = new HashMap<>();
     private final Map<StageZone, SplitGain> gains = new HashMap<>();
     private Map<ReplicaId, Replicas.Report> outgrown = Map.of();
+    private final Map<ReplicaId, Long> crowdedOut = new LinkedHashMap<>();
     private List<Resize> wanted = List.of();
     private long knownBeforeId;
     private long splitInVersion;
@@ -126,10 +127,16 @@ public final class Sizing {
         return outgrown.keySet();
     }
 
+    /** Those of them that serve, are paused for memory and will not be split, with what they held. A table is bound to its disks. */
+    Map<ReplicaId, Long> crowdedOut() {
+        return crowdedOut;
+    }
+
     /** A node that has not heard of this version may still hold what it frees. */
     void noteUrgentSplit(long version) {
         splitInVersion = version;
         outgrown = Map.of();
+        crowdedOut.clear();
         wanted = List.of();
     }
 
@@ -137,6 +144,7 @@ public final class Sizing {
     void review(ClusterState state, Draft draft) {
         noteNewQueries(state);
         outgrown = findOutgrown(state);
+        crowdedOut.clear();
         var resizes = new LinkedHashMap<Partition, Resize>();
         Map<Partition, Effort> efforts = hottestSlices(state);
         trends.keySet()
@@ -249,6 +257,11 @@ public final class Sizing {
         boolean isJob = state.catalog().findJob(query.id()) != null;
         if (!splitting && (isJob || (!failure.isPause() && !isProtected)))
             handovers.stop(state, draft, query.id(), failure.reason());
+        else if (failure.isPause()
+                && !isOnProbation(query)
+                && !query.hasUnboundedHistory()
+                && draft.replicas.contains(copy.serving(true)))
+            crowdedOut.put(copy, report.stateBytes());
         return null;
     }
 
