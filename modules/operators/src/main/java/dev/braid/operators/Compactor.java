@@ -10,5 +10,6 @@ public interface Compactor {
     /** The rows as canonical frames, divided by the hash of their keys. */
     List<byte[]> frames(int parts);
 
+    /** About the most that it takes, which is while it gives its frames. */
     long heapBytes();
 }

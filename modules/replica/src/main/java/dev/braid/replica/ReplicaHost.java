@@ -142,6 +142,7 @@ public final class ReplicaHost implements Replicas {
                 self,
                 streams,
                 context.meter(),
+                memory,
                 ingest,
                 () -> platform.loop().defer(this::stopReadersOfLostTables));
         messenger.listen(Messenger.Channel.REPLICA, this::receive);

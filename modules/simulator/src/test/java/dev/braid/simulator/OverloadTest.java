@@ -151,6 +151,26 @@ SELECT COUNT(*) AS n FROM keyed a FULL JOIN keyed b ON a.zero = b.zero;
     }
 
     @Test
+    void aTableWhoseChangesOutgrowTheirRoomIsCheckpointedEarlyAndStaysRight() {
+        start(1, """
+                CREATE VIEW keyed AS SELECT ts, target, rtt_us FROM measurements;
+                CREATE QUERY costly AS SELECT COUNT(*) AS n, SUM(rtt_us) AS total
+                FROM LATEST(TABLE keyed, DESCRIPTOR(ts), DESCRIPTOR(target, rtt_us));
+                """, 2, 2 * HEAP_BYTES);
+        raiseLoad(600);
+        world.runFor(Duration.ofSeconds(20));
+        sources.forEach(SimulatedSource::stop);
+        world.runFor(Duration.ofSeconds(25));
+        assertThat(cluster.machine(new NodeId("s0-1")).disk().copy().keySet())
+                .anyMatch(file -> file.startsWith("tables/") && Long.parseLong(file.split("/")[2]) % 60 != 0);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(25));
+        assertThat(consoles).noneMatch(Console::isLagging);
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    @Test
     void aNewQueryThatDoesNotFitIsPausedAndNotSplitAndCanBeMendedWithNoGap() {
         start(1, "");
         raiseLoad(600);

@@ -34,6 +34,7 @@ public final class LatestCompactor implements Compactor {
 
     @Override
     public long heapBytes() {
-        return rows.stateBytes();
+        // Numbers shrink when they are encoded. Texts don't, and are copied as the frame grows and is sliced.
+        return rows.stateBytes() + 3 * rows.characters();
     }
 }

@@ -164,6 +164,12 @@ public final class LatestNode extends OperatorNode implements Lookup {
         return keys.bytes() + liveWeight + held.textOverhead(keys.size());
     }
 
+    long characters() {
+        long lanes = 0;
+        for (Vector column : held.columns()) lanes += Math.max(1, column.laneCount());
+        return liveWeight - Long.BYTES * lanes * live.cardinality();
+    }
+
     private void store(Chunk chunk, long[] deletions) {
         keys.insert(chunk.pick(keyColumns), ids);
         for (Vector column : held.columns()) column.reserve(keys.size());

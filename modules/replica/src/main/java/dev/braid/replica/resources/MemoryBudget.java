@@ -29,6 +29,11 @@ public final class MemoryBudget {
         private static final long serialVersionUID = 1;
     }
 
+    /** Ends work whose {@link Loan} can't grow. */
+    static final class NoRoom extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     /** Is called on the loop, and must close the partition's accounts. */
     public interface Evictor {
         void evict(Partition partition, long heldBytes, String reason);
@@ -162,9 +167,10 @@ public final class MemoryBudget {
         dueEvictions.add(() -> evictor.evict(chosen.partition, bytes, reason));
     }
 
-    /** The room of a snapshot that is being given or taken. It pauses no partition, since a replay can take its place. */
+    /** The room of a snapshot or a compaction. It pauses no partition, since the one can be done without and the other can wait. */
     public final class Loan {
         private long bytes;
+        private boolean closed;
 
         private Loan() {}
 
@@ -177,8 +183,18 @@ public final class MemoryBudget {
             }
         }
 
+        /** Becomes so large, or ends the worker's task as one that is short of memory. */
+        public void resize(long total) {
+            synchronized (MemoryBudget.this) {
+                if (closed) throw new Abandoned();
+                boolean grows = total > bytes;
+                if (!grow(total - bytes) && grows) throw new NoRoom();
+            }
+        }
+
         public void close() {
             synchronized (MemoryBudget.this) {
+                closed = true;
                 lentBytes -= bytes;
                 bytes = 0;
             }

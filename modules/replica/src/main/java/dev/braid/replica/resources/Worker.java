@@ -132,7 +132,7 @@ public final class Worker {
         return switch (error) {
             case TooBigException _ -> new Failure(Failure.Kind.OVER_LIMIT, message);
             case QueryLimitException _ -> Failure.broken(message);
-            case OutOfMemoryError _ ->
+            case OutOfMemoryError _, MemoryBudget.NoRoom _ ->
                 new Failure(Failure.Kind.SHORT_OF_MEMORY, "its work did not fit in the node's heap");
             default -> {
                 LOG.error("An operator failed", error);

@@ -5,6 +5,7 @@ import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.FrameEnvelope;
+import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.Worker;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -22,17 +23,19 @@ final class Compaction {
     private record Gathering(SiteRunner runner, Compactor changes) {}
 
     final long from;
-    final long window;
 
     private final TableSource source;
     private final TableCheckpoints checkpoints;
     private final SealedLog log;
     private final Worker worker;
+    private final MemoryBudget.Loan room;
     private final boolean urgent;
     private final Runnable broken;
     private final ArrayDeque<Request> requests = new ArrayDeque<>();
     private @Nullable Gathering gathering;
     private @Nullable List<byte[]> changes;
+    private long window;
+    private long enoughBytes = Long.MAX_VALUE;
     private long next;
     private boolean busy;
 
@@ -42,6 +45,7 @@ final class Compaction {
             TableCheckpoints checkpoints,
             SealedLog log,
             Worker worker,
+            MemoryBudget.Loan room,
             long from,
             long window,
             boolean urgent,
@@ -50,11 +54,22 @@ final class Compaction {
         this.checkpoints = checkpoints;
         this.log = log;
         this.worker = worker;
+        this.room = room;
         this.from = from;
         this.window = window;
         this.urgent = urgent;
         this.broken = broken;
         next = from;
+    }
+
+    /** Lets it settle for an earlier window, once the changes take so much of the heap. */
+    void endEarlyAt(long bytes) {
+        enoughBytes = bytes;
+    }
+
+    /** As of which it gives the table. */
+    long window() {
+        return window;
     }
 
     void request(int part, Consumer<byte[]> reply) {
@@ -69,7 +84,7 @@ final class Compaction {
         if (changes != null) merge(requests.remove(), changes);
         else if (next < window) log.read(next, source.stream(), this::gather, this::fail);
         else
-            worker.run(urgent, () -> gathering().changes().frames(TableName.PARTS), parts -> {
+            worker.run(urgent, this::changedParts, parts -> {
                 changes = parts;
                 gathering = null;
                 resume();
@@ -78,11 +93,26 @@ final class Compaction {
 
     void close() {
         worker.stop();
+        room.close();
     }
 
     private Gathering gathering() {
-        if (gathering == null) gathering = new Gathering(source.newRunner(), source.newCompactor());
+        if (gathering == null) {
+            Compactor gathered = source.newCompactor();
+            gathering = new Gathering(source.newRunner(), gathered);
+            gathering.runner().meter(bytes -> room.resize(bytes + gathered.heapBytes()));
+        }
         return gathering;
+    }
+
+    private List<byte[]> changedParts() {
+        List<byte[]> parts = gathering().changes().frames(TableName.PARTS);
+        room.resize(bytesOf(parts));
+        return parts;
+    }
+
+    private static long bytesOf(List<byte[]> parts) {
+        return parts.stream().mapToLong(part -> part.length).sum();
     }
 
     private void gather(SealedLog.SealedWindow sealed) {
@@ -91,10 +121,13 @@ final class Compaction {
                 urgent,
                 () -> {
                     gathering().changes().add(gathering().runner().run(sealed.window(), sealed.batches()));
-                    return sealed.window();
+                    long bytes = gathering().changes().heapBytes();
+                    room.resize(bytes);
+                    return bytes;
                 },
-                gathered -> {
-                    next = gathered + 1;
+                bytes -> {
+                    next = sealed.window() + 1;
+                    if (bytes >= enoughBytes) window = next;
                     resume();
                 });
     }
@@ -108,16 +141,22 @@ final class Compaction {
                     request.part(),
                     older -> {
                         if (from == window) answer(request, older);
-                        else worker.run(urgent, () -> merged(older, newer), part -> answer(request, part));
+                        else worker.run(urgent, () -> merged(older, newer, bytesOf(changed)), part -> answer(request, part));
                     },
                     this::fail);
     }
 
-    private byte[] merged(byte[] older, byte[] newer) {
+    private byte[] merged(byte[] older, byte[] newer, long changesBytes) {
+        // The part, its payload and its rows each take that much at least.
+        long encodedBytes = changesBytes + 2L * older.length;
+        room.resize(encodedBytes + older.length + newer.length);
         Compactor compactor = source.newCompactor();
         compactor.add(FrameEnvelope.decode(older).payload());
         compactor.add(newer);
-        return new FrameEnvelope(Coverage.COMPLETE, compactor.frames(1).getFirst()).encode();
+        room.resize(encodedBytes + compactor.heapBytes());
+        byte[] part = new FrameEnvelope(Coverage.COMPLETE, compactor.frames(1).getFirst()).encode();
+        room.resize(changesBytes);
+        return part;
     }
 
     private void answer(Request request, byte[] part) {

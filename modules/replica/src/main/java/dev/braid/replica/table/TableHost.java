@@ -15,6 +15,7 @@ import dev.braid.overlay.StreamKey;
 import dev.braid.platform.Platform;
 import dev.braid.replica.flow.Dataflow;
 import dev.braid.replica.flow.QueryCode;
+import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.WorkMeter;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,6 +39,7 @@ public final class TableHost {
     private final NodeId self;
     private final FrameStreams streams;
     private final WorkMeter meter;
+    private final MemoryBudget memory;
     private final Ingest ingest;
     private final Runnable lost;
     private final Map<TableName, TrioTable> tables = new LinkedHashMap<>();
@@ -47,11 +49,12 @@ public final class TableHost {
 
     /** {@code lost} runs when some table has a new {@link #failure}. */
     public TableHost(
-            Platform platform, NodeId self, FrameStreams streams, WorkMeter meter, Ingest ingest, Runnable lost) {
+            Platform platform, NodeId self, FrameStreams streams, WorkMeter meter, MemoryBudget memory, Ingest ingest, Runnable lost) {
         this.platform = platform;
         this.self = self;
         this.streams = streams;
         this.meter = meter;
+        this.memory = memory;
         this.ingest = ingest;
         this.lost = lost;
     }
@@ -126,7 +129,7 @@ public final class TableHost {
         TrioTable table = tables.get(name);
         if (table != null && table.log.equals(log)) return table;
         if (table != null) table.close();
-        table = new TrioTable(platform, streams, meter, name, source, log, _ -> lost.run());
+        table = new TrioTable(platform, streams, meter, memory, name, source, log, _ -> lost.run());
         tables.put(name, table);
         return table;
     }

@@ -6,8 +6,10 @@ import dev.braid.ingest.SealedLog;
 import dev.braid.overlay.FrameStreams;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Platform;
+import dev.braid.replica.resources.MemoryBudget;
 import dev.braid.replica.resources.WorkMeter;
 import dev.braid.replica.resources.Worker;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +35,11 @@ final class TrioTable {
 
     private static final int NEWEST_CHECKPOINTS = 3;
     private static final long COPY_PATIENCE_NANOS = 20_000_000_000L;
+    private static final int WAIT_FOR_ROOM_WINDOWS = 10;
+
+    /** A checkpoint is made early once its changes take this part of the queries' room, which is always to be had. */
+    private static final int CHANGES_SHARE = 8;
+
     private static final long NONE = -1;
 
     final SealedLog log;
@@ -40,6 +47,7 @@ final class TrioTable {
     private final Loop loop;
     private final FrameStreams streams;
     private final WorkMeter meter;
+    private final MemoryBudget memory;
     private final TableName name;
     private final TableSource source;
     private final Consumer<String> lost;
@@ -58,6 +66,7 @@ final class TrioTable {
             Platform platform,
             FrameStreams streams,
             WorkMeter meter,
+            MemoryBudget memory,
             TableName name,
             TableSource source,
             SealedLog log,
@@ -65,6 +74,7 @@ final class TrioTable {
         loop = platform.loop();
         this.streams = streams;
         this.meter = meter;
+        this.memory = memory;
         this.name = name;
         this.source = source;
         this.log = log;
@@ -107,7 +117,7 @@ final class TrioTable {
         for (Reader reader : List.copyOf(readers)) if (reader.compaction != null) reader.compaction.proceed();
         if (copy != null && loop.nanos() - copy.progressNanos > COPY_PATIENCE_NANOS) copyAnother();
         long sealedBefore = log.sealedBefore();
-        if (failure != null || writer != null || sealedBefore <= Math.max(source.firstWindow(), retryFromWindow))
+        if (failure != null || writer != null || compaction != null || sealedBefore <= Math.max(source.firstWindow(), retryFromWindow))
             return;
         long base = baseFor(Long.MAX_VALUE);
         if (base == NONE) {
@@ -148,10 +158,18 @@ final class TrioTable {
     }
 
     private void checkpoint(long base, long window) {
-        writer = checkpoints.write(window);
-        compaction = new Compaction(
-                source, checkpoints, log, newWorker(this::endWriting), base, window, false, this::endWriting);
-        for (int part = 0; part < TableName.PARTS; part++) compaction.request(part, this::write);
+        Worker worker = newWorker(() -> {
+            endWriting();
+            retryFromWindow = log.sealedBefore() + WAIT_FOR_ROOM_WINDOWS;
+        });
+        var begun = new Compaction(source, checkpoints, log, worker, memory.lend(), base, window, false, this::endWriting);
+        compaction = begun;
+        begun.endEarlyAt(memory.limitBytes() / CHANGES_SHARE);
+        for (int part = 0; part < TableName.PARTS; part++)
+            begun.request(part, bytes -> {
+                if (writer == null) writer = checkpoints.write(begun.window());
+                write(bytes);
+            });
     }
 
     private void write(byte[] part) {
@@ -195,11 +213,13 @@ final class TrioTable {
         endWriting();
     }
 
-    /** A compaction that found the heap full is begun again, since whatever filled it gives way. */
+    /** A compaction that found no room is begun again later. The log is kept for it meanwhile. */
     private Worker newWorker(Runnable again) {
         return new Worker(meter, source.code(), cause -> {
-            if (cause.isPause()) again.run();
-            else fail("its table can't be kept at " + name.trio() + ", since " + cause.reason());
+            if (cause.isPause()) {
+                LOG.warn("The table {} waits for room in the heap", name);
+                again.run();
+            } else fail("its table can't be kept at " + name.trio() + ", since " + cause.reason());
         });
     }
 
@@ -250,6 +270,8 @@ final class TrioTable {
         @Nullable
         Compaction compaction;
 
+        boolean waiting;
+
         Reader(long window, FrameStreams.Outlet outlet) {
             this.window = window;
             this.outlet = outlet;
@@ -274,14 +296,15 @@ final class TrioTable {
         }
 
         private void serve(long number) {
-            if (!wants.contains(number)) return;
+            if (waiting || !wants.contains(number)) return;
             long base = failure == null ? baseFor(window) : NONE;
             if (compaction == null && base != NONE)
                 compaction = new Compaction(
                         source,
                         checkpoints,
                         log,
-                        newWorker(this::startAgain),
+                        newWorker(this::awaitRoom),
+                        memory.lend(),
                         base,
                         window,
                         outlet.needed(number),
@@ -293,6 +316,16 @@ final class TrioTable {
             }
             compaction.request((int) (number - window), part -> {
                 if (wants.remove(number)) outlet.offer(number, part);
+            });
+        }
+
+        private void awaitRoom() {
+            if (compaction != null) compaction.close();
+            compaction = null;
+            waiting = true;
+            loop.schedule(WAIT_FOR_ROOM_WINDOWS * Windows.LENGTH_MILLIS * 1_000_000L, () -> {
+                waiting = false;
+                startAgain();
             });
         }
 
