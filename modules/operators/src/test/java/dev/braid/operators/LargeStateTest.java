@@ -186,7 +186,8 @@ class LargeStateTest {
 
     @Test
     void aMeterSeesComputedTextsBeforeAChunkOfThemIsDoneAndUntilTheyAreGone() {
-        builder.endStage(builder.project(scan, List.of(Expr.call(Op.CHAR_LENGTH, Type.BIGINT, longText()))), 0, List.of());
+        builder.endStage(
+                builder.project(scan, List.of(Expr.call(Op.CHAR_LENGTH, Type.BIGINT, longText()))), 0, List.of());
         SiteRunner site = end(builder.input(0, false, 0)).siteRunner(0, "r", "s");
         var seen = new ArrayList<Long>();
         site.meter(seen::add);

@@ -151,7 +151,11 @@ final class Failures {
         }
         // The placer must not take a paused replica for one that lags.
         rest.forEach((partition, next) -> reports.add(Replicas.Report.ofIdle(
-                partition, next, 0, checkpoints.apply(partition), pauseOf(partition.query()) instanceof Entry pause ? pause.failure() : null)));
+                partition,
+                next,
+                0,
+                checkpoints.apply(partition),
+                pauseOf(partition.query()) instanceof Entry pause ? pause.failure() : null)));
     }
 
     int pausedQueries() {
@@ -168,7 +172,8 @@ final class Failures {
                     "that query gives no more windows",
                     "remove the cause, then replace the query"));
         addPauses(evicted.values(), "look less far back, use fewer keys, or give the nodes a larger heap", warnings);
-        addPauses(suspected.values(), "find out whether the function crashed the node or something killed it", warnings);
+        addPauses(
+                suspected.values(), "find out whether the function crashed the node or something killed it", warnings);
         addPauses(shed.values(), "drop queries, lower the priority of others, or add nodes", warnings);
     }
 

@@ -131,11 +131,18 @@ public final class MovePlanner {
                     var kept = new ArrayList<>(present);
                     kept.remove(copy.node());
                     List<NodeId> chosen = new NodeChooser(layout, slot, present)
-                            .choose(kept, node -> nodes.contains(node) && !present.contains(node) && !taken.contains(node))
+                            .choose(
+                                    kept,
+                                    node -> nodes.contains(node) && !present.contains(node) && !taken.contains(node))
                             .nodes();
                     boolean found = chosen.size() == present.size();
                     if (found) taken.addAll(chosen);
-                    settle(slot, present, found ? chosen : present, Move.Cause.IMPROVEMENT, copy.node() + " has no room for it")
+                    settle(
+                                    slot,
+                                    present,
+                                    found ? chosen : present,
+                                    Move.Cause.IMPROVEMENT,
+                                    copy.node() + " has no room for it")
                             .ifPresent(moves::add);
                 }
             });

@@ -37,7 +37,12 @@ final class Reconciler {
 
     private record Needed(Move move, Need need) {}
 
-    private record Plan(List<Move> repairs, List<Needed> resizes, List<Move> rehousings, List<Move> reinforcements, List<ReplicaId> surplus) {}
+    private record Plan(
+            List<Move> repairs,
+            List<Needed> resizes,
+            List<Move> rehousings,
+            List<Move> reinforcements,
+            List<ReplicaId> surplus) {}
 
     /** For a zone whose resize found no room or was given up. */
     private record Backoff(int failures, long untilNanos) {}
@@ -171,7 +176,8 @@ final class Reconciler {
         };
     }
 
-    private static Plan plan(PlacementInput facts, long now, List<Sizing.Resize> wanted, Map<ReplicaId, Set<NodeId>> crowded) {
+    private static Plan plan(
+            PlacementInput facts, long now, List<Sizing.Resize> wanted, Map<ReplicaId, Set<NodeId>> crowded) {
         var planner = new MovePlanner(facts, now);
         List<Move> repairs = planner.repairs();
         List<ReplicaId> surplus = planner.surplus();

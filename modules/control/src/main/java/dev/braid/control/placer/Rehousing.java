@@ -68,7 +68,8 @@ final class Rehousing {
 
     private long largestSibling(ClusterState state, Partition slice) {
         return state.catalog().placement().ofZone(slice.query(), slice.stage(), slice.zone()).stream()
-                .mapToLong(other -> view.report(ReplicaId.of(other)) instanceof Replicas.Report report ? report.stateBytes() : 0)
+                .mapToLong(other ->
+                        view.report(ReplicaId.of(other)) instanceof Replicas.Report report ? report.stateBytes() : 0)
                 .max()
                 .orElse(0);
     }

@@ -260,8 +260,7 @@ public final class Sizing {
         else if (failure.isPause()
                 && !isOnProbation(query)
                 && !query.hasUnboundedHistory()
-                && draft.replicas.contains(copy.serving(true)))
-            crowdedOut.put(copy, report.stateBytes());
+                && draft.replicas.contains(copy.serving(true))) crowdedOut.put(copy, report.stateBytes());
         return null;
     }
 

@@ -2,12 +2,12 @@ package dev.braid.node.shell;
 
 import dev.braid.replica.CrashNote;
 import dev.braid.replica.Replicas;
+import dev.braid.replica.SuspectFunction;
 import dev.braid.replica.resources.Worker;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import dev.braid.replica.SuspectFunction;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;

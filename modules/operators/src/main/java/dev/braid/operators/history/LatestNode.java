@@ -4,6 +4,7 @@ import dev.braid.frame.Type;
 import dev.braid.operators.codec.Coding;
 import dev.braid.operators.codec.FrameWriter;
 import dev.braid.operators.expr.Evaluator;
+import dev.braid.operators.expr.Scope;
 import dev.braid.operators.join.Lookup;
 import dev.braid.operators.node.OperatorNode;
 import dev.braid.operators.node.Shape;
@@ -23,7 +24,6 @@ import dev.braid.operators.vector.Vector;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import dev.braid.operators.expr.Scope;
 
 /** Keeps each key's newest row, unless that row deletes it. */
 public final class LatestNode extends OperatorNode implements Lookup {

@@ -4,10 +4,10 @@ import dev.braid.operators.aggregate.Aggregation;
 import dev.braid.operators.aggregate.Finisher;
 import dev.braid.operators.aggregate.States;
 import dev.braid.operators.expr.Evaluator;
+import dev.braid.operators.expr.Scope;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
-import dev.braid.operators.expr.Scope;
 
 /** Emits each left row with aggregates over its matches. A row's place in its chunk is its group, so no key is hashed. */
 public final class JoinAggregateNode extends ProbeNode implements Matcher.Pairs {

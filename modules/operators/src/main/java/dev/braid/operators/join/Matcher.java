@@ -3,6 +3,7 @@ package dev.braid.operators.join;
 import dev.braid.frame.Net;
 import dev.braid.frame.Type;
 import dev.braid.operators.expr.Evaluator;
+import dev.braid.operators.expr.Scope;
 import dev.braid.operators.node.Shape;
 import dev.braid.operators.plan.Match;
 import dev.braid.operators.vector.Chunk;
@@ -12,7 +13,6 @@ import dev.braid.operators.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import dev.braid.operators.expr.Scope;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the right rows that match a chunk of left rows. Containment takes a look for each prefix length in use. */

@@ -1,13 +1,13 @@
 package dev.braid.operators.node;
 
 import dev.braid.operators.expr.Evaluator;
+import dev.braid.operators.expr.Scope;
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.vector.Chunk;
 import dev.braid.operators.vector.Limits;
 import dev.braid.operators.vector.Sink;
 import java.util.ArrayList;
 import java.util.List;
-import dev.braid.operators.expr.Scope;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates rows, or merges partial rows, and emits one partial row for each key. */

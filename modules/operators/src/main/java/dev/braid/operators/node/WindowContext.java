@@ -1,8 +1,8 @@
 package dev.braid.operators.node;
 
 import dev.braid.frame.Batch;
-import java.util.List;
 import dev.braid.operators.expr.Scope;
+import java.util.List;
 
 /** What a pipeline is running on just now. It supplies the window. */
 public final class WindowContext implements Scope {

@@ -85,7 +85,9 @@ public record Program(
     /** The Java functions that a plan calls, each as {@code class.method}. It need not be a plan that can be decoded. */
     public static Set<String> functionsOf(QueryPlan plan) {
         return plan.stages().stream()
-                .flatMap(stage -> USER_CALL.matcher(new String(stage.program(), StandardCharsets.UTF_8)).results())
+                .flatMap(stage -> USER_CALL
+                        .matcher(new String(stage.program(), StandardCharsets.UTF_8))
+                        .results())
                 .map(call -> call.group(1) + "." + call.group(2))
                 .collect(Collectors.toUnmodifiableSet());
     }

@@ -4,11 +4,11 @@ import dev.braid.catalog.Priority;
 import dev.braid.catalog.Query;
 import dev.braid.operators.CompiledQuery;
 import dev.braid.operators.plan.LatestTable;
-import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.Program;
-import java.util.Set;
+import dev.braid.operators.plan.QueryPlan;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -141,7 +141,11 @@ final class Compaction {
                     request.part(),
                     older -> {
                         if (from == window) answer(request, older);
-                        else worker.run(urgent, () -> merged(older, newer, bytesOf(changed)), part -> answer(request, part));
+                        else
+                            worker.run(
+                                    urgent,
+                                    () -> merged(older, newer, bytesOf(changed)),
+                                    part -> answer(request, part));
                     },
                     this::fail);
     }

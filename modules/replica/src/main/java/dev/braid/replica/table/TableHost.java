@@ -49,7 +49,13 @@ public final class TableHost {
 
     /** {@code lost} runs when some table has a new {@link #failure}. */
     public TableHost(
-            Platform platform, NodeId self, FrameStreams streams, WorkMeter meter, MemoryBudget memory, Ingest ingest, Runnable lost) {
+            Platform platform,
+            NodeId self,
+            FrameStreams streams,
+            WorkMeter meter,
+            MemoryBudget memory,
+            Ingest ingest,
+            Runnable lost) {
         this.platform = platform;
         this.self = self;
         this.streams = streams;

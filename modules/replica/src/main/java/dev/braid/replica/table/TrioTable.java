@@ -117,8 +117,10 @@ final class TrioTable {
         for (Reader reader : List.copyOf(readers)) if (reader.compaction != null) reader.compaction.proceed();
         if (copy != null && loop.nanos() - copy.progressNanos > COPY_PATIENCE_NANOS) copyAnother();
         long sealedBefore = log.sealedBefore();
-        if (failure != null || writer != null || compaction != null || sealedBefore <= Math.max(source.firstWindow(), retryFromWindow))
-            return;
+        if (failure != null
+                || writer != null
+                || compaction != null
+                || sealedBefore <= Math.max(source.firstWindow(), retryFromWindow)) return;
         long base = baseFor(Long.MAX_VALUE);
         if (base == NONE) {
             copy = new Copy(
@@ -162,7 +164,8 @@ final class TrioTable {
             endWriting();
             retryFromWindow = log.sealedBefore() + WAIT_FOR_ROOM_WINDOWS;
         });
-        var begun = new Compaction(source, checkpoints, log, worker, memory.lend(), base, window, false, this::endWriting);
+        var begun =
+                new Compaction(source, checkpoints, log, worker, memory.lend(), base, window, false, this::endWriting);
         compaction = begun;
         begun.endEarlyAt(memory.limitBytes() / CHANGES_SHARE);
         for (int part = 0; part < TableName.PARTS; part++)
