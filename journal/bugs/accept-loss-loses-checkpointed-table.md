@@ -6,7 +6,7 @@
 
 **Fix.** The choice also goes by what the returning trios report. So the site waits for a checkpoint from after the loss, and is then named in `tables_lack_sites`.
 
-**Test.** `SiteRepairTest.aCheckpointedTableOutlivesTheLossOfOneSitesDisks`, which failed before the fix. The tester's script was not run again.
+**Test.** `SiteRepairTest.aCheckpointedTableOutlivesTheLossOfOneSitesDisks`, which failed before the fix.
 
 **Cost.** The site rejoins such a query a minute or two later.
 

@@ -10,3 +10,5 @@ Replicas ask for neither frames nor a share of a table from before, and the plac
 **Test.** `SiteRepairTest.aQueryThatHasWaitedPastTheRetentionTimeSkipsNoWindowWhenAnotherSiteGainsItsStream`, which was expected to fail. It now also runs with a table that trios keep and a checkpointed one; those two cases were not run before the fix.
 
 **Cost.** A new section in the catalog, written only once every node is upgraded. Until then no site lets its log go for such a query.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -31,14 +31,15 @@ public record PlacementInput(
      * A node's fitness.
      *
      * @param usable whether it may get new replicas
+     * @param lastResort whether it may get those that a query can't do without, though it is not usable
      * @param leaveBecause why its replicas should go elsewhere, or null
      * @param mustLeave whether they should go even to nodes that have no room
      * @param cutOff whether it is beyond a cut, where it may still serve its side
      * @param failures its score of recent failures
      */
     public record Condition(
-            boolean usable, @Nullable String leaveBecause, boolean mustLeave, boolean cutOff, double failures) {
-        static final Condition SOUND = new Condition(true, null, false, false, 0);
+            boolean usable, boolean lastResort, @Nullable String leaveBecause, boolean mustLeave, boolean cutOff, double failures) {
+        static final Condition SOUND = new Condition(true, false, null, false, false, 0);
     }
 
     /** Before anything has been measured. */

@@ -6,6 +6,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
 import dev.braid.catalog.Zones;
+import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
@@ -20,6 +21,7 @@ import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -66,21 +68,30 @@ public final class WorkingPlacement {
         }
     }
 
-    /**
-     * The sites whose every node is being drained, which the final replicas must do without. Two that ingest still count, since a site
-     * that reads them {@linkplain Dataflow#guards can't finish a window alone}.
-     */
+    /** The sites whose every node is being drained, which the final replicas must do without. */
     private static Set<String> closingSites(ClusterState state) {
-        List<Site> drained = state.topology().sites().stream()
-                .filter(site ->
-                        site.nodes().stream().allMatch(node -> state.draining().contains(node.id())))
-                .toList();
-        long ingesting =
-                drained.stream().filter(site -> !site.trios().isEmpty()).count();
-        return drained.stream()
-                .filter(site -> site.trios().isEmpty() || ingesting < 2)
+        return state.topology().sites().stream()
+                .filter(site -> site.nodes().stream().allMatch(node -> state.draining().contains(node.id())))
                 .map(Site::name)
                 .collect(Collectors.toSet());
+    }
+
+    /**
+     * The nodes chosen for a slot, with a drained or limping one for a twin if there is no other and the first is at a site that
+     * {@linkplain Dataflow#guards can't finish a window alone}.
+     */
+    List<NodeId> withLastResort(Slot slot, List<NodeId> present, List<NodeId> chosen) {
+        if (chosen.size() != 1 || slot.copies() < 2) return chosen;
+        Site first = topology().siteOf(chosen.getFirst());
+        if (!Dataflow.guards(topology(), slot.query(), first.name())) return chosen;
+        return topology().nodes().stream()
+                .filter(node -> !node.site().equals(first.name()))
+                .map(Node::id)
+                .filter(node -> facts.condition(node).lastResort() && slot.sites().get(siteOf(node)) && !isLeaving(slot.partition(), node))
+                .min(Comparator.comparing((NodeId node) -> !present.contains(node))
+                        .thenComparingDouble(node -> loads.costMillis(node, slot.query(), slot.partition(), 0)))
+                .map(node -> List.of(chosen.getFirst(), node))
+                .orElse(chosen);
     }
 
     /** Adds replicas to a draft for each shared job, and each stage of these versions, that has none. */
@@ -104,12 +115,8 @@ public final class WorkingPlacement {
             for (int pass = 0; pass < 2; pass++)
                 for (Slot slot : empty) {
                     List<NodeId> present = takeOut(slot);
-                    add(
-                            query,
-                            slot.partition(),
-                            new NodeChooser(this, slot, present)
-                                    .choose(List.of())
-                                    .nodes());
+                    List<NodeId> chosen = new NodeChooser(this, slot, present).choose(List.of()).nodes();
+                    add(query, slot.partition(), withLastResort(slot, present, chosen));
                 }
             placed.addAll(empty);
         }

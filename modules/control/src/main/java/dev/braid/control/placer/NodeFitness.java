@@ -106,6 +106,14 @@ public final class NodeFitness {
         return view.isUp(node) && !view.isOverdue(node) && leaveBecause(node) == null;
     }
 
+    /** Whether it is drained or limps, but runs, while no more than one site has a usable node. */
+    boolean isLastResort(NodeId node) {
+        return view.isUp(node)
+                && !view.isOverdue(node)
+                && !isUsable(node)
+                && store.state().topology().nodes().stream().filter(other -> isUsable(other.id())).map(Node::site).distinct().limit(2).count() < 2;
+    }
+
     private @Nullable String leaveBecause(NodeId node) {
         if (store.state().draining().contains(node)) return "is being drained";
         if (isLost(node)) return "is down";
@@ -124,6 +132,7 @@ public final class NodeFitness {
                         node.id(),
                         new PlacementInput.Condition(
                                 isUsable(node.id()),
+isLastResort(node.id()),
                                 leaveBecause(node.id()),
                                 isLost(node.id()) || store.state().draining().contains(node.id()),
                                 isCutOff(node.id()),
