@@ -38,7 +38,8 @@ class DrainedSitesTest {
         post("nodes/" + second + "/drain", "");
         post("nodes/" + third + "/drain", "");
         post("queries", query);
-        assertThat(allStages(nodes -> nodes.contains(second) || nodes.contains(third))).isTrue();
+        assertThat(allStages(nodes -> nodes.contains(second) || nodes.contains(third)))
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -49,7 +50,10 @@ class DrainedSitesTest {
             post("sites/" + rig.catalog().topology().node(node).site() + "/suspend", "");
             post("nodes/" + node + "/drain", "");
         }
-        rig.await("empty nodes", 90, () -> !rig.hosts(second) && !rig.hosts(third) && allStages(nodes -> nodes.size() == 2));
+        rig.await(
+                "empty nodes",
+                90,
+                () -> !rig.hosts(second) && !rig.hosts(third) && allStages(nodes -> nodes.size() == 2));
     }
 
     private boolean allStages(Predicate<List<NodeId>> wanted) {
@@ -62,14 +66,34 @@ class DrainedSitesTest {
     }
 
     private static NodeId onlyNodeOf(int site) {
-        return Maps.topology(3, 1, 1).sites().stream().filter(one -> !one.consoles()).toList().get(site - 1).nodes().getFirst().id();
+        return Maps.topology(3, 1, 1).sites().stream()
+                .filter(one -> !one.consoles())
+                .toList()
+                .get(site - 1)
+                .nodes()
+                .getFirst()
+                .id();
     }
 
     private static Topology topology() {
         var sites = new ArrayList<>(Maps.topology(3, 3, 1).sites());
-        sites.replaceAll(site -> new Site(site.name(), site.region(), site.location(), site.streams(), site.consoles(),
-                site.nodes().subList(0, site.consoles() ? 3 : 1), List.of()));
+        sites.replaceAll(site -> new Site(
+                site.name(),
+                site.region(),
+                site.location(),
+                site.streams(),
+                site.consoles(),
+                site.nodes().subList(0, site.consoles() ? 3 : 1),
+                List.of()));
         var bare = new Topology(sites);
-        return new Topology(sites.stream().map(site -> Trios.form(site, List.of(site.consoles() ? List.of() : List.of(site.nodes().getFirst().id(), ASKED, new NodeId("europe1-2"))), bare)).toList());
+        return new Topology(sites.stream()
+                .map(site -> Trios.form(
+                        site,
+                        List.of(
+                                site.consoles()
+                                        ? List.of()
+                                        : List.of(site.nodes().getFirst().id(), ASKED, new NodeId("europe1-2"))),
+                        bare))
+                .toList());
     }
 }

@@ -6,6 +6,7 @@ import dev.braid.frame.StreamDefinition;
 import dev.braid.frame.Type;
 import dev.braid.operators.plan.Outline;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
 import dev.braid.operators.plan.SqlException;
 import dev.braid.operators.plan.Stage;
@@ -32,6 +33,16 @@ final class Plans implements Planner {
                                     word,
                                     StreamDefinition.withDefaultGraces(
                                             name, Schema.of(new Field("ts", Type.TIMESTAMP, false))));
+                        case "lenient" ->
+                            new DeclaredStream(
+                                    name,
+                                    word,
+                                    new StreamDefinition(
+                                            name,
+                                            Schema.of(new Field("ts", Type.TIMESTAMP, false)),
+                                            5000,
+                                            10_000,
+                                            300_000));
                         case "view" -> new DeclaredName(name, word, false);
                         default -> new DeclaredQuery(name, word, plan(parts[0]), word.endsWith("!"));
                     });
@@ -62,7 +73,13 @@ final class Plans implements Planner {
                     shape.equals("regional") ? 30 : shape.equals("table") ? Stage.UNBOUNDED : 0);
         if (shape.equals("global")) add(stages, Stage.Scope.GLOBAL, 0);
         add(stages, Stage.Scope.FINAL, 0);
-        return new QueryPlan(1, Schema.of(new Field("n", Type.BIGINT, true)), stages);
+        return new QueryPlan(
+                1,
+                Schema.of(new Field("n", Type.BIGINT, true)),
+                stages,
+                shape.equals("impatient")
+                        ? new QueryOptions(QueryOptions.RegionalFeeds.OFF, 5000)
+                        : QueryOptions.DEFAULT);
     }
 
     private static void add(List<Stage> stages, Stage.Scope scope, int history) {

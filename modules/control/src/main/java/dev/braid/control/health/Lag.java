@@ -1,5 +1,6 @@
 package dev.braid.control.health;
 
+import dev.braid.catalog.Catalog;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -8,6 +9,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.frame.StreamDefinition;
 import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
@@ -40,8 +42,23 @@ public final class Lag {
     }
 
     public static boolean sealsOnTime(ClusterView view, Trio trio) {
+        return sealsWithin(view, trio, ON_TIME_WINDOWS);
+    }
+
+    /** Whether it is no later than sound probes may make it, by using all the grace that its site's streams give them. */
+    public static boolean sealsWithinGrace(ClusterView view, Catalog catalog, Trio trio) {
+        List<String> streams = catalog.topology().site(trio.site()).streams();
+        long graceMillis = catalog.streams().stream()
+                .filter(stream -> streams.contains(stream.name()))
+                .mapToLong(StreamDefinition::graceMillis)
+                .max()
+                .orElse(0);
+        return sealsWithin(view, trio, ON_TIME_WINDOWS + graceMillis / Windows.LENGTH_MILLIS);
+    }
+
+    private static boolean sealsWithin(ClusterView view, Trio trio, long windows) {
         return !trio.members().stream().allMatch(view::isOverdue)
-                && sealsBehind(view, trio).orElse(Long.MAX_VALUE) <= ON_TIME_WINDOWS;
+                && sealsBehind(view, trio).orElse(Long.MAX_VALUE) <= windows;
     }
 
     /** For how long the trio is not known to have sealed a window, or 0 while it seals on time. */

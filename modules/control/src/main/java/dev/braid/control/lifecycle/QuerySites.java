@@ -14,12 +14,17 @@ import dev.braid.operators.plan.QueryOptions;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, for each query by itself, when a site or one of its streams begins or ceases to count. */
 public final class QuerySites {
+    private record Seal(long before, long seenMillis) {}
+
+    private final Map<String, Seal> lastSeals = new HashMap<>();
     private final ClusterView view;
     private final Handovers handovers;
 
@@ -45,6 +50,7 @@ public final class QuerySites {
 
     /** Starts new versions of each query whose sites or streams should change. */
     public void renewVersions(ClusterState state, Draft draft) {
+        noteSeals(state);
         for (Query query : state.catalog().queries()) {
             if (!query.isOpen() || Handovers.isChanging(state, draft, query.name()) || freeEarlier(state, draft, query))
                 continue;
@@ -97,9 +103,10 @@ public final class QuerySites {
                 .map(state.topology()::trio)
                 .filter(trio -> !state.suspendedSites().contains(trio.site()))
                 .filter(trio -> query.leftOutSites().contains(trio.site())
-                        ? !sealsOnTime(trio)
+                        ? !keepsUp(state, trio)
                         : query.trios().contains(trio.name())
-                                && Lag.silentMillis(view, trio) >= options.leaveOutAfterMillis())
+                                && !keepsUp(state, trio)
+                                && silentMillis(trio) >= options.leaveOutAfterMillis())
                 .map(Trio::site)
                 .distinct()
                 .sorted()
@@ -118,7 +125,7 @@ public final class QuerySites {
             if (!read.contains(feed.trio())) continue;
             Trio trio = state.topology().trio(feed.trio());
             if (version.leftOutSites().contains(trio.site())
-                    && (!Lag.sealsOnTime(view, trio)
+                    && (!Lag.sealsWithinGrace(view, state.catalog(), trio)
                             || Lag.keptFrom(view, trio)
                                     > Math.max(neededFrom, feed.firstWindowOf(state.topology(), version.plan()))))
                 sites.add(trio.site());
@@ -157,7 +164,8 @@ public final class QuerySites {
     public void openGainedStreams(ClusterState state, Draft draft) {
         for (Site site : state.topology().sites())
             for (String stream : site.gainedStreams().keySet()) {
-                if (site.streams().contains(stream) || !site.trios().stream().allMatch(this::sealsOnTime)) continue;
+                if (site.streams().contains(stream) || !site.trios().stream().allMatch(trio -> keepsUp(state, trio)))
+                    continue;
                 if (state.running().stream()
                         .anyMatch(version -> Zones.misses(version, site, stream)
                                 && !version.leftOutSites().contains(site.name())
@@ -210,10 +218,28 @@ public final class QuerySites {
     private boolean keepUp(ClusterState state, List<String> wanted, Query query) {
         return state.topology().trios().stream()
                 .filter(trio -> wanted.contains(trio.name()) != query.trios().contains(trio.name()))
-                .allMatch(this::sealsOnTime);
+                .allMatch(trio -> keepsUp(state, trio));
     }
 
-    private boolean sealsOnTime(Trio trio) {
-        return Lag.sealsOnTime(view, trio);
+    private boolean keepsUp(ClusterState state, Trio trio) {
+        return Lag.sealsWithinGrace(view, state.catalog(), trio);
+    }
+
+    /** A trio that is sealing its backlog is late, but not silent. */
+    private long silentMillis(Trio trio) {
+        long behind = Lag.silentMillis(view, trio);
+        return lastSeals.get(trio.name()) instanceof Seal seal
+                ? Math.min(behind, view.millis() - seal.seenMillis())
+                : behind;
+    }
+
+    private void noteSeals(ClusterState state) {
+        for (Trio trio : state.topology().trios()) {
+            long before = Lag.sealedBefore(view, trio);
+            Seal last = lastSeals.get(trio.name());
+            // The first report doesn't tell when that window was sealed.
+            if (before > 0 && (last == null || before > last.before()))
+                lastSeals.put(trio.name(), new Seal(before, last == null ? 0 : view.millis()));
+        }
     }
 }

@@ -81,7 +81,10 @@ public final class MovePlanner {
                 var chooser = new NodeChooser(layout, slot, present);
                 List<NodeId> leaving =
                         present.stream().filter(node -> !kept.contains(node)).toList();
-                List<NodeId> chosen = needed ? layout.withLastResort(slot, present, chooser.choose(kept).nodes()) : chooser.chooseInPlaceOf(kept, leaving).nodes();
+                List<NodeId> chosen = needed
+                        ? layout.withLastResort(
+                                slot, present, chooser.choose(kept).nodes())
+                        : chooser.chooseInPlaceOf(kept, leaving).nodes();
                 // A repair is called off once its leavers are sound, and twins that share a site always were.
                 boolean sound = !leaving.isEmpty() && leaving.stream().allMatch(layout::isUsable);
                 settle(

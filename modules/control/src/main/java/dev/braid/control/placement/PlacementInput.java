@@ -38,7 +38,12 @@ public record PlacementInput(
      * @param failures its score of recent failures
      */
     public record Condition(
-            boolean usable, boolean lastResort, @Nullable String leaveBecause, boolean mustLeave, boolean cutOff, double failures) {
+            boolean usable,
+            boolean lastResort,
+            @Nullable String leaveBecause,
+            boolean mustLeave,
+            boolean cutOff,
+            double failures) {
         static final Condition SOUND = new Condition(true, false, null, false, false, 0);
     }
 

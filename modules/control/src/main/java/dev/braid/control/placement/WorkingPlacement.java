@@ -71,7 +71,8 @@ public final class WorkingPlacement {
     /** The sites whose every node is being drained, which the final replicas must do without. */
     private static Set<String> closingSites(ClusterState state) {
         return state.topology().sites().stream()
-                .filter(site -> site.nodes().stream().allMatch(node -> state.draining().contains(node.id())))
+                .filter(site ->
+                        site.nodes().stream().allMatch(node -> state.draining().contains(node.id())))
                 .map(Site::name)
                 .collect(Collectors.toSet());
     }
@@ -87,7 +88,9 @@ public final class WorkingPlacement {
         return topology().nodes().stream()
                 .filter(node -> !node.site().equals(first.name()))
                 .map(Node::id)
-                .filter(node -> facts.condition(node).lastResort() && slot.sites().get(siteOf(node)) && !isLeaving(slot.partition(), node))
+                .filter(node -> facts.condition(node).lastResort()
+                        && slot.sites().get(siteOf(node))
+                        && !isLeaving(slot.partition(), node))
                 .min(Comparator.comparing((NodeId node) -> !present.contains(node))
                         .thenComparingDouble(node -> loads.costMillis(node, slot.query(), slot.partition(), 0)))
                 .map(node -> List.of(chosen.getFirst(), node))
@@ -115,7 +118,9 @@ public final class WorkingPlacement {
             for (int pass = 0; pass < 2; pass++)
                 for (Slot slot : empty) {
                     List<NodeId> present = takeOut(slot);
-                    List<NodeId> chosen = new NodeChooser(this, slot, present).choose(List.of()).nodes();
+                    List<NodeId> chosen = new NodeChooser(this, slot, present)
+                            .choose(List.of())
+                            .nodes();
                     add(query, slot.partition(), withLastResort(slot, present, chosen));
                 }
             placed.addAll(empty);

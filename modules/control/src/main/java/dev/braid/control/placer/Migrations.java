@@ -186,7 +186,9 @@ final class Migrations {
         if (!areEnough(
                 move,
                 state,
-                joiner -> !fitness.isLost(joiner.node()) && (!state.draining().contains(joiner.node()) || fitness.isLastResort(joiner.node())))) return true;
+                joiner -> !fitness.isLost(joiner.node())
+                        && (!state.draining().contains(joiner.node()) || fitness.isLastResort(joiner.node()))))
+            return true;
         if (move.cause() == Move.Cause.REPAIR)
             return !move.leavers().isEmpty() && move.leavers().stream().allMatch(this::isLevelAgain);
         return !Collections.disjoint(move.joiners(), sizing.outgrown())

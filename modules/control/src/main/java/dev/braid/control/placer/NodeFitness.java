@@ -111,7 +111,13 @@ public final class NodeFitness {
         return view.isUp(node)
                 && !view.isOverdue(node)
                 && !isUsable(node)
-                && store.state().topology().nodes().stream().filter(other -> isUsable(other.id())).map(Node::site).distinct().limit(2).count() < 2;
+                && store.state().topology().nodes().stream()
+                                .filter(other -> isUsable(other.id()))
+                                .map(Node::site)
+                                .distinct()
+                                .limit(2)
+                                .count()
+                        < 2;
     }
 
     private @Nullable String leaveBecause(NodeId node) {
@@ -132,7 +138,7 @@ public final class NodeFitness {
                         node.id(),
                         new PlacementInput.Condition(
                                 isUsable(node.id()),
-isLastResort(node.id()),
+                                isLastResort(node.id()),
                                 leaveBecause(node.id()),
                                 isLost(node.id()) || store.state().draining().contains(node.id()),
                                 isCutOff(node.id()),

@@ -242,7 +242,9 @@ final class Reconciler {
             if (sameSlicing == (move.cause() == Move.Cause.RESLICE)) return false;
         }
         return move.joiners().stream()
-                        .allMatch(joiner -> draft.topology.contains(joiner.node()) && (fitness.isUsable(joiner.node()) || (move.cause() == Move.Cause.REPAIR && fitness.isLastResort(joiner.node()))))
+                        .allMatch(joiner -> draft.topology.contains(joiner.node())
+                                && (fitness.isUsable(joiner.node())
+                                        || (move.cause() == Move.Cause.REPAIR && fitness.isLastResort(joiner.node()))))
                 && move.leavers().stream().allMatch(leaver -> draft.replicas.contains(leaver.serving(true)));
     }
 }
