@@ -12,3 +12,5 @@ Falling back on the cluster file's addresses would have been simpler, but a file
 **Test.** `IdentityTest.nodesThatWereDownWhileAllOthersMovedFindThemAgain`, which failed before.
 
 **Cost.** About ten bytes in an inquiry.
+
+**Rerun.** The script holds.

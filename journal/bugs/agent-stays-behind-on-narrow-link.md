@@ -10,3 +10,5 @@
 The first replaces a test in which one batch alone was hedged; that is now wrong by design.
 
 **Cost.** Behind a proxy, a batch at a silent node waits for the next one's receipt, about 250 ms.
+
+**Rerun.** The script holds, and so does that of the silent node behind nginx. On 64 kbit/s with batches of 1 kB, the agents caught up within 45 s, a little after those of 0.3, and had 593 to 725 late rows against their 570.

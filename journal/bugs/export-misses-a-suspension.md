@@ -9,3 +9,5 @@
 **Test.** `ExportCommandTest.aCatalogThatMayLackASuspensionIsNotTrustedInSilence`, which failed before.
 
 **Cost.** 4 s for each node that is cut off.
+
+**Rerun.** The script holds.

@@ -10,3 +10,5 @@ Two sites behind one proxy shared a spool in 0.3 too, and now have one each.
 **Test.** `FeedsTest.butNeverByAnotherSitesAgent`, which failed before.
 
 **Cost.** None.
+
+**Rerun.** The script holds.

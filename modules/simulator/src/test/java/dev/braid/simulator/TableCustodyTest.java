@@ -162,6 +162,26 @@ class TableCustodyTest extends TableScenario {
         await(() -> oldestKept() > dropped, 200);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5000, 7000, 7500, 8000, 10_000})
+    void itsEndIsNotMovedBeforeWindowsThatTheSiteGivesJustThen(int wakesAfterMillis) {
+        start("measurements WHERE site = 's1'");
+        keysAfter(5);
+        List<Machine> site = world.machines().stream().filter(at("s1")).toList();
+        Runnable heal = world.network().cut(site::contains, other -> !site.contains(other));
+        world.runFor(Duration.ofSeconds(15));
+        var asked = new NodeId("s0-1");
+        Requests.ok(cluster, asked, "POST sites/s1/suspend", "");
+        Requests.ok(cluster, asked, "DELETE queries/q", "");
+        // Slow disks widen the time between the placer's decision and its effect.
+        world.machines().stream().filter(at("s0")).forEach(machine -> machine.disk().syncNanos = 400_000_000);
+        world.runFor(Duration.ofMillis(wakesAfterMillis));
+        heal.run();
+        await(() -> console.endedBecause() != null, 40);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(console.nextWindow()).isEqualTo(newest().endWindow());
+    }
+
     @Test
     void aTableOutlivesOneDiskThatIsLostJustAsASuspensionTakesEffect() {
         start(REGIONAL_TABLE);

@@ -48,13 +48,15 @@ final class Retirement {
                         && !awaitsMend(state, query)
                         && state.catalog().keptCheckpoints().stream()
                                 .noneMatch(kept -> kept.partition().query() == query.id())) draft.queries.remove(query);
-            } else if (query.holdWindow() == Query.OPEN
-                    && draft.handovers.isEmpty()
-                    && isDelivered(state, query)
-                    && setTablesAside(state, draft, query)) {
-                draft.removeReplicas(query.id());
-                if (isDropped(state, query) && (readsSuspendedSite(state, query) || hasFailed(state, query)))
-                    endWhereItBrokeOff(state, draft, query);
+            } else if (query.holdWindow() != Query.OPEN) {
+                if (draft.handovers.isEmpty()) endWhereItBrokeOff(state, draft, query);
+            } else if (draft.handovers.isEmpty() && isDelivered(state, query) && setTablesAside(state, draft, query)) {
+                long given = nextWindow(state, query);
+                if (given < query.endWindow()
+                        && isDropped(state, query)
+                        && (readsSuspendedSite(state, query) || hasFailed(state, query)))
+                    draft.queries.set(draft.queries.indexOf(query), query.holdingAt(given));
+                else draft.removeReplicas(query.id());
             }
         }
     }
@@ -108,13 +110,22 @@ final class Retirement {
                 .anyMatch(trio -> state.suspendedSites().contains(trio.site()));
     }
 
-    /** Its consoles would wait for the suspended site's nodes to say that they lack the rest. No other rows take those windows' place. */
-    private void endWhereItBrokeOff(ClusterState state, Draft draft, Query dropped) {
-        standings(state, dropped)
-                .mapToLong(Results.Standing::nextWindow)
+    /**
+     * Its consoles would wait for the suspended site's nodes to say that they lack the rest. No other rows take those windows'
+     * place. It is held first, since that site may return and give more while the reports are on their way.
+     */
+    private void endWhereItBrokeOff(ClusterState state, Draft draft, Query held) {
+        if (!standings(state, held).allMatch(Results.Standing::held)) return;
+        draft.queries.set(draft.queries.indexOf(held), held.endingAt(nextWindow(state, held), held.stoppedBecause()));
+        draft.removeReplicas(held.id());
+    }
+
+    /** The first window that no console node has given. */
+    private long nextWindow(ClusterState state, Query query) {
+        return standings(state, query)
+                .mapToLong(standing -> Math.min(standing.nextWindow(), query.endWindow()))
                 .max()
-                .ifPresent(end -> draft.queries.set(
-                        draft.queries.indexOf(dropped), dropped.endingAt(Math.min(end, dropped.endWindow()), null)));
+                .orElse(query.endWindow());
     }
 
     /** Whether it ended by a drop, or the versions that followed it did. */
