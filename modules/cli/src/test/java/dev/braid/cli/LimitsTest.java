@@ -2,6 +2,7 @@ package dev.braid.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.wire.WireWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -41,6 +42,7 @@ class LimitsTest {
     private static final int WIDE_COLUMNS = 63;
     private static final String SQL = """
             CREATE STREAM narrow (ts TIMESTAMP NOT NULL, n BIGINT);
+            CREATE STREAM columnar (ts TIMESTAMP NOT NULL);
             CREATE STREAM texts (ts TIMESTAMP NOT NULL, line VARCHAR);
             CREATE STREAM wide (ts TIMESTAMP NOT NULL, %s);
             CREATE QUERY lines AS SELECT line FROM texts;
@@ -79,7 +81,7 @@ class LimitsTest {
                     file,
                     Files.readString(file)
                             .replaceFirst("sql: .*", "sql: [limits.sql]")
-                            .replace("measurements, route_changes", "narrow, texts, wide"));
+                            .replace("measurements, route_changes", "narrow, columnar, texts, wide"));
             token = cluster.token("admin");
             cluster.startAll();
             firstWindow = System.currentTimeMillis() / 1000;
@@ -114,6 +116,8 @@ class LimitsTest {
                     return new Request(request.path, padded(request.body, bytes), request.headers);
                 }),
                 new Limit("rows", 1_000_000, 400, rows -> oneOff("narrow", "rows-" + rows, list(rows, _ -> "{}", ","))),
+                new Limit("binary rows", 1_000_000, 400, rows -> binary("rows-" + rows, 0, rows)),
+                new Limit("relayed sources", 50_000, 400, others -> binary("relay-" + others, others, 1)),
                 new Limit(
                         "values",
                         5_000_000 / (WIDE_COLUMNS + 1),
@@ -230,7 +234,7 @@ class LimitsTest {
         if (size <= limit.most) status.isEqualTo(200);
         else if (size >= limit.refusedFrom) status.isEqualTo(limit.refusal);
         else status.isIn(200, limit.refusal);
-        if (reply.statusCode() == 200 && request.path.endsWith("/batches"))
+        if (reply.statusCode() == 200 && request.path.endsWith("/batches") && request.body.startsWith("{"))
             saved.put(request.body.split("\"", 5)[3], request.path.split("/")[3]);
     }
 
@@ -253,7 +257,8 @@ class LimitsTest {
                 .timeout(Duration.ofMinutes(2))
                 .header("Authorization", "Bearer " + token);
         request.headers.forEach(builder::header);
-        if (!request.body.isEmpty()) builder.POST(HttpRequest.BodyPublishers.ofString(request.body));
+        if (!request.body.isEmpty())
+            builder.POST(HttpRequest.BodyPublishers.ofString(request.body, StandardCharsets.ISO_8859_1));
         for (int tries = 1; ; tries++) {
             cluster.assertAlive();
             HttpResponse<T> reply = http.send(builder.build(), handler);
@@ -282,6 +287,30 @@ class LimitsTest {
                 "/v1/streams/" + stream + "/batches",
                 body,
                 rows.startsWith("{\"ts") ? Map.of("Idempotency-Key", source) : Map.of());
+    }
+
+    /** A source's only batch, written from the manual. With other sources, of one row each, it is a relay's. */
+    private static Request binary(String source, int others, int rows) {
+        long from = System.currentTimeMillis() - 1;
+        var out = new WireWriter().u8(others == 0 ? 1 : 3).text(source);
+        out.varint(from).varint(1).u8(1).varint(others + rows);
+        if (others > 0) out.varint(others);
+        for (int i = 0; i <= others; i++) {
+            int count = i < others ? 1 : rows;
+            byte[] column = new WireWriter()
+                    .u8(0)
+                    .varint(2 * from)
+                    .u8(1)
+                    .raw(new byte[count])
+                    .toBytes();
+            if (others > 0)
+                out.text(i < others ? "other-" + i : source).varint(count).varint(column.length);
+            out.raw(column);
+        }
+        return new Request(
+                "/v1/streams/columnar/batches",
+                new String(out.toBytes(), StandardCharsets.ISO_8859_1),
+                Map.of("Content-Type", "application/vnd.braid.batch"));
     }
 
     private static Request explain(String script) {
