@@ -20,4 +20,4 @@ The queue that lets only one large body be parsed at a time went by its bytes, s
 
 **Left.** Ingest holds about four copies of a batch while it saves and sends it, which is 120 MB for the largest. We have not shown that a heap of 256 MiB is enough for that.
 On busy cores such a batch also had the trio answer 503 to others for some seconds.
-The test doesn't draw binary bodies, relays' batches, backups or the limit on connections.
+The test doesn't draw backups or the limit on connections.
