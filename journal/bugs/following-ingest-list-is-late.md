@@ -13,4 +13,4 @@ a member's start, every source counts as using that member.
 **Cost.** A forwarded probe that declares nothing, and dies while any member is out, holds its window for `failover_grace`. Before, that took the member that it used.
 The fix also made an older test's wait 3 ms too long, since a forwarder's word is up to 50 ms old. The last looks at such a source now come every 10 ms.
 
-**Rerun.** The tester's script holds on aff7d516. [A later fix](probe-that-changes-node-is-late.md) replaced this rule with a wider one, whose cost is higher.
+**Rerun.** The tester's script holds on aff7d516.

@@ -11,4 +11,4 @@ had used for three batches, though a turn through six nodes takes six.
 
 **Cost.** If such a probe declares nothing and dies while any of its nodes has failed, it holds its window for `failover_grace`, as at a site of one trio.
 
-**Rerun.** The tester's script holds on aff7d516. [A later fix](probe-that-changes-node-is-late.md) replaced this rule with a wider one, whose cost is higher.
+**Rerun.** The tester's script holds on aff7d516.

@@ -151,6 +151,7 @@ class AvailabilityTest {
     }
 
     @Test
+    @ExpectedToFail("The live members can't tell it from a source that has died, which may cost only the grace")
     void aSourceThatDeclaresNothingAndMovesToAFrozenMemberIsNotLate() {
         Probe probe = site.addProbe(1, true);
         site.addProbes(9, false);
@@ -309,7 +310,6 @@ class AvailabilityTest {
     }
 
     @Test
-    @ExpectedToFail("A live source may have taken its next batch to the member that is out")
     void aSourceThatDiesLongAfterItsMemberCostsOnlyTheGrace() {
         site.addProbes(12, false);
         site.run(15_000).machine(2).kill();

@@ -125,6 +125,21 @@ class MembershipTest {
     }
 
     @Test
+    void norIsOneThatDeclaresItsTimeAndMovesToAFrozenNodeOfAnotherTrio() {
+        var site = new TestSite(1, 6);
+        site.trios = new ArrayList<>(List.of(site.trio("ams", 0, 1, 2), site.trio("ams/2", 3, 4, 5)));
+        int frozen = outsider(site.start());
+        Probe probe = site.addProbe(3 - frozen, true).declare(3000);
+        site.addProbes(18, false);
+        site.run(15_000).machine(frozen).pause();
+        site.run(4000).runToPhase(900);
+        probe.node = frozen;
+        site.run(1500).machine(frozen).resume();
+        site.run(5000);
+        assertThat(probe.lateWindows()).isEmpty();
+    }
+
+    @Test
     void aForwardedSourceThatDiesAsAnyNodeFailsCostsItsDeclaredTime() {
         for (int failed = 0; failed < 6; failed++) {
             TestSite site = withForwardedSource(failed, Level.OF_NEW_CLUSTER);

@@ -9,8 +9,9 @@ import dev.braid.wire.WireWriter;
  * @param idleMillis the source's {@link IdleTime}, with the moments of {@link Availability#doubt} counted
  * @param silentMillis how long the source has kept this window waiting, beyond doubt
  * @param fault what the member may have done to the source's requests since that was last up to date
+ * @param used whether the source has lately sent its batches there
  */
-record Evidence(long idleMillis, long silentMillis, Fault fault) {
+record Evidence(long idleMillis, long silentMillis, Fault fault, boolean used) {
     enum Fault {
         NONE,
         /** A request may have been refused, or answered after the source had stopped waiting. */
@@ -22,13 +23,10 @@ record Evidence(long idleMillis, long silentMillis, Fault fault) {
     private static final Fault[] FAULTS = Fault.values();
 
     static Evidence read(WireReader in) {
-        var evidence = new Evidence(in.varint(), in.varint(), in.oneOf(FAULTS));
-        in.bool();
-        return evidence;
+        return new Evidence(in.varint(), in.varint(), in.oneOf(FAULTS), in.bool());
     }
 
-    /** The flag tells a member of release 0.3 that the source may have used this one. */
     void write(WireWriter out) {
-        out.varint(idleMillis).varint(silentMillis).u8(fault.ordinal()).bool(true);
+        out.varint(idleMillis).varint(silentMillis).u8(fault.ordinal()).bool(used);
     }
 }

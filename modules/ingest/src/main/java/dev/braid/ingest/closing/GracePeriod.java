@@ -180,9 +180,10 @@ public final class GracePeriod {
             Source source = pending.get(i);
             @Nullable
             Evidence[] evidence = {polls.evidence(0, source, window), polls.evidence(1, source, window), own.get(i)};
+            int started = peerWatch.startedSince(source.upToDateAt - source.stream.failoverGraceMillis());
             GraceVerdict verdict = waitedMillis >= longestMillis(source) && polls.anyAnswered(window)
                     ? new GraceVerdict(Rule.OUTAGE_GRACE, 0)
-                    : GraceVerdict.of(source, evidence);
+                    : GraceVerdict.of(source, evidence, source.latelyUsed() | started);
             if (verdict.remainingMillis() > longest.remainingMillis()) longest = verdict;
         }
         return longest;

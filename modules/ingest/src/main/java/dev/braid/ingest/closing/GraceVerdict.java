@@ -13,14 +13,22 @@ record GraceVerdict(Rule rule, long remainingMillis) {
      * Weighs the members' evidence.
      *
      * @param evidence by member, and null from one that hasn't answered
+     * @param usedMembers those that the source may have sent its next batch to, as the asker knows, one bit each
      */
-    static GraceVerdict of(Source source, @Nullable Evidence[] evidence) {
+    static GraceVerdict of(Source source, @Nullable Evidence[] evidence, int usedMembers) {
         long grace = source.stream.graceMillis();
         long failover = grace + source.bindingFailoverMillis();
         boolean declared = source.failoverMillis > 0;
 
-        // A source may take its next batch to any member, whichever it has used so far.
-        long byGrace = sorted(evidence, each -> each.fault() == Fault.NONE ? grace - each.silentMillis() : UNMET)[2];
+        // What two members were shut out by has most likely struck the third too, even if it was too slow to notice.
+        long byGrace = anyTwo(evidence, each -> each.fault() == Fault.SHUT_OUT ? UNMET : grace - each.silentMillis());
+        for (int member = 0; member < evidence.length; member++) {
+            Evidence each = evidence[member];
+            if (declared || (usedMembers & 1 << member) != 0 || (each != null && each.used()))
+                byGrace = each == null || each.fault() != Fault.NONE
+                        ? UNMET
+                        : Math.max(byGrace, grace - each.silentMillis());
+        }
         long byDeclaration = declared ? byDeclaration(evidence, failover, source.roams()) : UNMET;
         long byFailoverGrace = anyTwo(
                 evidence,

@@ -32,6 +32,7 @@ public final class PeerWatch {
         boolean ready;
         boolean storing;
         int session = 1;
+        long startedAt = ReadThrough.NEVER;
         long heardAt = ReadThrough.NEVER;
     }
 
@@ -121,11 +122,17 @@ public final class PeerWatch {
 
     public void started(Peer peer) {
         LOG.info("{} has started", peer.id());
+        sides[peer.slot()].startedAt = availability.nowAt();
     }
 
     /** Changes whenever a peer may have forgotten what it was told about the sources. */
     int session(int slot) {
         return sides[slot].session;
+    }
+
+    /** The peers that have started since then, one bit each. They accept connections before they can answer them. */
+    int startedSince(long at) {
+        return (sides[0].startedAt > at ? 1 : 0) | (sides[1].startedAt > at ? 2 : 0);
     }
 
     /** Whether both peers have been out of reach since then. */

@@ -122,13 +122,14 @@ public final class RequestWitness {
             return new Evidence(
                     availability.soundMillis(endedAt, throughAt),
                     availability.countedMillis(endedAt, throughAt),
-                    faultSince(endedAt - Windows.LENGTH_MILLIS));
+                    faultSince(endedAt - Windows.LENGTH_MILLIS),
+                    false);
         long sinceAt = source.upToDateAt;
         Fault fault = source.refusedAt > sinceAt ? Fault.SHUT_OUT : faultSince(sinceAt);
         boolean dropped = source.answeredLateAt > sinceAt;
         int failedForwarders = 0;
-        for (NodeId node :
-                source.roams() || source.failoverMillis == 0 ? forwarders.all() : source.forwarders.keySet()) {
+        // A source that declares its time may take its next batch to any node, and costs little to wait for.
+        for (NodeId node : source.failoverMillis > 0 ? forwarders.all() : source.forwarders.keySet()) {
             Forwarders.Forwarder forwarder = forwarders.ask(node);
             if (forwarder.failedAt > sinceAt) failedForwarders++;
             else throughAt = Math.min(throughAt, forwarder.throughAt);
@@ -142,7 +143,10 @@ public final class RequestWitness {
         long silent = covers ? waited : Math.min(waited, source.idle.millis(throughAt));
         long gone = goneMillis(source, endedAt, throughAt);
         return new Evidence(
-                Math.max(idle, gone), Math.max(silent, gone), dropped && fault == Fault.NONE ? Fault.DROPPED : fault);
+                Math.max(idle, gone),
+                Math.max(silent, gone),
+                dropped && fault == Fault.NONE ? Fault.DROPPED : fault,
+                (source.latelyUsed() & 1 << Roster.SELF) != 0);
     }
 
     /**
@@ -180,7 +184,7 @@ public final class RequestWitness {
         if (outcome instanceof SaveOutcome.Overloaded || outcome instanceof SaveOutcome.Unavailable) {
             source.refusedAt = now;
             source.heardAt = now + Availability.RETRY_AFTER_MILLIS;
-            source.use(1 << Roster.SELF);
+            source.use(1 << Roster.SELF, now);
             source.idle.restart(now);
             availability.noteTrouble();
         } else if (heldMillis > PeerWatch.FAILURE_MILLIS) source.answeredLateAt = now;

@@ -32,8 +32,9 @@ public final class Roster {
     /** Who took a batch from its source, besides the peers in slots 0 and 1. */
     public static final int SELF = 2, UNKNOWN = 3;
 
+    static final int EVERY_MEMBER = 7;
+
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
-    private static final int EVERY_MEMBER = 7;
     private static final int MAX_SOURCES = 100_000;
     private static final long FORGET_MILLIS = 600_000;
 
@@ -139,7 +140,7 @@ public final class Roster {
     public Label repeat(Label held, Label sent, int taker, long nowMillis) {
         Source source = sources.get(held.source());
         if (source == null || held.until() != source.newestUntil) return held;
-        source.use(1 << taker);
+        source.use(1 << taker, availability.nowAt());
         boolean announces = source.mayBeAnnounced()
                 && (taker == SELF
                         ? mayAnnounce(source, held)
@@ -368,7 +369,7 @@ public final class Roster {
             source.members = 0;
             if (batch.last()) source.stopsUntil = batch.until();
         }
-        if (batch.until() >= progress) source.use(taker == UNKNOWN ? EVERY_MEMBER : 1 << taker);
+        if (batch.until() >= progress) source.use(taker == UNKNOWN ? EVERY_MEMBER : 1 << taker, availability.nowAt());
         // A source owes nothing between its last batch and its next run, whichever of the two arrives first.
         long coveredUntil = batch.last() ? source.coverage.nextStart(batch.until()) : batch.until();
         source.coverage.add(batch.from(), coveredUntil, openMillis());

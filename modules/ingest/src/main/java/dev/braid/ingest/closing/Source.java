@@ -86,6 +86,7 @@ final class Source {
     private long forwardedAt = ReadThrough.NEVER;
     private int formerFailoverMillis;
     private long formerBindsUntilAt = ReadThrough.NEVER;
+    private final long[] usedAt = {ReadThrough.NEVER, ReadThrough.NEVER, ReadThrough.NEVER};
 
     Source(SourceId id, StreamDefinition stream, int siteNodes, Availability availability) {
         this.id = id;
@@ -133,8 +134,20 @@ final class Source {
         return !awaited || (from <= reach(window) && until >= progress(window));
     }
 
-    void use(int moreMembers) {
+    void use(int moreMembers, long at) {
         members |= moreMembers;
+        for (int member = 0; member < usedAt.length; member++)
+            if ((moreMembers & 1 << member) != 0) usedAt[member] = at;
+    }
+
+    /** The members that it has used since it was last up to date, or just before. A forwarder's receipt invites it to any. */
+    int latelyUsed() {
+        if (wasLatelyForwarded()) return Roster.EVERY_MEMBER;
+        long sinceAt = latelyAt();
+        int used = members;
+        for (int member = 0; member < usedAt.length; member++)
+            if (usedAt[member] != ReadThrough.NEVER && usedAt[member] >= sinceAt) used |= 1 << member;
+        return used;
     }
 
     void forgetOldForwarders() {
