@@ -2,11 +2,13 @@ package dev.braid.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Partition;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.Location;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
+import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -52,6 +54,38 @@ class SiteRemovalTest {
                 .allMatch(replica -> rig.serving(replica.partition()).size() == 2);
         rig.machine(LAST).start();
         awaitTwinsApart();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 1", "4, 2"})
+    void aDeadConsoleSitesFinalReplicaIsMadeUpForUntilItIsBack(int otherSites, int otherConsoleSites) {
+        form(otherSites, otherConsoleSites, true);
+        Partition last = rig.query("q").finalPartition();
+        int copies = rig.serving(last).size();
+        rig.machine(LAST).kill();
+        rig.await("replacements", 15, () -> !rig.hosts(LAST));
+        assertThat(rig.serving(last)).hasSize(copies);
+        rig.machine(LAST).start();
+        rig.await(
+                "the final replica back, and none to spare",
+                60,
+                () -> rig.serving(last).contains(LAST) && rig.serving(last).size() == copies);
+    }
+
+    /** Each site has a final replica already, so the dead one's gets no successor. */
+    @Test
+    void aDeadReplicaOfAQueryWithATableHoldsNoInputPastTheRetentionTime() {
+        form(2, 2, true);
+        rig.ok("POST", "queries", "table:t");
+        rig.ok("PUT", "retention", "{\"retention_s\": 120}");
+        rig.run(10);
+        rig.machine(LAST).kill();
+        long died = Windows.of(rig.world.millis());
+        rig.run(100);
+        assertThat(rig.catalog().safeBeforeWindow()).isLessThanOrEqualTo(died);
+        rig.run(250);
+        assertThat(rig.serving(rig.query("t").finalPartition())).contains(LAST);
+        assertThat(rig.catalog().safeBeforeWindow()).isGreaterThan(died + 30);
     }
 
     private void awaitTwinsApart() {
