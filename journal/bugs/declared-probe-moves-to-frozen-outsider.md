@@ -9,3 +9,5 @@
 **Test.** `MembershipTest.norIsOneThatDeclaresItsTimeAndMovesToAFrozenNodeOfAnotherTrio`, which failed before.
 
 **Cost.** At a site with several trios, such a probe's death beside any failed node holds its window for its declared time too.
+
+**Rerun.** The script holds.

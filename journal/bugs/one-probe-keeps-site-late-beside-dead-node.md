@@ -9,3 +9,5 @@
 **Test.** `AvailabilityTest.aSourceThatDiesLongAfterItsMemberCostsOnlyTheGrace`, which had failed with it.
 
 **Cost.** The older bug is open again.
+
+**Rerun.** The script holds.
