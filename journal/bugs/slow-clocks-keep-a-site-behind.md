@@ -22,6 +22,23 @@ Uneven receipts do that to a slow clock too. So whenever one slow clock held the
 broke R5 (4 times), R6 and R7. Waits of about 4 s for one to four probes went on until second 12, where on 0.3 they had ended in the warm-up. It also gave up under `failover_grace` 35 times, against 3 before,
 with 567 answers of 503 against 37. We didn't trace that. The 15 late batches of the earlier run were not traced either, so one clean run doesn't show that they are gone.
 
-**What is left.** A slow clock that has never been given up on stays awaited while its lag wavers by 100 ms, since each dip looks like a backlog that shrinks. We suspect that the second
-[fix for a busy site](behind-at-a-busy-site-is-late.md) widens this. The same stricter threshold there would take that protection from a right clock that joins a slow site, and so make rows late. We didn't try it.
-`aSlowClockIsGivenUpOnHoweverUnevenItsReceiptsAre` is marked as expected to fail.
+## The other causes
+
+We put the scenario's mix into virtual time: 30 right clocks and 9 slow ones, each with one batch in flight, a cold start, and uneven receipts. Windows stayed 4,347 ms late.
+A window is given up on only when all its slow clocks have used up their grace at once, so a rare restart of each one's idle time is enough. A temporary log of every restart showed three causes.
+
+1. **A wavering lag.** Each rise of 100 ms passed for the site's doing, which was new with the [fix for a busy site](behind-at-a-busy-site-is-late.md), and each dip for a backlog that shrinks.
+   Now, for a source that has never been within `grace` of the present and is within `grace` of its least lag, only new ground counts, won or lost.
+   That fixed the test which was expected to fail, and left the mix at 4,347 ms.
+2. **A clock that was never measured.** A member that learnt of a source by fetching its first batch, as happens in a cold start, took its least lag to be 0 for good.
+   So it saw a right clock that the site had put 4 s behind. It also never saw that source up to date, so an old fault could leave only `failover_grace`. That may explain the 35 above; we didn't check.
+   Now the first batch that is not fetched sets the lag. The mix then took 4,159 ms.
+3. **A wait that was counted twice.** A hedged batch waits at two members, and each took the other's wait off the idle time as well as its own. With receipts of about 100 ms, none was left.
+   Now the overlap counts once, for a source whose lag wavers. The mix then took 1,373 ms.
+
+**Tests.** In `FallingBehindTest`, `aSlowClockIsGivenUpOnHoweverUnevenItsReceiptsAre` and `aBusySiteGetsRidOfManySlowClocksAndOfNoRightOne` failed before. The second is the mix. Its first limit was a guess of 1 s, from 12 s after the cold start.
+The last slow clocks go just about then, so we set it to the promised 2 s. `aRightClockWhoseFirstBatchWasHeldUpAtASlowSiteIsNeverLate` passes before and after, and guards the other side.
+
+**Cost.** Nothing changes for a source that a member has seen within `grace` of the present. One that it hasn't, and whose lag stands still, is given up on like a slow clock.
+
+**What is left.** A member that restarts takes every source in its log for a right clock, since the backlog of an outage must not pass for a slow one. So a slow clock that is awaited when two members restart may stay so.

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
 class FallingBehindTest {
@@ -96,7 +96,6 @@ class FallingBehindTest {
     }
 
     @Test
-    @ExpectedToFail("A slow clock whose lag wavers looks like a source that is working off a backlog")
     void aSlowClockIsGivenUpOnHoweverUnevenItsReceiptsAre() {
         TestSite site = steady(1);
         Probe slow = site.addProbe(0, false);
@@ -105,6 +104,51 @@ class FallingBehindTest {
         long window = site.window();
         for (int turn = 0; turn < 120; turn++) site.run(200).probes.getLast().queueMillis = turn % 2 * 150;
         assertThat(site.worstDelayMillis(window + 10)).isLessThan(2000);
+    }
+
+    /** A window is given up on only when all its slow clocks have used up their grace at once. */
+    @Test
+    void aBusySiteGetsRidOfManySlowClocksAndOfNoRightOne() {
+        for (long syncMillis : new long[] {5, 40}) {
+            var site = new TestSite(syncMillis).start();
+            List<Probe> right = site.addProbes(30, false), slow = site.addProbes(9, false);
+            slow.forEach(probe -> probe.clockMillis = -4000);
+            for (Probe probe : site.probes) {
+                probe.lanes = 1;
+                probe.batchMillis = 200;
+                probe.failoverMillis = site.probes.indexOf(probe) % 10 == 0 ? 0 : 500;
+            }
+            // A cold start puts them all behind, and receipts stay uneven after it.
+            syncIn(site, 150);
+            syncIn(site.run(5000), syncMillis);
+            long window = site.window() + 12;
+            var random = new Random(syncMillis);
+            for (int turn = 0; turn < 200; turn++) {
+                for (Probe probe : site.probes) probe.queueMillis = random.nextInt(random.nextInt(5) == 0 ? 250 : 30);
+                site.run(100);
+            }
+            assertThat(site.worstDelayMillis(window))
+                    .as("syncs of %d ms", syncMillis)
+                    .isLessThan(2000);
+            assertThat(right).allMatch(probe -> probe.lateWindows().isEmpty());
+        }
+    }
+
+    /** Such a source has never been near the present, so only the course of its lag tells it from a slow clock. */
+    @Test
+    void aRightClockWhoseFirstBatchWasHeldUpAtASlowSiteIsNeverLate() {
+        for (long syncMillis : new long[] {110, 140, 200})
+            for (long turnMillis : new long[] {60, 110}) {
+                TestSite site = steady(syncMillis + turnMillis);
+                syncIn(site, syncMillis);
+                Probe probe = oneAtATime(site);
+                probe.queueMillis = 1500;
+                site.run(100).probes.getLast().queueMillis = turnMillis;
+                syncIn(site.run(15_000), 1);
+                assertThat(site.run(15_000).probes.getLast().lateWindows())
+                        .as("syncs of %d ms, turns of %d ms", syncMillis, turnMillis)
+                        .isEmpty();
+            }
     }
 
     /** A short cut takes a request and TCP's first retry. The second comes 600 ms after the request. */

@@ -15,6 +15,9 @@ final class IdleTime {
     private long countedUntilAt;
     private long restartedAt;
     private long worstLagMillis;
+    /** The greatest lag that has been put down to the site since the source's lag began to waver. */
+    private long excusedLagMillis = Long.MIN_VALUE;
+
     private long idleAtAdvanceMillis;
     private long lagAtStartMillis;
     private long startedAt;
@@ -22,6 +25,14 @@ final class IdleTime {
     private int failovers;
     private int shutOutsAtRestart;
     private boolean gained;
+
+    /** Whether the source has never been near the present, and is about as far behind as ever. It may be a slow clock. */
+    private boolean wavers;
+
+    /** The latest stretch in which the source is known to have waited for a member. */
+    private long waitedFromAt = ReadThrough.NEVER, waitedUntilAt = ReadThrough.NEVER;
+
+    private long heldSinceAt;
     private int heldRequests;
 
     IdleTime(Availability availability) {
@@ -56,11 +67,12 @@ final class IdleTime {
 
     void hold() {
         count();
-        heldRequests++;
+        if (heldRequests++ == 0) heldSinceAt = availability.nowAt();
     }
 
     void release() {
         heldRequests--;
+        noteWait(heldSinceAt, availability.nowAt());
         countedUntilAt = Math.max(countedUntilAt, availability.nowAt());
     }
 
@@ -75,11 +87,18 @@ final class IdleTime {
         count();
         long now = availability.nowAt();
         gained = dueAt > now || lagMillis <= worstLagMillis - jitterMillis(graceMillis);
-        worstLagMillis = gained ? lagMillis : Math.max(worstLagMillis, lagMillis);
+        // A lag that wavers counts for new ground only, won or lost, or uneven receipts would keep a slow clock
+        // awaited.
+        wavers = usualLagMillis > graceMillis
+                && lagMillis - usualLagMillis <= Math.min(usualLagMillis - graceMillis, graceMillis);
+        worstLagMillis = gained ? lagMillis : Math.max(worstLagMillis, wavers ? usualLagMillis : lagMillis);
+        if (!wavers) excusedLagMillis = Long.MIN_VALUE;
+        boolean isFurtherBehind = lagMillis - Math.max(usualLagMillis, excusedLagMillis) > jitterMillis(graceMillis);
         if (gained) {
             restart(now);
             countedUntilAt = Math.max(now, dueAt);
-        } else if (lagMillis - usualLagMillis > jitterMillis(graceMillis) && wasHeldBack(lagMillis, graceMillis)) {
+        } else if (isFurtherBehind && wasHeldBack(lagMillis, graceMillis)) {
+            if (wavers) excusedLagMillis = lagMillis;
             countFrom(now);
         } else if (idleMillis - idleAtAdvanceMillis > graceMillis && failovers++ < MOST_RESTARTS) {
             // Only a member's failure lets a source outlast its grace, and the source has now found another.
@@ -110,7 +129,21 @@ final class IdleTime {
     void credit(long millis, long untilAt) {
         idleMillis = millis(Math.min(untilAt, availability.readThrough.at()));
         countedUntilAt = Math.max(countedUntilAt, Math.min(untilAt, availability.nowAt()));
-        idleMillis = Math.max(0, idleMillis - millis);
+        if (heldRequests > 0) noteWait(heldSinceAt, availability.nowAt());
+        long newMillis = noteWait(untilAt - millis, untilAt);
+        // A hedged batch waits at two members at once. Counted twice, that would cancel all of a slow clock's idle
+        // time.
+        idleMillis = Math.max(0, idleMillis - (wavers ? newMillis : millis));
+    }
+
+    /** Returns how much of the wait was not known yet. */
+    private long noteWait(long fromAt, long untilAt) {
+        long knownMillis = Math.min(untilAt, waitedUntilAt) - Math.max(fromAt, waitedFromAt);
+        if (untilAt >= waitedFromAt) {
+            waitedFromAt = fromAt > waitedUntilAt ? fromAt : Math.min(fromAt, waitedFromAt);
+            waitedUntilAt = Math.max(untilAt, waitedUntilAt);
+        }
+        return untilAt - fromAt - Math.max(0, knownMillis);
     }
 
     void restart(long at) {

@@ -175,6 +175,8 @@ public final class Roster {
             if (label.lastWindow() < first && label.marks().awaitedFrom() >= first) labels.add(label);
         labels.sort(Comparator.comparingLong(Label::from));
         for (Label label : labels) copy(label, UNKNOWN, nowMillis);
+        // Their next batches may be the backlog of an outage, which must not pass for slow clocks.
+        for (Source source : sources.values()) source.lagIsUnmeasured = false;
         // The seals of closed windows are still to come, and may give up on a source that nothing later has vouched
         // for.
         for (Source source : awaited)
@@ -362,7 +364,10 @@ public final class Roster {
         }
         source.firstFrom = Math.min(source.firstFrom, batch.from());
         long progress = source.progress(ledger.judgedBefore());
-        if (source.newestUntil == 0 && taker != UNKNOWN) source.usualLagMillis = nowMillis - batch.until();
+        if (source.newestUntil == 0) {
+            source.lagIsUnmeasured = taker == UNKNOWN;
+            if (taker != UNKNOWN) source.usualLagMillis = nowMillis - batch.until();
+        }
         if (batch.until() >= source.newestUntil) {
             source.newestUntil = batch.until();
             source.periodMillis = Math.max(batch.until() - batch.from(), source.periodMillis * 7 / 8);
@@ -377,6 +382,10 @@ public final class Roster {
         if (taker != UNKNOWN) source.sentAt = source.heardAt;
         if (source.progress(ledger.judgedBefore()) > progress) advance(source, taker, nowMillis);
         else if (taker != UNKNOWN && leavesShortGap(source, batch, progress)) source.idle.overtaken(progress);
+        if (source.lagIsUnmeasured && taker != UNKNOWN) {
+            source.lagIsUnmeasured = false;
+            source.usualLagMillis = nowMillis - source.newestUntil;
+        }
         if (joins && !source.awaited && source.stopsUntil > openMillis()) await(source, batch, nowMillis);
         if (!source.awaited) return batch.with(source.id, new Marks(countsFrom, open, Marks.NEVER));
         // A member that is behind must remember the window that the taker will promise. A batch that was fetched, or is

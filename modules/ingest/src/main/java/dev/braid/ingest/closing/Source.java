@@ -65,6 +65,9 @@ final class Source {
     /** The least that its coverage has lagged behind the present, which is mostly its clock's error. */
     long usualLagMillis;
 
+    /** Whether all its batches so far were fetched. They say nothing of its clock, which passes for right meanwhile. */
+    boolean lagIsUnmeasured;
+
     long refusedAt = ReadThrough.NEVER;
     long answeredLateAt = ReadThrough.NEVER;
 
