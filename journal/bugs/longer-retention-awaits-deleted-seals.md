@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Left.** The floor is not on disk, so a restart within that time moves it back, until the oldest kept window has moved on by five minutes. Only a log that was held back beyond its retention has such a floor.
+
+**Exports after a restart.** The floor is not on disk, so we suspected that a restart could let an export answer without deleted batches. It doesn't: exports go by the oldest kept window, which is on disk.
+`RoomTest.aRestartAfterALongerRetentionExportsNothingShort` checks that after a loss of power at all three members.

@@ -161,9 +161,9 @@ final class TrioMember implements Peer.Handler {
         receipts = new Receipts(
                 platform, name, pulse, peers, store.log(), lateness, disputes, endorsements, roster, agreement);
         intake = new Intake(loop, pulse, disputes, peers, store, ledger, roster, admission, history, receipts);
-        exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes);
         stamper = new Stamper(loop, peers, ledger, fetcher);
         sealed = new SealedWindows(platform.loop(), store, ledger, fetcher);
+        exports = new Exports(loop, pulse, store, ledger, history, receipts, lateness, disputes, sealed);
         pages = new PageServer(store);
         retention = new Retention(admission, store, ledger, sealed);
         scrubber = new Scrubber(loop, store);

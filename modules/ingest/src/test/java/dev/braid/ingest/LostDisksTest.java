@@ -3,6 +3,7 @@ package dev.braid.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
+import dev.braid.ingest.store.Page;
 import dev.braid.world.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +99,24 @@ class LostDisksTest {
         for (int node = 0; node < 3; node++) {
             assertThat(site.export(node, window, window + 1)).hasSize(1);
             assertThat(site.warnings(node)).isEmpty();
+        }
+    }
+
+    @Test
+    void anExportFailsIfASecondDiskIsLostBeforeTheFirstIsRefilled() {
+        site.follows = false;
+        long earlier = site.window();
+        assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
+        // The batch must lie in an earlier page than the live windows, with the third away too briefly to be fenced
+        // off.
+        site.run(20_000);
+        while ((site.window() + 3) % Page.WINDOWS != 0) site.run(1000);
+        long window = saveWithoutTheThird("dead");
+        site.run(3000).loseASecondDiskDuringTheRefill();
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.tryExport(node, window, window)).isEmpty();
+            assertThat(site.tryExport(node, earlier, site.window())).isEmpty();
+            assertThat(site.tryExport(node, earlier, earlier + 1)).hasValue(1);
         }
     }
 

@@ -35,6 +35,18 @@ class OpenBugsTest {
     }
 
     @Test
+    @ExpectedToFail("No seal names a late batch, so nothing shows that it is gone")
+    void aBackfillIsMissedIfASecondDiskIsLostBeforeTheFirstIsRefilled() {
+        site.follows = false;
+        long then = site.world.millis();
+        site.run(300_000).machine(2).kill();
+        site.save(0, TestSite.batch("a", then, then + 1, true, 1));
+        site.loseASecondDiskDuringTheRefill();
+        assertThat(site.tryExport(0, Windows.of(then), Windows.of(then)).orElse(1))
+                .isOne();
+    }
+
+    @Test
     @ExpectedToFail("A node that has not heard of the upgrade leaves a one-off's rows unsorted")
     void aOneOffCountsOnceThoughItsFirstNodeHeardOfTheUpgradeLate() {
         long now = site.world.millis();

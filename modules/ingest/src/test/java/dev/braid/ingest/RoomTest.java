@@ -122,6 +122,24 @@ class RoomTest {
     }
 
     @Test
+    void aRestartAfterALongerRetentionExportsNothingShort() {
+        site.keepWindows = 60;
+        site.safeBeforeWindow = FIRST + 200;
+        long now = site.start().run(210_000).world.millis();
+        site.save(0, TestSite.batch("gone", now - 50_000, now - 49_000, true, 1));
+        site.save(0, TestSite.batch("long", now - 40_000, now, true, 1));
+        site.run(500_000).keepWindows = 10_000;
+        site.publish();
+        site.world.machines().forEach(Machine::losePower);
+        site.world.machines().forEach(Machine::start);
+        site.run(10_000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.open(node, FIRST + 150, FIRST + 220)).isEqualTo(new ExportOutcome.Gone(FIRST + 200));
+            assertThat(site.export(node, FIRST + 200, FIRST + 220)).hasSize(1);
+        }
+    }
+
+    @Test
     void aNodesLogsShareItsSizeLimitByWhatTheyUse() {
         var two = new TestSite(1, 4);
         two.trios.add(two.trio("idle", 0, 1, 3));

@@ -189,6 +189,20 @@ final class TestSite {
         assertThat(run(1000).ingest(emptyNode).stopWaitingForDeadMembers()).hasSize(1);
     }
 
+    /** Member 0 loses its disk, and member 1 does as soon as 0 has merged the live windows. Member 2 is started with 0. */
+    void loseASecondDiskDuringTheRefill() {
+        machine(0).kill();
+        machine(0).disk().wipe();
+        world.machines().forEach(Machine::start);
+        assertThat(world.runUntil(() -> ingest(0).trios().getFirst().ready(), Duration.ofSeconds(5)))
+                .isTrue();
+        assertThat(ingest(0).trios().getFirst().whole()).isFalse();
+        machine(1).kill();
+        machine(1).disk().wipe();
+        machine(1).start();
+        run(10_000);
+    }
+
     void isolate(int node) {
         for (NodeId other : ids) {
             wires.cut(ids.get(node), other);

@@ -36,6 +36,7 @@ public final class Exports {
     private final Lateness lateness;
     private final Pulse pulse;
     private final Disputes disputes;
+    private final SealedWindows sealed;
 
     public Exports(
             Loop loop,
@@ -45,7 +46,9 @@ public final class Exports {
             HistoryMerge history,
             Receipts receipts,
             Lateness lateness,
-            Disputes disputes) {
+            Disputes disputes,
+            SealedWindows sealed) {
+        this.sealed = sealed;
         this.disputes = disputes;
         this.loop = loop;
         this.pulse = pulse;
@@ -81,6 +84,7 @@ public final class Exports {
         private final Map<Digest, List<Long>> unsealedLateness = new HashMap<>();
         private final ArrayDeque<Label> queued = new ArrayDeque<>();
         private long nextPage;
+        private long checkedBefore;
         private int unconfirmed;
 
         Export(String stream, long first, long last, long shrunkPages, long wholeBefore) {
@@ -90,6 +94,7 @@ public final class Exports {
             this.first = first;
             this.last = last;
             nextPage = Page.of(first);
+            checkedBefore = Math.max(first, ledger.firstWindow());
         }
 
         /** Batches that reach into open windows go through what a resend would, which settles their late windows. */
@@ -152,8 +157,21 @@ public final class Exports {
                 return;
             }
             boolean ended = queued.isEmpty() && !queueNextPage();
+            boolean whole = matchesSeals(ended ? last : Math.min(last, nextPage * Page.WINDOWS - 1));
             if (store.shrunkPages() != shrunkPages) {
                 failed.accept("this node has found damage in its log, and must fetch batches from a peer");
+                return;
+            }
+            if (!whole) {
+                // A peer may yet supply what is missing, so the page is listed again.
+                queued.clear();
+                nextPage = Page.of(checkedBefore);
+                retry(
+                        page,
+                        failed,
+                        sinceNanos,
+                        "no member at hand has all of window " + checkedBefore
+                                + "; it may have been lost with two disks");
                 return;
             }
             if (ended) {
@@ -165,9 +183,23 @@ public final class Exports {
             List<ExportOutcome.SavedBatch> batches = read();
             if (!batches.isEmpty()) page.accept(batches);
             else if (idle) next(page, failed);
-            else if (loop.nanos() - sinceNanos > GIVE_UP_NANOS)
-                failed.accept("a batch or seal could not be fetched from a peer");
+            else retry(page, failed, sinceNanos, "a batch or seal could not be fetched from a peer");
+        }
+
+        private void retry(
+                Consumer<List<ExportOutcome.SavedBatch>> page,
+                Consumer<String> failed,
+                long sinceNanos,
+                String reason) {
+            if (loop.nanos() - sinceNanos > GIVE_UP_NANOS) failed.accept(reason);
             else loop.schedule(RETRY_NANOS, () -> fill(page, failed, sinceNanos));
+        }
+
+        /** Peers that agree may all lack the same batches, so only the seals can show that some are gone. */
+        private boolean matchesSeals(long through) {
+            for (; checkedBefore <= through && checkedBefore < wholeBefore; checkedBefore++)
+                if (!sealed.isWhole(checkedBefore, stream)) return false;
+            return true;
         }
 
         private List<ExportOutcome.SavedBatch> read() {

@@ -112,17 +112,29 @@ public final class SealedWindows implements SealedLog {
     private boolean attempt(Read read) {
         if (isOver(read)) return true;
         Seal seal = ledger.seal(read.window);
-        List<Entry> entries = seal == null ? null : entries(read, seal.batches());
+        List<Entry> entries = seal == null ? null : entries(read.window, read.stream, seal.batches());
         if (seal == null || entries == null) {
-            if (seal == null) fetcher.wantSeal(read.window);
-            else if (!fetcher.isFetching(read.window))
-                fetcher.want(read.window, seal.batches().keys());
+            fetch(read.window, seal);
             return false;
         }
         int missing = 0;
         for (SourceId source : seal.missing()) if (source.stream().equals(read.stream)) missing++;
         load(read, entries, new SealedWindow(read.window, new ArrayList<>(entries.size()), missing));
         return true;
+    }
+
+    /** Whether a sealed window's seal is here, with every batch that it names. If not, the peers are asked. */
+    boolean isWhole(long window, String stream) {
+        Seal seal = ledger.seal(window);
+        if (seal != null && entries(window, stream, seal.batches()) != null) return true;
+        fetch(window, seal);
+        return false;
+    }
+
+    private void fetch(long window, @Nullable Seal seal) {
+        if (seal == null) fetcher.wantSeal(window);
+        else if (!fetcher.isFetching(window))
+            fetcher.want(window, seal.batches().keys());
     }
 
     private boolean isOver(Read read) {
@@ -133,8 +145,8 @@ public final class SealedWindows implements SealedLog {
     }
 
     /** In the order of the log, which is the cheapest to read. Null if some are missing or damaged. */
-    private @Nullable List<Entry> entries(Read read, BatchSet sealed) {
-        List<Entry> held = store.batchesIn(read.window);
+    private @Nullable List<Entry> entries(long window, String stream, BatchSet sealed) {
+        List<Entry> held = store.batchesIn(window);
         if (held.size() < sealed.size()) return null;
         var entries = new ArrayList<Entry>(sealed.size());
         int found = 0;
@@ -142,7 +154,7 @@ public final class SealedWindows implements SealedLog {
             Label label = entry.label();
             if (!sealed.contains(label.key())) continue;
             found++;
-            if (!label.source().stream().equals(read.stream)) continue;
+            if (!label.source().stream().equals(stream)) continue;
             if (store.isDamaged(label.key())) return null;
             entries.add(entry);
         }
