@@ -1,4 +1,4 @@
-# Probes with slow clocks took turns at keeping their site 4 s behind (partly fixed)
+# Probes with slow clocks took turns at keeping their site 4 s behind (fixed in virtual time, not confirmed by the checker)
 
 **Found by** running the outside checker's `island` (seed 62007741) on 0.3 and on 62c8bfcb, in turn, on one quiet machine of 32 cores. Both runs were valid.
 
@@ -42,3 +42,26 @@ The last slow clocks go just about then, so we set it to the promised 2 s. `aRig
 **Cost.** Nothing changes for a source that a member has seen within `grace` of the present. One that it hasn't, and whose lag stands still, is given up on like a slow clock.
 
 **What is left.** A member that restarts takes every source in its log for a right clock, since the backlog of an outage must not pass for a slow one. So a slow clock that is awaited when two members restart may stay so.
+
+## The checker's runs: no confirmation
+
+`island` has not passed with these fixes. *Short* is `island` cut to 15 s after its warm-up, with no faults, bursts or silent site, and fewer dropouts. The runs were on three fresh virtual machines of 32 cores.
+*Withheld* is the time for which their CPUs waited for the host's. No run that ended had a wrongly late batch, or a wrong, missing or lost window.
+
+| Machine | Scenario | Code | Withheld, s | On time | Median delay | Broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Short | Fixes 1 and 2, with the temporary log | 246 in 112 s | 0% | 17 s | R7, T1 |
+| 2 | Short | All three, with the log | 528 in 118 s | 0% | 25 s | R7, T1, V2 |
+| 2 | Short | 0.3 | 1 in 82 s | 100% | 0.75 s | None |
+| 3 | Short, after touching 48 GiB | All three, on top of e9dc5930 | 420 in 295 s | 0% | 19 s | R7, T1 |
+| 3 | `island` | The same | 608 in 258 s | 0% | 58 s | R7, T1 |
+| 3 | `everyday`, 986906844 | The same | 33 in 400 s | No result: our own limit of 400 s ended it, and we have no output | | |
+
+`dead-mate` was not run, for lack of time. The three machines took about 15 core-hours.
+
+In the failed runs the sites saved about 150,000 of the 200,000 rows a second, or fewer, and right clocks were behind too. The median receipt took 67 to 94 ms, against 28 on 0.3. So those runs show a shortage of CPU, which giving up on slow clocks can't mend.
+Machine 1's log did show the third cause on real nodes. `island` gave up under `failover_grace` in 142 log lines, with 1,047 answers of 503.
+
+**We don't know whose shortage it is.** The host withheld CPU in every such run of the new code, and not in the one of 0.3. We guessed that a machine's first run pays for untouched memory, but touching it first didn't help,
+and a second run did no better. It may be other tenants. It may also be that the new code needs more CPU or more wake-ups, or that waiting for more probes feeds the [hedging storm](../hedging-storm.md). Then a regression remains.
+The next step is to run the short form on 0.3 and on this code in turn, several times on one machine, with 0.3 first.
