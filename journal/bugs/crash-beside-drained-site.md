@@ -12,3 +12,5 @@ Letting the first site finish windows alone would end it, but a suspension's cut
 **Test.** `DrainedSitesTest.aDrainedNodeStandsInForTheLastOtherSiteUntilThatIsBack`, which failed before the fix for both shapes of query.
 
 **Cost.** A drained node can get replicas back, and can't be removed while it has them.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

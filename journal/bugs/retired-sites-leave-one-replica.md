@@ -10,3 +10,5 @@ Placement now does without every drained site, and keeps a twin at one only for 
 **Test.** `DrainedSitesTest.bothCanBeRetired`. Only its case of such a final stage still failed before this change.
 
 **Cost.** None.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -9,3 +9,5 @@
 **Test.** `DrainedSitesTest.aNewQueryRunsAtASecondSiteThoughBothAreBeingDrained`, which failed before the fix for both shapes of query.
 
 **Cost.** One of the two drains doesn't end until a site is suspended, or gets another node.
+
+**The tester's script** was run once after the fix, on real processes, and passed.
