@@ -13,3 +13,6 @@ Two tries to strand a table's own replica in the simulator failed in their setup
 **Cost.** If the twin's disk is lost as well after that time, the dead node's checkpoint can no longer rebuild the table. A new placer counts the time anew.
 
 **The tester's script** was run once on real processes with only the first of these fixes, and passed.
+
+**Undone, so this is open.** With 3c1a52ca, which held the fix for a replica that has nowhere to go and [another](dead-console-site-keeps-its-replica.md), a case of `SiteRepairTest.aQueryThatHasWaitedPastTheRetentionTimeSkipsNoWindowWhenAnotherSiteGainsItsStream` failed: its console waited on for a held window.
+It passes with that commit reverted. We did not find out which of the commit's two fixes was the cause, but suspect the expiry. The tests in `SiteRemovalTest` are expected to fail, and the new case of `RepairTimeTest` went with the commit.

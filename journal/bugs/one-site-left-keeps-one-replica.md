@@ -13,4 +13,4 @@ The first try lacked that condition. With the placer's whole region cut off, tha
 
 **Cost.** A long restart of a two-site cluster's single-node site moves its replicas away and back.
 
-This left out [a dead console site's final replica](dead-console-site-keeps-its-replica.md).
+**What is left.** If both sites have consoles, each has one final replica, and the dead site's is not made up for.

@@ -15,7 +15,6 @@ import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.TableSuccession;
-import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
@@ -122,7 +121,7 @@ final class Maintenance {
                     || (!query.isOpen() && !running.contains(query))) continue;
             Replicas.Report report = view.report(ReplicaId.of(replica));
             // Any other replica needs only what the results that are not yet safe look back on.
-            if (report == null && query.hasUnboundedHistory() && !canDoWithout(state, replica, keepWindows)) return 0;
+            if (report == null && query.hasUnboundedHistory()) return 0;
             if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
         }
 
@@ -145,16 +144,6 @@ final class Maintenance {
                     safe = Math.min(safe, needed);
             }
         return safe;
-    }
-
-    /** A dead replica may have nowhere to move to. Once it has missed more than is kept, it must copy a twin's state on its return. */
-    private boolean canDoWithout(ClusterState state, Replica silent, long keepWindows) {
-        return fitness.isLost(silent.node())
-                && view.silentNanos(silent.node()) > Seconds.nanos((double) keepWindows)
-                && state.replicasOf(silent.partition()).stream()
-                        .filter(Replica::serving)
-                        .anyMatch(twin ->
-                                view.report(ReplicaId.of(twin)) instanceof Replicas.Report report && report.caughtUp());
     }
 
     /**
