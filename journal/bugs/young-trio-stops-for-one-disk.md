@@ -6,4 +6,4 @@
 
 **Fix.** None has been tried. A mark on disk that a member was there when the trio began should tell the two apart. By reading, `nodes stop-waiting --force` gets the trio going.
 
-**Test.** None yet, apart from those seeds.
+**Test.** Ingest's `OpenBugsTest.oneLostDiskDoesNotStopAYoungTrio` runs those seeds, and is expected to fail.

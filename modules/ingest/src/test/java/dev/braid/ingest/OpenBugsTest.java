@@ -16,6 +16,12 @@ class OpenBugsTest {
     private final TestSite site = new TestSite(1).start().run(3000);
 
     @Test
+    @ExpectedToFail("A member that died before its trio's first window closed is taken for one with an empty disk")
+    void oneLostDiskDoesNotStopAYoungTrio() {
+        for (long seed : new long[] {10592, 10762, 11260, 11326, 11386, 11462}) new RandomFaultsTest().churn(seed);
+    }
+
+    @Test
     @ExpectedToFail("A member on an old disk looks like one that was away")
     void twoOldDisksNeverPassForAnEmptySecond() {
         site.follows = false;
