@@ -20,6 +20,8 @@ import time
 import urllib.parse
 
 BATCH_MS = 250
+LONGEST_BATCH_MS = 120_000  # a site refuses one of over 5 minutes
+LONGEST_COVERED_GAP_MS = 3_600_000
 FAILOVER_MS = 500
 MOST_IN_FLIGHT = 4
 MOST_WAITING = 14_400  # an hour of batches
@@ -123,8 +125,12 @@ class Probe:
             if last:
                 self.stopping.set()
             until = max(now_ms(), self.newest + 1, self.start + 1)
-            self.waiting.put({"source": self.source, "from": self.start, "until": until, "last": last, "rows": self.rows})
-            self.rows, self.start = [], until
+            while self.start < until:  # more than once only after a sleep or a step of the clock
+                self.start = max(self.start, min([until - LONGEST_COVERED_GAP_MS] + [row["ts"] for row in self.rows[:1]]))
+                end = min(until, self.start + LONGEST_BATCH_MS)
+                rows = [row for row in self.rows if row["ts"] < end]
+                self.waiting.put({"source": self.source, "from": self.start, "until": end, "last": last and end == until, "rows": rows})
+                self.rows, self.start = self.rows[len(rows):], end
 
     def keep_sending(self):
         while True:

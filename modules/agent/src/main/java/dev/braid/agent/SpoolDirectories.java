@@ -1,11 +1,14 @@
 package dev.braid.agent;
 
+import dev.braid.client.StreamWriter;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,33 +24,55 @@ final class SpoolDirectories {
     /** The site that the last run named, or an empty line, and then its addresses. */
     private static final String LAST_RUN = "last-run";
 
+    private static final String LOCK = ".lock";
+
     private SpoolDirectories() {}
 
-    static Path find(
+    /** Under a lock, since two sites' agents that start together would both find one directory free. */
+    static synchronized Path find(
+            Path root, String stream, String source, @Nullable String site, List<URI> nodes, Consumer<String> remark)
+            throws IOException {
+        try (var lock = FileChannel.open(
+                        Files.createDirectories(root).resolve(LOCK),
+                        StandardOpenOption.CREATE,
+                        StandardOpenOption.WRITE);
+                var _ = lock.lock()) {
+            return claim(root, stream, source, site, nodes, remark);
+        }
+    }
+
+    private static Path claim(
             Path root, String stream, String source, @Nullable String site, List<URI> nodes, Consumer<String> remark)
             throws IOException {
         String prefix = encode(stream + " " + source + " ");
         var run = new ArrayList<>(List.of(site == null ? "" : encode(site)));
         nodes.forEach(node -> run.add(encode(node.getAuthority())));
         Path found = root.resolve(prefix + run.get(1));
-        if (site != null && !List.of("", run.getFirst()).contains(lastRun(found).getFirst()))
-            found = Path.of(found + "@" + run.getFirst());
+        Path ofSite = Path.of(found + "@" + run.getFirst());
+        if (site != null
+                && (Files.exists(ofSite) || !List.of("", run.getFirst()).contains(siteOf(found)))) found = ofSite;
         if (!Files.exists(found))
             for (Path earlier : sharingAnAddress(root, prefix, run.subList(1, run.size()))) {
-                String named = lastRun(earlier).getFirst();
+                String named = siteOf(earlier);
                 if (site != null && named.equals(run.getFirst())) found = earlier;
                 else if (site == null || named.isEmpty())
                     remark.accept(earlier + " may be this source's spool, but its site isn't known to be this one."
                             + " To send what it holds, give its address first in --to");
             }
-        Files.write(Files.createDirectories(found).resolve(LAST_RUN), run);
+        if (!lastRun(found).equals(run))
+            Files.write(
+                    Files.createDirectories(found).resolve(LAST_RUN),
+                    run,
+                    StandardOpenOption.CREATE,
+                    StandardOpenOption.TRUNCATE_EXISTING,
+                    StandardOpenOption.SYNC);
         return found;
     }
 
     /** A spool's name has the first address of its first run. */
     private static List<Path> sharingAnAddress(Path root, String prefix, List<String> addresses) throws IOException {
         var sharing = new ArrayList<Path>();
-        try (Stream<Path> spools = Files.list(Files.createDirectories(root))) {
+        try (Stream<Path> spools = Files.list(root)) {
             for (Path spool : spools.sorted().toList()) {
                 String name = spool.getFileName().toString();
                 if (!name.startsWith(prefix) || name.indexOf('+', prefix.length()) >= 0) continue;
@@ -56,6 +81,11 @@ final class SpoolDirectories {
             }
         }
         return sharing;
+    }
+
+    private static String siteOf(Path spool) throws IOException {
+        String named = lastRun(spool).getFirst();
+        return named.isEmpty() ? encode(StreamWriter.lastLearnedSite(spool)) : named;
     }
 
     private static List<String> lastRun(Path spool) throws IOException {

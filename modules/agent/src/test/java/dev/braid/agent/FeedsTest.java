@@ -33,7 +33,10 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -280,6 +283,41 @@ class FeedsTest {
         assertThat(spool("p", "rtm", 1)).isEqualTo(behindTheSameProxy);
         assertThat(spool("p", null, 2, 9)).isNotEqualTo(ams);
         assertThat(remarks).singleElement().asString().contains(ams.toString());
+    }
+
+    @Test
+    void norWhenTwoSitesAgentsFirstStartTogether() throws Exception {
+        try (var threads = Executors.newFixedThreadPool(2)) {
+            for (int host = 0; host < 30; host++) {
+                String source = "p" + host;
+                var together = new CyclicBarrier(2);
+                var spools = threads.invokeAll(Stream.of("ams", "rtm")
+                        .<Callable<Path>>map(site -> () -> {
+                            together.await();
+                            return spool(source, site, 1);
+                        })
+                        .toList());
+                assertThat(spools.getFirst().get())
+                        .isNotEqualTo(spools.getLast().get());
+            }
+        }
+    }
+
+    @Test
+    void norAfterARunThatNamedNoSite() throws Exception {
+        Path ams = spool("p", "ams", 1);
+        Path rtm = spool("p", "rtm", 1);
+        spool("p", null, 1);
+        assertThat(spool("p", "rtm", 1)).isEqualTo(rtm);
+        assertThat(spool("p", "ams", 1)).isEqualTo(ams);
+    }
+
+    @Test
+    void norWhenTheNodesToldItsSite() throws Exception {
+        Path ams = spool("p", null, 1, 2, 3);
+        Files.writeString(ams.resolve("site"), "ams\n" + addresses(1, 2, 3) + "\n");
+        assertThat(spool("p", "rtm", 1, 2, 3)).isNotEqualTo(ams);
+        assertThat(spool("p", "ams", 4, 2, 3)).isEqualTo(ams);
     }
 
     private final List<String> remarks = new ArrayList<>();

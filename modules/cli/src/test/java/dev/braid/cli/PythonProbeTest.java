@@ -3,6 +3,8 @@ package dev.braid.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -12,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -160,6 +163,38 @@ class PythonProbeTest {
             refusal.countDown();
         }));
         sendOneRow();
+    }
+
+    @Test
+    void aLongSleepCostsNoRow() throws Exception {
+        var spans = new ConcurrentSkipListMap<Long, Long>();
+        String node = node(exchange -> {
+            JsonNode batch = new ObjectMapper().readTree(exchange.getRequestBody());
+            long from = batch.path("from").asLong();
+            long until = batch.path("until").asLong();
+            if (until - from > 300_000) refuse(exchange, 422);
+            else {
+                spans.put(from, until);
+                for (JsonNode row : batch.path("rows"))
+                    if (row.path("ts").asLong() >= from && row.path("ts").asLong() < until)
+                        requests.add(row.path("when").asText());
+                reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+            }
+        });
+        String script = """
+                import probe, sys
+                awake, sender = probe.now_ms, probe.Probe("p", "s", sys.argv[1:], "t")
+                sender.add({"when": "before"})
+                probe.now_ms = lambda: awake() + 900_000
+                sender.add({"when": "after"})
+                sender.close()
+                sys.exit(sender.failures)""";
+        probe = new ProcessBuilder("python3", "-B", "-c", script, "http://" + node)
+                .directory(Installation.ROOT.resolve("examples").toFile())
+                .start();
+        assertThat(probe.waitFor()).isZero();
+        assertThat(requests).contains("before", "after");
+        assertThat(spans.keySet()).containsAll(spans.headMap(spans.lastKey()).values());
     }
 
     private void start(String... nodes) throws IOException {

@@ -19,6 +19,8 @@ final class OpenBatches {
     /** Less than a batch's length, so that one key's rows can't take the stamps ever further ahead of the clock. */
     private static final long MOST_KEY_LEAD_MILLIS = 200;
 
+    private static final long MOST_SPAN_MILLIS = 60_000;
+
     private static final int MOST_SOURCE_LENGTH = 200;
 
     private final String source;
@@ -52,8 +54,10 @@ final class OpenBatches {
         return own.size() == 0 && relayed.isEmpty();
     }
 
-    boolean isFull() {
-        return bytes > MOST_BYTES
+    /** Whether a row must wait for the next batch: this one is full, or began before a freeze. */
+    boolean needsCut(long nowMillis) {
+        return nowMillis - from > MOST_SPAN_MILLIS
+                || bytes > MOST_BYTES
                 || relayed.size() == Batch.MAX_RELAYED_SOURCES
                 || needed - present > MOST_KEY_LEAD_MILLIS;
     }
@@ -75,7 +79,7 @@ final class OpenBatches {
             throw new MalformedException("source has a control character, or is not valid Unicode");
         Rows known = isOwn ? own : relayed.get(rowSource);
         Rows rows = known != null ? known : new Rows(schema);
-        present = Math.clamp(nowMillis, present, Math.max(present, from + 60_000));
+        present = Math.clamp(nowMillis, present, Math.max(present, from + MOST_SPAN_MILLIS));
         long stamp = present;
         if (key != null && newestOfKey.get(key) instanceof Long before) stamp = Math.max(stamp, before + 1);
         var row = new ArrayList<@Nullable Object>(values.size() + 1);

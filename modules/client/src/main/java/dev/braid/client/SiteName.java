@@ -82,9 +82,13 @@ final class SiteName {
     /** Remembers the site for later runs with the same addresses, which may not show it while a node is down or replaced. */
     void keepIn(Path kept) throws IOException {
         file = kept;
-        String text = Files.exists(kept) ? Files.readString(kept, StandardCharsets.ISO_8859_1) : "";
+        String text = keptIn(kept);
         String first = text.lines().findFirst().orElse("");
         if (name == null && text.equals(record(first))) name = first;
+    }
+
+    static String keptIn(Path file) throws IOException {
+        return Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "";
     }
 
     private String record(String site) {

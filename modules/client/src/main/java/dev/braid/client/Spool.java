@@ -3,6 +3,7 @@ package dev.braid.client;
 import dev.braid.frame.Batch;
 import dev.braid.frame.Schema;
 import dev.braid.wire.MalformedException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -18,10 +19,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The batches that have no receipt yet, oldest first. One writer at a time may use a directory. */
-final class Spool implements AutoCloseable {
+class Spool implements AutoCloseable {
     private static final String COLUMNS = "columns";
     private static final String SINGLE = ".batch";
 
@@ -30,6 +33,8 @@ final class Spool implements AutoCloseable {
 
     /** The same, but they go in a request each, as release 0.3 sends and takes them. Some may be saved already. */
     private static final String APART = ".batches";
+
+    private static final Pattern SPAN = Pattern.compile("[0-9]{16}-([0-9]{16})\\.");
 
     /** Exists from before the first joined request on. */
     private static final String SITE_TAKES_RELAYS = "site-takes-relays";
@@ -40,7 +45,7 @@ final class Spool implements AutoCloseable {
     /** A file lock belongs to the process, so a second writer here would release the first one's by closing the file. */
     private static final Set<Path> IN_USE = ConcurrentHashMap.newKeySet();
 
-    private final Path directory;
+    final Path directory;
     /** Also holds the end of the newest batch and whether it was a last one, which outlive the batch's own file. */
     private final RandomAccessFile lock;
 
@@ -79,7 +84,26 @@ final class Spool implements AutoCloseable {
             for (Path file : files.filter(
                             file -> Stream.of(SINGLE, JOINED, APART).anyMatch(file.toString()::endsWith))
                     .sorted()
-                    .toList()) enqueue(file);
+                    .toList()) {
+                if (isUnwritten(file)) {
+                    Files.delete(file);
+                    continue;
+                }
+                enqueue(file);
+                // The lock is never synced, so after a power loss it may be older than the files.
+                Matcher span = SPAN.matcher(file.getFileName().toString());
+                if (span.lookingAt() && Long.parseLong(span.group(1)) > coveredUntil())
+                    noteCovered(Long.parseLong(span.group(1)), false);
+            }
+        }
+    }
+
+    /** A power loss before a file's sync can leave its name, with no bytes or with zeros. */
+    private static boolean isUnwritten(Path file) throws IOException {
+        try (var bytes = new BufferedInputStream(Files.newInputStream(file))) {
+            int next = 0;
+            while (next == 0) next = bytes.read();
+            return next < 0;
         }
     }
 
@@ -111,17 +135,21 @@ final class Spool implements AutoCloseable {
         boolean single = batches.size() == 1;
         Path draft = Files.write(directory.resolve("draft"), single ? own.bytes() : join(batches));
         // Before the file can be sent, so that no later run covers the same time.
-        lock.seek(0);
-        lock.write(ByteBuffer.allocate(Long.BYTES + 1)
-                .putLong(own.until())
-                .put((byte) (own.last() ? 1 : 0))
-                .array());
+        noteCovered(own.until(), own.last());
         Path file = Files.move(
                 draft,
                 directory.resolve("%016d-%016d%s".formatted(own.from(), own.until(), single ? SINGLE : JOINED)),
                 StandardCopyOption.ATOMIC_MOVE);
         unsynced.add(file);
         enqueue(file);
+    }
+
+    private void noteCovered(long until, boolean last) throws IOException {
+        lock.seek(0);
+        lock.write(ByteBuffer.allocate(Long.BYTES + 1)
+                .putLong(until)
+                .put((byte) (last ? 1 : 0))
+                .array());
     }
 
     private static byte[] join(List<Batch> batches) {

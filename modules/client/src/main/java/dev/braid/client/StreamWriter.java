@@ -21,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamWriter implements AutoCloseable {
     private static final long BATCH_MILLIS = 250;
+    /** Just before a cut, when the batch before it has most likely been saved and needs no sync. */
+    private static final long SYNC_LEAD_MILLIS = 20;
+
     private static final long MAX_SPOOL_BYTES = 1L << 30;
 
     /** A site accepts no batch that ends further ahead of its clock, so none of those can be overlapped. */
     private static final long MOST_AHEAD_MILLIS = 10_000;
     /** Far beyond the default outage grace. A clock that is set after booting in 1970 must not fill the disk. */
     private static final long LONGEST_COVERED_GAP_MILLIS = 3_600_000;
+
+    private static final String SITE_FILE = "site";
 
     private static final Duration JOINING_PATIENCE = Duration.ofSeconds(5);
     private static final Duration CLOSING_PATIENCE = Duration.ofSeconds(30);
@@ -55,23 +60,17 @@ public final class StreamWriter implements AutoCloseable {
      */
     public StreamWriter(BatchSender sender, String source, Schema schema, Path spoolDirectory, Listener listener)
             throws IOException {
-        this(sender, source, schema, spoolDirectory, listener, InstantSource.system());
+        this(sender, source, schema, new Spool(spoolDirectory, schema), listener, InstantSource.system());
     }
 
-    StreamWriter(
-            BatchSender sender,
-            String source,
-            Schema schema,
-            Path spoolDirectory,
-            Listener listener,
-            InstantSource clock)
+    StreamWriter(BatchSender sender, String source, Schema schema, Spool spool, Listener listener, InstantSource clock)
             throws IOException {
         this.clock = clock;
-        spool = new Spool(spoolDirectory, schema);
+        this.spool = spool;
         open = new OpenBatches(source, schema);
         spoolSender = new SpoolSender(spool, sender, listener, this::wake);
         try {
-            sender.siteName.keepIn(spoolDirectory.resolve("site"));
+            sender.siteName.keepIn(spool.directory.resolve(SITE_FILE));
             long covered = spool.coveredUntil();
             if (covered - clock.millis() <= MOST_AHEAD_MILLIS) open.startAt(covered);
             // Ending the run that was killed frees the windows since, without claiming that they had no rows.
@@ -79,7 +78,8 @@ public final class StreamWriter implements AutoCloseable {
             // Before anything is sent, or the end of the last run could tell the site not to wait for this one.
             long start = beginRun();
             spoolSender.start();
-            cutter.execute(this::keepCutting);
+            cutter.execute(() -> repeat(this::cutWhenDue));
+            cutter.execute(() -> repeat(this::syncWhenDue));
             awaitJoined(start);
         } catch (IOException e) {
             cutter.shutdownNow();
@@ -87,6 +87,14 @@ public final class StreamWriter implements AutoCloseable {
             spool.close();
             throw e;
         }
+    }
+
+    /** The site that the nodes told the last writer that used this directory and named none, or an empty text. */
+    public static String lastLearnedSite(Path spoolDirectory) throws IOException {
+        return SiteName.keptIn(spoolDirectory.resolve(SITE_FILE))
+                .lines()
+                .findFirst()
+                .orElse("");
     }
 
     /** The columns of the last writer that used this directory, or an empty text. */
@@ -110,7 +118,7 @@ public final class StreamWriter implements AutoCloseable {
      */
     public synchronized void addRow(
             List<? extends @Nullable Object> values, @Nullable String source, @Nullable Object key) throws IOException {
-        await(() -> !open.isFull() || failure() != null || closed, Duration.ofDays(1));
+        await(() -> !open.needsCut(clock.millis()) || paused || failure() != null || closed, Duration.ofDays(1));
         if (failure() instanceof IOException known) {
             thrownByAdd = known;
             throw known;
@@ -184,9 +192,13 @@ public final class StreamWriter implements AutoCloseable {
         return spoolFailure != null ? spoolFailure : spoolSender.failure();
     }
 
-    private void keepCutting() {
+    private interface Step {
+        void run() throws IOException, InterruptedException;
+    }
+
+    private void repeat(Step step) {
         try {
-            while (true) cutWhenDue();
+            while (true) step.run();
         } catch (IOException e) {
             if (!cutter.isShutdown()) spoolFailure = e;
         } catch (InterruptedException e) {
@@ -194,9 +206,14 @@ public final class StreamWriter implements AutoCloseable {
         }
     }
 
+    /** On a thread of its own, since a batch that waited for a busy disk would be late. */
+    private void syncWhenDue() throws IOException, InterruptedException {
+        Thread.sleep(BATCH_MILLIS - (clock.millis() + SYNC_LEAD_MILLIS) % BATCH_MILLIS);
+        spool.sync();
+    }
+
     private void cutWhenDue() throws IOException, InterruptedException {
         Thread.sleep(BATCH_MILLIS - clock.millis() % BATCH_MILLIS);
-        spool.sync();
         synchronized (this) {
             // A sleep or a step forward is covered in spans that a site accepts. After a step back, rows still leave.
             long now = clock.millis();

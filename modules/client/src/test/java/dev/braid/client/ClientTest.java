@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -101,11 +102,15 @@ class ClientTest {
     }
 
     private StreamWriter writer(String... nodes) throws IOException {
+        return writer(new Spool(spool, SCHEMA), nodes);
+    }
+
+    private StreamWriter writer(Spool opened, String... nodes) throws IOException {
         return new StreamWriter(
                 new BatchSender(Nodes.of("t", nodes), null, "m", SCHEMA),
                 "probe",
                 SCHEMA,
-                spool,
+                opened,
                 (_, _) -> {},
                 () -> Instant.now().plusMillis(clockOffsetMillis.get()));
     }
@@ -170,6 +175,77 @@ class ClientTest {
         assertThat(saved.subMap(killedAt, killedAt + 59_000).values())
                 .singleElement()
                 .matches(batch -> batch.last() && batch.from() == killedAt && batch.until() == killedAt + 1);
+    }
+
+    @Test
+    void aPowerLossThatLeavesFilesUnwrittenDoesNotStopTheNextRun() throws Exception {
+        long lostAt = System.currentTimeMillis() - 60_000;
+        try (var lost = new Spool(spool, SCHEMA)) {
+            lost.add(List.of(empty(lostAt - 501)));
+        }
+        Files.write(spool.resolve("%016d-%016d.batch".formatted(lostAt - 500, lostAt - 250)), new byte[0]);
+        Files.write(spool.resolve("%016d-%016d.relay".formatted(lostAt - 250, lostAt)), new byte[5000]);
+        try (var writer = writer(node(this::save))) {
+            writer.add("192.0.2.7", 1);
+        }
+        assertThat(savedRows()).isOne();
+        assertThat(saved).containsKey(lostAt - 501);
+    }
+
+    @Test
+    void aPowerLossThatLeavesTheLockFileOldStillEndsTheRunAfterItsSpooledBatches() throws Exception {
+        long lostAt = System.currentTimeMillis() - 60_000;
+        byte[] older;
+        try (var lost = new Spool(spool, SCHEMA)) {
+            lost.add(List.of(empty(lostAt - 251)));
+            older = Files.readAllBytes(spool.resolve("lock"));
+            lost.add(List.of(Batch.of("probe", lostAt - 250, lostAt, false, new Rows(SCHEMA))));
+        }
+        Files.write(spool.resolve("lock"), older);
+        writer(node(this::save)).close();
+        assertThat(arrivals)
+                .filteredOn(batch -> batch.last() && batch.from() <= lostAt)
+                .isNotEmpty()
+                .allMatch(batch -> batch.from() == lostAt);
+    }
+
+    @Test
+    void aSlowSyncOfTheSpoolHoldsUpNoBatch() throws Exception {
+        var syncing = new CountDownLatch(1);
+        var synced = new CompletableFuture<Boolean>();
+        var onABusyDisk = new Spool(spool, SCHEMA) {
+            @Override
+            void sync() throws IOException {
+                syncing.countDown();
+                synced.join();
+                super.sync();
+            }
+        };
+        try (var writer = writer(onABusyDisk, node(this::save))) {
+            try {
+                syncing.await();
+                writer.add("192.0.2.7", 1);
+                awaitSaved(() -> savedRows() == 1);
+            } finally {
+                synced.complete(true);
+            }
+        }
+    }
+
+    @Test
+    void aRowThatIsAddedJustAfterALongFreezeGetsThePresentTime() throws Exception {
+        long woken = System.currentTimeMillis() + 600_000;
+        try (var writer = writer(node(this::save))) {
+            synchronized (writer) {
+                clockOffsetMillis.set(600_000);
+                writer.add("192.0.2.7", 1);
+            }
+        }
+        assertThat(saved.values().stream().flatMap(batch -> stamps(batch).stream()))
+                .singleElement()
+                .matches(stamp -> stamp >= woken);
+        for (Batch batch : saved.headMap(saved.lastKey()).values())
+            assertThat(saved).containsKey(batch.until());
     }
 
     @Test
