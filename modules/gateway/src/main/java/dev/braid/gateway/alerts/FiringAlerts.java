@@ -17,6 +17,13 @@ import java.util.function.Consumer;
 final class FiringAlerts implements WindowSubscriber {
     static final int MOST_FIRING = 1000;
     static final long LEASE_MILLIS = 60_000;
+
+    /** A query over a minute's tumbling window gives a row this often, and it is one alert. */
+    private static final long LONGEST_GAP_MILLIS = 60_000;
+
+    /** From a row's window. The next may be a little late before results count as stale. */
+    private static final long LEAST_LEASE_MILLIS = LONGEST_GAP_MILLIS + 10_000;
+
     private static final long RENEW_AFTER_MILLIS = 15_000;
     private static final long RETRY_AFTER_MILLIS = 2_000;
 
@@ -129,6 +136,10 @@ final class FiringAlerts implements WindowSubscriber {
         ended.run();
     }
 
+    private static long leaseEnd(long seenMillis, long now) {
+        return Math.max(now + LEASE_MILLIS, seenMillis + LEAST_LEASE_MILLIS);
+    }
+
     private static boolean isRecent(long seenMillis, long now) {
         return now - seenMillis <= FORGET_AFTER_MILLIS;
     }
@@ -141,7 +152,7 @@ final class FiringAlerts implements WindowSubscriber {
         return stale
                 && now - newestEndMillis > OVERDUE_MILLIS
                 && alert.isLeased(steady)
-                && isRecent(alert.seenMillis, newestEndMillis)
+                && newestEndMillis - alert.seenMillis < LONGEST_GAP_MILLIS
                 && now - alert.seenMillis <= HOLD_WHILE_STALE_MILLIS;
     }
 
@@ -150,14 +161,14 @@ final class FiringAlerts implements WindowSubscriber {
         posting = true;
         destination.post(
                 Alert.toJson(due.stream()
-                        .map(each -> new Alert.Lease(each.alert, each.startsMillis, now + LEASE_MILLIS))
+                        .map(each -> new Alert.Lease(each.alert, each.startsMillis, leaseEnd(each.seenMillis, now)))
                         .toList()),
                 taken -> {
                     posting = false;
                     if (!taken) retryAtSteadyMillis = clock.steadyMillis() + RETRY_AFTER_MILLIS;
                     for (int i = 0; taken && i < seen.length; i++) {
                         due.get(i).renewAtSteadyMillis = steady + RENEW_AFTER_MILLIS;
-                        due.get(i).leaseEndsSteadyMillis = steady + LEASE_MILLIS;
+                        due.get(i).leaseEndsSteadyMillis = steady + leaseEnd(seen[i], now) - now;
                         due.get(i).seenWhenSentMillis = seen[i];
                     }
                 });

@@ -62,6 +62,30 @@ class FiringAlertsTest {
     }
 
     @Test
+    void aRowThatComesOnceAMinuteStaysOneAlert() {
+        MemoryFeed feed = sender();
+        run(feed, 1, row(1));
+        for (int lateSeconds : new int[] {1, 0, 2, 0}) {
+            run(feed, 59, "[]");
+            world.runFor(ofSeconds(lateSeconds));
+            run(feed, 1, row(1));
+        }
+        run(feed, 1, "[]");
+        assertThat(notifications).hasSize(1);
+    }
+
+    @Test
+    void alsoThroughAStallLateInTheMinute() {
+        MemoryFeed feed = sender();
+        run(feed, 1, row(1));
+        run(feed, 55, "[]");
+        world.runFor(ofSeconds(30));
+        for (int i = 0; i < 30; i++) feed.add(i == 4 ? row(1) : "[]");
+        run(feed, 20, "[]");
+        assertThat(notifications).hasSize(1);
+    }
+
+    @Test
     void anAlertLapsesAfterItsRowAndCanFireAgain() {
         MemoryFeed feed = sender();
         run(feed, 20, row(1));
@@ -169,7 +193,7 @@ class FiringAlertsTest {
         run(feed, 1, "[]");
         assertThat(firing()).isEqualTo(1000);
         assertThat(skipped).isEqualTo(5000);
-        run(feed, 10, "[]");
+        run(feed, 20, "[]");
         run(feed, 2, links(3000, 3005));
         assertThat(firing()).isEqualTo(5);
     }
