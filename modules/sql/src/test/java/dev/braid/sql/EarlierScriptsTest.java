@@ -3,6 +3,8 @@ package dev.braid.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryPlan;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,6 +23,18 @@ class EarlierScriptsTest {
                 .hasMessageContaining("meant the selected column");
         for (String plain : List.of("v", "ABS(m.v)", "ABS(k)"))
             assertThat(planner.planStored(STREAM, query.formatted(plain))).hasSize(1);
+    }
+
+    @Test
+    void aStoredLimitKeepsItsPlanAndSoTakesTheLeastRows() {
+        String query = "CREATE QUERY q AS SELECT * FROM (SELECT k, v FROM m %s) LIMIT 2";
+        assertThat(planOf(planner.planStored(STREAM, query.formatted("ORDER BY v DESC"))))
+                .usingRecursiveComparison()
+                .isEqualTo(planOf(planner.plan(STREAM, query.formatted(""))));
+    }
+
+    private static QueryPlan planOf(List<Planner.Declaration> declared) {
+        return ((Planner.DeclaredQuery) declared.getFirst()).plan();
     }
 
     @Test

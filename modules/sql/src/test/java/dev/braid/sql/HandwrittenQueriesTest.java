@@ -63,6 +63,29 @@ public class HandwrittenQueriesTest {
     }
 
     @Test
+    void aLimitKeepsTheOrderOfWhatItReads() throws SQLException {
+        String ordered = "SELECT tag, n FROM m ORDER BY d DESC, n DESC, tag";
+        String first = "SELECT tag, n FROM ms(@, @) ORDER BY d DESC, n DESC, tag LIMIT 4";
+        agree("SELECT * FROM (" + ordered + ") w LIMIT 4", first);
+        agree("(" + ordered + " LIMIT 9) LIMIT 4", first);
+        agree("WITH w(a, b) AS (" + ordered + ") SELECT a, b FROM w LIMIT 4", first);
+        agree("CREATE VIEW v AS " + ordered + " LIMIT 9; CREATE QUERY q AS SELECT * FROM v LIMIT 4", first);
+        agree(
+                "SELECT n + 1 AS n FROM (" + ordered + ") WHERE n IN (SELECT n FROM r) LIMIT 4 OFFSET 1",
+                "SELECT n + 1 FROM ms(@, @) WHERE n IN (SELECT n FROM rs(@, @)) ORDER BY d DESC, n DESC, tag LIMIT 4 OFFSET 1");
+        agree("SELECT DISTINCT n FROM (" + ordered + ") LIMIT 4", "SELECT DISTINCT n FROM ms(@, @) ORDER BY 1 LIMIT 4");
+        agree(
+                "SELECT n FROM (" + ordered + ") GROUP BY n LIMIT 4",
+                "SELECT DISTINCT n FROM ms(@, @) ORDER BY 1 LIMIT 4");
+    }
+
+    @Test
+    void aQueryInParenthesesCanBeOrderedAgain() throws SQLException {
+        agree("(SELECT tag, n FROM m ORDER BY n DESC, tag LIMIT 5) ORDER BY tag, n LIMIT 2");
+        agree("(SELECT tag, n FROM m ORDER BY n DESC, tag LIMIT 5) ORDER BY 1 DESC, 2");
+    }
+
+    @Test
     void caseDoesNotMatterInTheNamesOfWith() throws SQLException {
         agree("WITH Slow AS (SELECT n FROM m) SELECT slow.n FROM slow");
         agree("WITH R AS (SELECT d, n FROM m) SELECT * FROM r", "SELECT d, n FROM ms(@, @)");

@@ -33,6 +33,8 @@ class RefusalsTest {
             CREATE VIEW v AS ^DELETE FROM m | expected a SELECT
             CREATE TABLE t (n BIGINT NOT NULL) AS VALUES (1), ^(NULL) | NOT NULL
             CREATE TABLE t (n BIGINT) AS VALUES (^1.5) | expected BIGINT
+            CREATE TABLE t (d DECIMAL(18, 10) NOT NULL) AS VALUES (^123456789012.5) | doesn't fit
+            CREATE QUERY q AS SELECT n FROM m, (VALUES (0.0000000001), (^123456789012)) v(k) | doesn't fit
             CREATE FUNCTION ^f AS 'java.lang.System.nanoTime' | @UserFunction
             CREATE FUNCTION ^f AS 'no.Such.method' | @UserFunction
             CREATE FUNCTION ^upper AS 'dev.braid.sql.HandwrittenQueriesTest.grade' | built-in

@@ -14,8 +14,10 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
@@ -34,6 +36,29 @@ final class ColumnsFirstValidator extends SqlValidatorImpl {
     ColumnsFirstValidator(
             SqlOperatorTable operators, SqlValidatorCatalogReader catalog, RelDataTypeFactory types, Config config) {
         super(operators, catalog, types, config);
+    }
+
+    /** Calcite can't rewrite one {@code ORDER BY} or {@code LIMIT} directly within another, so a SELECT goes between. */
+    @Override
+    protected @Nullable SqlNode performUnconditionalRewrites(@Nullable SqlNode node, boolean underFrom) {
+        if (!(node instanceof SqlOrderBy outer && outer.query instanceof SqlOrderBy inner))
+            return super.performUnconditionalRewrites(node, underFrom);
+        SqlParserPos at = outer.getParserPosition();
+        var all = new SqlSelect(
+                at,
+                null,
+                SqlNodeList.of(SqlIdentifier.star(at)),
+                inner,
+                null,
+                null,
+                null,
+                null,
+                null,
+                outer.orderList.isEmpty() ? null : outer.orderList,
+                outer.offset,
+                outer.fetch,
+                null);
+        return super.performUnconditionalRewrites(all, underFrom);
     }
 
     @Override

@@ -27,15 +27,25 @@ final class FromBinder {
     }
 
     Scope bind(@Nullable SqlNode from) {
+        return bind(from, false);
+    }
+
+    /** @param keepsOrder whether a single relation's order, and the columns that only it uses, are wanted */
+    Scope bind(@Nullable SqlNode from, boolean keepsOrder) {
         if (from == null) return nothing();
         if (from instanceof SqlJoin join)
             return new JoinBinder(names, join, bind(join.getLeft()), bind(join.getRight())).bind();
         if (!SqlNodes.is(from, SqlKind.AS))
-            return Scope.of(relation(from), from instanceof SqlIdentifier id ? id.names.getLast() : "");
+            return scope(relation(from), from instanceof SqlIdentifier id ? id.names.getLast() : "", keepsOrder);
         List<SqlNode> parts = SqlNodes.parts(from);
-        return Scope.of(
+        return scope(
                 QueryBinder.renamed(relation(parts.getFirst()), parts.subList(2, parts.size())),
-                ((SqlIdentifier) parts.get(1)).getSimple());
+                ((SqlIdentifier) parts.get(1)).getSimple(),
+                keepsOrder);
+    }
+
+    private static Scope scope(Relation relation, String table, boolean keepsOrder) {
+        return Scope.of(keepsOrder && relation.sorted() instanceof Relation sorted ? sorted : relation, table);
     }
 
     private Relation relation(SqlNode node) {

@@ -3,12 +3,14 @@ package dev.braid.sql.bind;
 import dev.braid.frame.Field;
 import dev.braid.frame.Schema;
 import dev.braid.frame.Type;
+import dev.braid.operators.expr.Casts;
 import dev.braid.operators.plan.Expr;
 import dev.braid.sql.algebra.Costs;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
 import dev.braid.sql.algebra.Rel.Calc;
 import dev.braid.sql.script.Statement;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
@@ -79,7 +81,7 @@ public final class QueryBinder {
     static Relation renamed(Relation relation, List<SqlNode> columns) {
         return columns.isEmpty()
                 ? relation
-                : new Relation(relation.rel(), Lists.map(columns, column -> ((SqlIdentifier) column).getSimple()));
+                : relation.renamed(Lists.map(columns, column -> ((SqlIdentifier) column).getSimple()));
     }
 
     private static Relation union(SqlCall union, Namespace names) {
@@ -136,7 +138,10 @@ public final class QueryBinder {
     private static Expr.Literal constant(Type type, Expr value, SqlNode where) {
         Expr typed = Typing.to(type, value, where);
         if (typed instanceof Expr.Literal literal) return literal;
-        if (value instanceof Expr.Literal number && Typing.isNumber(type)) return new Expr.Literal(number.text(), type);
-        throw SqlNodes.refuse(where, "VALUES takes only constants");
+        if (!(value instanceof Expr.Literal number && number.text() instanceof String digits && Typing.isNumber(type)))
+            throw SqlNodes.refuse(where, "VALUES takes only constants");
+        if (Casts.convert(new BigDecimal(digits), type, type) == null)
+            throw SqlNodes.refuse(where, digits + " doesn't fit in " + type);
+        return new Expr.Literal(digits, type);
     }
 }

@@ -2,6 +2,7 @@ package dev.braid.sql.bind;
 
 import dev.braid.operators.plan.Expr;
 import dev.braid.operators.plan.Operator.JoinKind;
+import dev.braid.operators.plan.SortKey;
 import dev.braid.sql.algebra.Exprs;
 import dev.braid.sql.algebra.Lists;
 import dev.braid.sql.algebra.Rel;
@@ -29,6 +30,7 @@ final class Scope {
     private final Set<Expr> merged = new HashSet<>();
 
     private Rel rel;
+    private List<SortKey> order = List.of();
 
     Scope(Rel rel, List<Name> names) {
         this.rel = rel;
@@ -37,11 +39,13 @@ final class Scope {
 
     static Scope of(Relation relation, String table) {
         List<Expr> refs = relation.rel().columnRefs();
-        return new Scope(
+        var scope = new Scope(
                 relation.rel(),
                 Lists.map(
                         Lists.upTo(relation.names().size()),
                         i -> new Name(table, relation.names().get(i), refs.get(i))));
+        scope.order = relation.order();
+        return scope;
     }
 
     /** The names of both sides, over the left's columns and then the right's. The right's hide the left's. */
@@ -60,6 +64,11 @@ final class Scope {
 
     Rel rel() {
         return rel;
+    }
+
+    /** That of a relation which has kept its own. */
+    List<SortKey> order() {
+        return order;
     }
 
     List<Name> names() {

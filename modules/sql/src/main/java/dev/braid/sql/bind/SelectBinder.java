@@ -34,6 +34,8 @@ final class SelectBinder {
     private final List<SqlNode> items;
     private final List<String> columnNames;
     private final List<Ordering> order;
+    private final List<SqlNode> uses;
+    private final boolean grouped;
     private final RankBinder ranks = new RankBinder();
     private @Nullable AggregateBinder groups;
     private final Scope input;
@@ -47,27 +49,39 @@ final class SelectBinder {
             throw SqlNodes.refuse(select, "at most " + MAX_COLUMNS + " columns are allowed");
         columnNames = Lists.map(Lists.upTo(items.size()), i -> SqlValidatorUtil.alias(items.get(i), i));
         order = Lists.map(SqlNodes.parts(select.getOrderList()), Ordering::of);
-        scope = input = new FromBinder(names).bind(select.getFrom());
-    }
-
-    Relation bind() {
-        new Subqueries(names, scope).where(SqlNodes.conjuncts(select.getWhere()), exprs());
-        List<SqlNode> uses = Stream.concat(
+        uses = Stream.concat(
                         Stream.of(select.getSelectList(), select.getHaving(), select.getQualify()),
                         order.stream().map(Ordering::value))
                 .filter(Objects::nonNull)
                 .toList();
-        if (select.getGroup() != null
+        grouped = select.getGroup() != null
                 || select.getHaving() != null
                 || uses.stream()
-                        .anyMatch(use -> !AggregateBinder.aggregatesIn(use).isEmpty())) {
+                        .anyMatch(use -> !AggregateBinder.aggregatesIn(use).isEmpty());
+        scope = input = new FromBinder(names).bind(select.getFrom(), limitsInItsInputsOrder());
+    }
+
+    /** Release 0.3 took the least rows instead. */
+    private boolean limitsInItsInputsOrder() {
+        return (select.getFetch() != null || select.getOffset() != null)
+                && order.isEmpty()
+                && !grouped
+                && !select.isDistinct()
+                && !names.ofEarlierRelease();
+    }
+
+    Relation bind() {
+        new Subqueries(names, scope).where(SqlNodes.conjuncts(select.getWhere()), exprs());
+        if (grouped) {
             groups = new AggregateBinder(names, scope, SqlNodes.parts(select.getGroup()), uses);
             scope = groups.grouped();
             new Subqueries(names, scope).where(SqlNodes.conjuncts(select.getHaving()), exprs());
         }
         ExprBinder exprs = exprs();
         var columns = new ArrayList<>(Lists.map(items, exprs::bind));
-        List<SortKey> sortKeys = Lists.map(order, item -> item.by(sortColumn(item.value(), columns)));
+        List<SortKey> sortKeys = order.isEmpty()
+                ? Lists.map(input.order(), key -> inherited(key, columns))
+                : Lists.map(order, item -> item.by(sortColumn(item.value(), columns)));
         if (select.isDistinct() && columns.size() > items.size())
             throw SqlNodes.refuse(
                     order.getFirst().value(), "with DISTINCT, ORDER BY takes only selected columns; name them");
@@ -75,6 +89,11 @@ final class SelectBinder {
         Rel rel = ranks.apply(new Calc(scope.rel(), qualify, List.copyOf(columns)));
         if (select.isDistinct()) rel = new Rel.Aggregate(rel, rel.columnRefs(), List.of());
         return new Relation(limit(rel, sortKeys), columnNames, sortKeys);
+    }
+
+    private SortKey inherited(SortKey key, List<Expr> columns) {
+        int column = Lists.intern(columns, input.rel().columnRefs().get(key.column()));
+        return new SortKey(column, key.descending(), key.nullsFirst());
     }
 
     private ExprBinder exprs() {
