@@ -1,8 +1,13 @@
 package dev.braid.sink;
 
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import dev.braid.client.WindowReader;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -14,6 +19,11 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -32,6 +42,12 @@ final class PostgresTable implements Destination {
 
     /** A table that release 0.3 made lacks these. They are added only when needed, since that takes the owner's rights. */
     private static final List<String> RARE_COLUMNS = List.of("kept_in_tables", "tables_lack_sites");
+
+    private static final String NOT_IN_ENCODING = "22P05";
+    private static final ObjectWriter ASCII = new ObjectMapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
+
+    /** With the usual minute, a link of 300 kbit/s is enough for any window. */
+    private static final int CHARS_FOR_EACH_TIMEOUT = 2 << 20;
 
     private final Connection connection;
     private final String table;
@@ -107,19 +123,47 @@ final class PostgresTable implements Destination {
             insert.setInt(4, window.event().path("missing_sources").asInt());
             insert.setString(5, Objects.toString(window.event().get("left_out_sites"), null));
             insert.setLong(6, window.event().path("more_rows").asLong());
-            insert.setString(7, window.rows().toString());
             int next = 8;
             for (String column : rare)
                 insert.setString(next++, window.event().path(column).toString());
             insert.setBoolean(next++, last.isEmpty());
             insert.setString(next++, query);
             insert.setLong(next, last.orElse(0));
-            if (insert.executeUpdate() > 0) last = OptionalLong.of(window.window());
+            if (withRows(insert, window.rows()) > 0) last = OptionalLong.of(window.window());
             // Otherwise another sink may have been first.
             else if (resume().orElse(Long.MIN_VALUE) < window.window())
                 throw new IOException("PostgreSQL: the table has lost its newest windows");
         } catch (SQLException e) {
             throw failure(e);
+        }
+    }
+
+    private int withRows(PreparedStatement insert, JsonNode rows) throws SQLException, IOException {
+        try {
+            return inTime(insert, rows.toString());
+        } catch (SQLException e) {
+            if (!NOT_IN_ENCODING.equals(e.getSQLState())) throw e;
+            return inTime(insert, ASCII.writeValueAsString(rows));
+        }
+    }
+
+    /** The socket's timeout covers only reading. An interrupt closes a virtual thread's socket, even under TLS. */
+    private int inTime(PreparedStatement insert, String rows) throws SQLException, IOException {
+        insert.setString(7, rows);
+        long millis = connection.getNetworkTimeout() * (1L + rows.length() / CHARS_FOR_EACH_TIMEOUT);
+        try (var thread = Executors.newVirtualThreadPerTaskExecutor()) {
+            return thread.invokeAny(
+                    List.<Callable<Integer>>of(insert::executeUpdate),
+                    millis > 0 ? millis : Long.MAX_VALUE,
+                    TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof SQLException cause) throw cause;
+            throw new IllegalStateException(e);
+        } catch (TimeoutException e) {
+            throw new IOException("PostgreSQL: a window was not written within " + millis / 1000 + " s", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
         }
     }
 

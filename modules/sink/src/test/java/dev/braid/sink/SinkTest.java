@@ -4,23 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.client.WindowReader;
 import dev.braid.platform.FreePorts;
 import dev.braid.wire.MalformedException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -117,11 +124,74 @@ class SinkTest {
                             "SELECT concat(kept_in_tables, tables_lack_sites) FROM braid_windows WHERE query = 'forced'");
                     assertThat(kept.next() ? kept.getString(1) : "").isEqualTo("[\"fra\"][\"syd\"]");
                 }
+                assertTheManualsViewReadsAnyText(url, statement);
+                assertADatabaseInLatin1TakesAnyText(url, statement);
+                assertAWriteIntoABlackHoleEnds(url, port);
                 admin.setAutoCommit(false);
                 statement.execute("LOCK braid_windows");
                 assertThatThrownBy(table::resume).as("a reason to wait").isInstanceOf(IOException.class);
             }
         }
+    }
+
+    private static void assertTheManualsViewReadsAnyText(String url, Statement admin) throws Exception {
+        try (var table = new PostgresTable(url, null, "braid_windows", "anomalies")) {
+            table.resume();
+            table.write(withRegion("a\0b\\u0000\\\0"));
+        }
+        String manual = Files.readString(Path.of(System.getProperty("braid.root"), "docs/sink.md"));
+        admin.execute(manual.split("```sql|```", -1)[1]);
+        var found = admin.executeQuery("SELECT region FROM anomalies");
+        assertThat(found.next() ? found.getString(1) : "").isEqualTo("a\uFFFDb\\u0000\\\uFFFD");
+    }
+
+    private static void assertADatabaseInLatin1TakesAnyText(String url, Statement admin) throws Exception {
+        admin.execute("CREATE DATABASE latin ENCODING LATIN1 LOCALE 'C' TEMPLATE template0");
+        String latin = url.replace("/postgres?", "/latin?");
+        WindowReader.Window window = withRegion("Zürich 東京");
+        try (var table = new PostgresTable(latin, null, "braid_windows", "q");
+                var reader = DriverManager.getConnection(latin)) {
+            table.resume();
+            table.write(window);
+            var found = reader.createStatement().executeQuery("SELECT rows FROM braid_windows");
+            assertThat(new ObjectMapper().readTree(found.next() ? found.getString(1) : ""))
+                    .isEqualTo(window.rows());
+        }
+    }
+
+    /** The proxy stops reading after the login, and the window is larger than the sockets' buffers. */
+    private static void assertAWriteIntoABlackHoleEnds(String url, String port) throws Exception {
+        try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var server = new Socket(InetAddress.getLoopbackAddress(), Integer.parseInt(port));
+                var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            proxy.setReceiveBufferSize(4096);
+            var accepted = threads.submit(proxy::accept);
+            var _ = threads.submit(
+                    () -> server.getInputStream().transferTo(accepted.get().getOutputStream()));
+            var _ = threads.submit(() -> {
+                for (int bytes = 0; bytes < 10_000; bytes++)
+                    server.getOutputStream()
+                            .write(accepted.get().getInputStream().read());
+                return null;
+            });
+            String through = url.replace(port, Integer.toString(proxy.getLocalPort())) + "&socketTimeout=3";
+            try (var table = new PostgresTable(through, null, "braid_windows", "large");
+                    var _ = accepted.get()) {
+                var writing = threads.submit(() -> {
+                    table.write(withRegion("x".repeat(5 << 20)));
+                    return null;
+                });
+                assertThatThrownBy(() -> writing.get(60, TimeUnit.SECONDS)).hasCauseInstanceOf(IOException.class);
+            } finally {
+                threads.shutdownNow();
+            }
+        }
+    }
+
+    private static WindowReader.Window withRegion(String region) {
+        WindowReader.Window window = window(1);
+        ((ArrayNode) window.rows()).addObject().put("region", region);
+        return window;
     }
 
     @Test
