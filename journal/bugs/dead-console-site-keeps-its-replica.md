@@ -15,5 +15,4 @@ Counting a dead site as a drained one would have been shorter. By reading, it wo
 
 **What is left.** If two or more sites are left and each has a final replica already, the dead one stays in the catalog.
 
-**Undone, so this is open.** With 3c1a52ca, which held this fix and [another](dead-replica-stops-expiry.md), a case of `SiteRepairTest.aQueryThatHasWaitedPastTheRetentionTimeSkipsNoWindowWhenAnotherSiteGainsItsStream` failed: its console waited on for a held window.
-It passes with that commit reverted. We did not find out which of the commit's two fixes was the cause, but suspect the expiry. The tests in `SiteRemovalTest` are expected to fail, and the new case of `RepairTimeTest` went with the commit.
+**Undone once.** 3c1a52ca held this fix and [another](dead-replica-stops-expiry.md), and was reverted when a test of a waiting query stalled. That file has the cause. This fix came back unchanged.

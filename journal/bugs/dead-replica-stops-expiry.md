@@ -14,5 +14,7 @@ Two tries to strand a table's own replica in the simulator failed in their setup
 
 **The tester's script** was run once on real processes with only the first of these fixes, and passed.
 
-**Undone, so this is open.** With 3c1a52ca, which held the fix for a replica that has nowhere to go and [another](dead-console-site-keeps-its-replica.md), a case of `SiteRepairTest.aQueryThatHasWaitedPastTheRetentionTimeSkipsNoWindowWhenAnotherSiteGainsItsStream` failed: its console waited on for a held window.
-It passes with that commit reverted. We did not find out which of the commit's two fixes was the cause, but suspect the expiry. The tests in `SiteRemovalTest` are expected to fail, and the new case of `RepairTimeTest` went with the commit.
+**Undone once.** With 3c1a52ca, a case of `SiteRepairTest.aQueryThatHasWaitedPastTheRetentionTimeSkipsNoWindowWhenAnotherSiteGainsItsStream` stalled, and the commit was reverted.
+Its query read only a site that was dead and suspended. The dead replica had by chance kept that site's hold at the table's first window. Without it, the hold moved up one window, to a checkpoint.
+The table could then no longer be rebuilt without the site, so the next version went on waiting for it, as it must until the suspension is forced.
+Now the hold of a trio stays where it is while most of its members are silent. Their logs don't grow meanwhile, so that costs nothing.

@@ -28,6 +28,9 @@ class DrainedSitesTest {
         rig.await("an empty node", 60, () -> !rig.hosts(second));
         rig.machine(third).kill();
         rig.await("a twin of each on the drained node", 15, () -> allStages(nodes -> nodes.contains(second)));
+        rig.run(5);
+        assertThat(rig.requestAt(ASKED, "GET", "status", "").json().findValuesAsText("code"))
+                .contains("drain-waits");
         rig.machine(third).start();
         rig.await("an empty node again", 60, () -> !rig.hosts(second));
     }

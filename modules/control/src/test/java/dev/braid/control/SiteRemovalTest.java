@@ -15,7 +15,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Beside sites that ingest, there is one of a single node, which is drained or dies. */
 class SiteRemovalTest {
@@ -57,15 +56,9 @@ class SiteRemovalTest {
         awaitTwinsApart();
     }
 
-    @Test
-    @ExpectedToFail("Its fix was undone, since it stalled a query that waits for a suspended site")
-    void aDeadConsoleSitesFinalReplicaIsMadeUpForUntilItIsBack() {
-        new SiteRemovalTest().loseAConsoleSite(1, 1);
-        new SiteRemovalTest().loseAConsoleSite(3, 1);
-        new SiteRemovalTest().loseAConsoleSite(4, 2);
-    }
-
-    private void loseAConsoleSite(int otherSites, int otherConsoleSites) {
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 1", "4, 2"})
+    void aDeadConsoleSitesFinalReplicaIsMadeUpForUntilItIsBack(int otherSites, int otherConsoleSites) {
         form(otherSites, otherConsoleSites, true);
         Partition last = rig.query("q").finalPartition();
         int copies = rig.serving(last).size();
@@ -81,7 +74,6 @@ class SiteRemovalTest {
 
     /** Each site has a final replica already, so the dead one's gets no successor. */
     @Test
-    @ExpectedToFail("Its fix was undone, since it stalled a query that waits for a suspended site")
     void aDeadReplicaOfAQueryWithATableHoldsNoInputPastTheRetentionTime() {
         form(2, 2, true);
         rig.ok("POST", "queries", "table:t");

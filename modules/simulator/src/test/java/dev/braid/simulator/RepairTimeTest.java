@@ -15,6 +15,7 @@ import dev.braid.simulator.cluster.SimulatedCluster;
 import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -130,6 +131,28 @@ CREATE QUERY targets AS SELECT COUNT(*) AS n FROM (
                 .orElseThrow();
         kill(dead);
         await(() -> cluster.catalog().placement().on(dead).isEmpty(), PROMISED_SECONDS);
+    }
+
+    /** As one that had nowhere to move to, and was dead for longer than the retention time. */
+    @Test
+    void aTablesReplicaWhoseCheckpointIsOlderThanTheInputCopiesItsTwin() {
+        start(REGIONAL_TABLE);
+        world.runFor(Duration.ofSeconds(70));
+        Replica returning = tableReplicas().getFirst();
+        Machine machine = cluster.machine(returning.node());
+        Map<String, byte[]> old = machine.disk().copy();
+        old.keySet().removeIf(name -> !name.startsWith("replica/"));
+        assertThat(old).isNotEmpty();
+        long keys = fillAndExpire();
+        machine.losePower();
+        Map<String, byte[]> files = machine.disk().copy();
+        files.keySet().removeIf(name -> name.startsWith("replica/"));
+        files.putAll(old);
+        machine.disk().restore(files);
+        machine.start();
+        await(() -> isLevel(returning), PROMISED_SECONDS);
+        cluster.machine(tableReplicas().getLast().node()).kill();
+        assertThat(keysAfter(20)).isEqualTo(keys);
     }
 
     private void killAndAwaitLevel(NodeId node) {

@@ -101,6 +101,61 @@ class SiteRepairTest extends TableScenario {
     }
 
     @Test
+    void aResumeEndsTheForceOfASuspension() {
+        start(DERIVED_TABLE);
+        fillAndExpire();
+        request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
+        run(5);
+        request("POST sites/s2/suspend?force=true", "");
+        request("POST sites/s2/resume", "");
+        await(() -> newest().leftOutSites().isEmpty(), 20);
+        request("POST sites/s2/suspend", "");
+        run(10);
+        assertThat(newest().leftOutSites()).isEmpty();
+        assertThat(status()).contains("q still counts it: a LATEST table of q has rows of s2");
+    }
+
+    @Test
+    void aForcedSuspensionThatMustWaitStaysForced() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        request("POST queries", "CREATE QUERY plain AS SELECT COUNT(*) AS n FROM measurements");
+        run(5);
+        List<Machine> hosts = tableHosts().stream().map(cluster::machine).toList();
+        hosts.forEach(Machine::kill);
+        run(20);
+        Requests.ok(cluster, cluster.placers().getFirst(), "POST sites/s2/suspend?force=true", "");
+        run(40);
+        assertThat(newest().leftOutSites()).isEmpty();
+        hosts.forEach(Machine::start);
+        assertThat(keysAfter(40)).isEqualTo(keys);
+        assertThat(newest().leftOutSites()).containsExactly("s2");
+    }
+
+    @Test
+    void aResumeWaitsForTheSilentHoldersOfItsRegionsRows() {
+        start(REGIONAL_TABLE);
+        feed("s1");
+        long keys = fillAndExpire();
+        request("POST sites/s1/suspend", "");
+        keysAfter(10);
+        expire();
+        List<Machine> holders = newest().tableOrigin().checkpoints().stream()
+                .filter(checkpoint -> checkpoint.partition().zone().equals("r1"))
+                .flatMap(checkpoint -> checkpoint.holders().stream())
+                .map(cluster::machine)
+                .toList();
+        holders.forEach(Machine::kill);
+        run(20);
+        Requests.ok(cluster, cluster.placers().getFirst(), "POST sites/s1/resume", "");
+        run(70);
+        String status = status();
+        holders.forEach(Machine::start);
+        assertThat(keysAfter(80)).isEqualTo(keys);
+        assertThat(status).contains("resume-waits", holders.getFirst().name());
+    }
+
+    @Test
     void aSuspendedSiteThatGainsAStreamTakesIt() {
         start("route_changes");
         request("POST sites/s0/suspend", "");
@@ -330,6 +385,11 @@ class SiteRepairTest extends TableScenario {
 
     private void request(String line, String body) {
         Requests.ok(cluster, ASKED, line, body);
+    }
+
+    private String status() {
+        return Requests.ok(cluster, cluster.placers().getFirst(), "GET status", "")
+                .toString();
     }
 
     private void run(int seconds) {

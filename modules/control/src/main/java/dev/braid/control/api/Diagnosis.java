@@ -13,9 +13,12 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Health;
 import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
+import dev.braid.control.lifecycle.CheckpointHolders;
+import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.control.placer.Upgrade;
 import dev.braid.platform.Warning;
+import dev.braid.replica.flow.Dataflow;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -81,10 +84,13 @@ final class Diagnosis {
                         List.of(query.name()));
         if (context.placer().isInCharge()) {
             unreachableSites();
+            state.suspendedSites().forEach(this::unfinishedSuspension);
             state.topology().trios().forEach(this::lateSeals);
             state.topology().nodes().forEach(node -> machine(node.id()));
             running.forEach(this::stages);
             running.forEach(this::consoles);
+            running.forEach(this::unfinishedResumes);
+            state.draining().forEach(this::unfinishedDrain);
             unfinishedUpgrade();
         } else
             add(
@@ -104,6 +110,63 @@ final class Diagnosis {
                     "When it is back, run `braid site resume " + site + "`");
         nodeWarnings();
         return problems.subList(0, Math.min(problems.size(), MOST_PROBLEMS));
+    }
+
+    private void unfinishedSuspension(String site) {
+        boolean seals = state.topology().site(site).trios().stream().allMatch(trio -> Lag.sealsOnTime(view, trio));
+        boolean forced = context.placer().handovers().isForced(site);
+        var reasons = new LinkedHashMap<String, String>();
+        for (Query query : running)
+            if (query.isOpen()
+                    && !query.isRegionalFeed()
+                    && QuerySites.firstCounting(view, state, query, List.of(site)) instanceof Query version
+                    && context.placer().querySites().obstacle(state, version, List.of(site), forced)
+                            instanceof String reason) reasons.put(query.name(), reason);
+        if (reasons.isEmpty()) return;
+        List<String> queries = List.copyOf(reasons.keySet());
+        add(
+                "suspension-waits",
+                site + " is suspended, but " + queries.getFirst() + " still counts it: "
+                        + reasons.firstEntry().getValue(),
+                0,
+                some(queries) + (seals ? " will go on with its rows" : " must wait for its rows"),
+                "A query follows by itself once it can. If you forced the suspension and the placer has changed since, force it again",
+                seals ? List.of() : queries);
+    }
+
+    private void unfinishedResumes(Query query) {
+        for (String site : query.isOpen() ? query.leftOutSites() : List.<String>of()) {
+            if (state.suspendedSites().contains(site)) continue;
+            List<NodeId> holders = new CheckpointHolders(view, state).awaitedFor(query, site);
+            if (!holders.isEmpty())
+                add(
+                        "resume-waits",
+                        query.name() + " can't count " + site + " again without the checkpoints on " + some(holders),
+                        0,
+                        "Its windows leave out " + site,
+                        "Start those nodes. If their disks are lost, start them on empty ones or remove them with --force; the table then lacks those rows");
+        }
+    }
+
+    private void unfinishedDrain(NodeId node) {
+        if (!state.moves().isEmpty() || !context.placer().fitness().isLastResort(node)) return;
+        String site = state.topology().node(node).site();
+        List<String> queries = state.replicasOn(node).stream()
+                .flatMap(replica -> state.servedBy(replica).stream())
+                .filter(query -> state.topology().sites().stream()
+                        .anyMatch(other ->
+                                !other.name().equals(site) && Dataflow.guards(state.topology(), query, other.name())))
+                .map(Query::name)
+                .distinct()
+                .toList();
+        if (!queries.isEmpty())
+            add(
+                    "drain-waits",
+                    node + " is drained, but " + some(queries)
+                            + " must run at two sites, and no second one has a node for that",
+                    0,
+                    "It keeps replicas, and can't be removed",
+                    "Start, add or undrain a node at a second site, or suspend the sites that are being retired");
     }
 
     private void unfinishedUpgrade() {

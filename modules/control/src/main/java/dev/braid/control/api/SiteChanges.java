@@ -17,6 +17,7 @@ import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.health.Lag;
+import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.QuerySites;
 import dev.braid.control.lifecycle.TableSuccession;
 import java.util.ArrayList;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Adds, suspends and resumes sites. The placer then gives each query that is concerned a new version. */
 final class SiteChanges {
     private static final double SUSPEND_SECONDS = 20;
+
+    /** By then a node whose report is overdue has been heard again, or counts as out of reach. */
+    private static final double FALTERING_SECONDS = 5;
 
     private final ApiContext context;
 
@@ -78,6 +82,10 @@ final class SiteChanges {
     /** Each query goes on without the sites as soon as it safely can. The order is refused only if none can now. */
     void suspend(Call call) {
         List<String> sites = sites(call);
+        context.await(call, () -> !isAnotherConsoleFaltering(sites), FALTERING_SECONDS, () -> suspend(call, sites));
+    }
+
+    private void suspend(Call call, List<String> sites) {
         List<String> readers = stillCounting(sites).stream().map(Query::name).toList();
         context.change(
                 call,
@@ -96,10 +104,26 @@ final class SiteChanges {
                         context.placer().handovers().force(sites);
                     context.await(
                             call,
-                            () -> stillCounting(sites).stream().allMatch(query -> obstacle(call, query) != null),
+                            () -> stillCounting(sites).stream()
+                                    .allMatch(query ->
+                                            obstacle(call, query) != null && !isAnotherConsoleFaltering(sites)),
                             SUSPEND_SECONDS,
                             () -> reportSuspension(call, readers));
                 });
+    }
+
+    /** One late report is no reason to tell an operator that a query waits. */
+    private boolean isAnotherConsoleFaltering(List<String> sites) {
+        ClusterState state = context.state();
+        return context.placer().isPlacer()
+                && state.topology().sites().stream()
+                        .filter(site -> site.consoles()
+                                && !sites.contains(site.name())
+                                && !state.suspendedSites().contains(site.name()))
+                        .flatMap(site -> site.nodes().stream())
+                        .map(Node::id)
+                        .anyMatch(node ->
+                                context.view().isUp(node) && context.view().isOverdue(node));
     }
 
     private @Nullable String obstacle(Call call, Query query) {
@@ -153,7 +177,10 @@ final class SiteChanges {
         List<String> sites = sites(call);
         context.change(
                 call,
-                draft -> draft.suspendedSites.removeAll(sites),
+                draft -> {
+                    draft.suspendedSites.removeAll(sites);
+                    context.placer().handovers().endForce(sites);
+                },
                 () -> call.confirm("Resumed " + String.join(", ", sites)
                         + "; each query counts it again once it seals on time and the query has gathered its history"
                         + lacking(sites)));
@@ -164,6 +191,10 @@ final class SiteChanges {
         ClusterState state = context.state();
         List<String> names = state.catalog().queries().stream()
                 .filter(query -> query.isOpen() && !Collections.disjoint(query.leftOutSites(), sites))
+                .filter(query -> sites.stream()
+                        .allMatch(site -> new CheckpointHolders(context.view(), state)
+                                .awaitedFor(query, site)
+                                .isEmpty()))
                 .filter(query -> new TableSuccession(context.view(), state, query)
                                         .to(query.plan(), Zones.trios(state.topology(), query.plan()), context.window())
                                 instanceof TableSuccession.Start start

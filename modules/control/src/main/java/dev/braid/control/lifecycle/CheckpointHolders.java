@@ -5,6 +5,7 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.TableOrigin.Checkpoint;
+import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
 import dev.braid.control.catalog.ClusterState;
@@ -14,6 +15,7 @@ import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +64,30 @@ public final class CheckpointHolders {
                             && checkpoint.holders().contains(node)
                             && confirmed(checkpoint).stream().allMatch(node::equals))) return query;
         return null;
+    }
+
+    /**
+     * The silent nodes that may have the only copies of what a version needs in order to count a site again. Going on without those
+     * would lose rows for good.
+     */
+    public List<NodeId> awaitedFor(Query version, String site) {
+        if (!(version.tableOrigin() instanceof TableOrigin origin)) return List.of();
+        String region = state.topology().site(site).region();
+        boolean canReplay = origin.inputFromWindow() >= state.catalog().inputKeptFrom(version.plan());
+        var needed = new ArrayList<Checkpoint>();
+        for (TableOrigin.Table table : origin.sources())
+            for (Checkpoint checkpoint : table.checkpoints()) {
+                String zone = checkpoint.partition().zone();
+                boolean isRead = !table.regional()
+                        || Zones.of(state.topology(), version, table.stage()).contains(zone);
+                if (isRead ? canReplay : zone.equals(region)) needed.add(checkpoint);
+            }
+        return needed.stream()
+                .filter(checkpoint -> !canBeFetched(checkpoint))
+                .flatMap(checkpoint -> checkpoint.holders().stream())
+                .filter(holder -> state.topology().contains(holder) && view.report(holder) == null)
+                .distinct()
+                .toList();
     }
 
     public boolean canBeFetched(Checkpoint checkpoint) {

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,6 @@ public final class Handovers {
     private static final long LONGEST_PATIENCE_NANOS = 8 * PATIENCE_NANOS;
     private static final long PAUSED_PATIENCE_NANOS = Seconds.nanos(12);
     private static final long RETRY_NANOS = Seconds.nanos(30);
-    private static final long FORCED_NANOS = Seconds.nanos(30);
 
     private final Loop loop;
     private final ClusterView view;
@@ -66,8 +66,10 @@ public final class Handovers {
     /** Doubles with each planned renewal that is given up, or a site would never open where versions travel slowly. */
     private long renewalPatienceNanos = PATIENCE_NANOS;
 
-    /** By site. */
-    private final Map<String, Long> forcedUntilNanos = new HashMap<>();
+    /** How many queries the largest of those had. A smaller one travels faster, so its success says nothing. */
+    private int givenUpQueries;
+
+    private final Set<String> forcedSites = new TreeSet<>();
 
     public Handovers(Loop loop, ClusterView view, Sharing sharing) {
         this.sharing = sharing;
@@ -264,14 +266,15 @@ public final class Handovers {
             long since = heldSinceNanos.computeIfAbsent(group.getFirst().sinceVersion(), _ -> loop.nanos());
             boolean ofScript = group.getFirst().partOfScript();
             long[] ends = agreedEnds(state, draft, group);
-            if (ends.length < group.size()
-                    || !admit(draft, group, Arrays.stream(ends).max().orElseThrow()))
-                abandonIfHopeless(state, draft, group, loop.nanos() - since);
-            else if (ofScript && !scripts.canComplete(draft, group))
+            if (ends.length < group.size()) abandonIfHopeless(state, draft, group, loop.nanos() - since);
+            else if (!admit(draft, group, Arrays.stream(ends).max().orElseThrow())
+                    || (ofScript && !scripts.canComplete(draft, group)))
                 group.forEach(handover -> release(draft, handover));
             else {
                 if (ofScript) scripts.complete(draft, group);
-                if (isPlannedRenewal(group)) renewalPatienceNanos = PATIENCE_NANOS;
+                long open = draft.queries.stream().filter(Query::isOpen).count();
+                if (isPlannedRenewal(group) && group.size() >= Math.min(givenUpQueries, open))
+                    renewalPatienceNanos = PATIENCE_NANOS;
                 for (int i = 0; i < ends.length; i++) conclude(state, draft, group.get(i), ends[i]);
                 // The next script must see this one's queries in the catalog.
                 if (ofScript) return;
@@ -287,7 +290,10 @@ public final class Handovers {
     private void abandonIfHopeless(ClusterState state, Draft draft, List<Handover> group, long heldNanos) {
         boolean renews = isPlannedRenewal(group);
         if (heldNanos <= (renews ? renewalPatienceNanos : PATIENCE_NANOS)) return;
-        if (renews) renewalPatienceNanos = Math.min(2 * renewalPatienceNanos, LONGEST_PATIENCE_NANOS);
+        if (renews) {
+            givenUpQueries = Math.max(group.size(), renewalPatienceNanos == PATIENCE_NANOS ? 0 : givenUpQueries);
+            renewalPatienceNanos = Math.min(2 * renewalPatienceNanos, LONGEST_PATIENCE_NANOS);
+        }
         List<Handover> hopeless = group.stream()
                 .filter(handover -> !handover.urgent()
                         || (handover.isReplacement() && heldNanos > PAUSED_PATIENCE_NANOS)
@@ -351,19 +357,33 @@ public final class Handovers {
 
     /** An operator accepts that consoles may disagree about the windows at the cuts that leave these sites out, and that tables keep their rows. */
     public void force(List<String> sites) {
-        for (String site : sites) forcedUntilNanos.put(site, loop.nanos() + FORCED_NANOS);
+        forcedSites.addAll(sites);
+    }
+
+    /** For sites that are resumed. A later suspension needs its own force. */
+    public void endForce(List<String> sites) {
+        sites.forEach(forcedSites::remove);
+    }
+
+    public boolean isForced(String site) {
+        return forcedSites.contains(site);
     }
 
     /** Only an operator's suspension can be forced, and never a query's own choice to leave a site out. */
     private boolean isForced(ClusterState state, Handover handover) {
-        List<String> forced = forcedSites();
-        return handover.silentSites().isEmpty()
-                && state.chain(handover.name()).stream().anyMatch(version -> QuerySites.counts(state, version, forced));
+        if (forcedSites.isEmpty()
+                || handover.successor() == null
+                || handover.isReplacement()
+                || !handover.silentSites().isEmpty()) return false;
+        List<String> forced =
+                forcedSites().stream().filter(state.suspendedSites()::contains).toList();
+        long cut = cut(state, handover.name());
+        return state.chain(handover.name()).stream()
+                .anyMatch(version -> version.endWindow() > cut && QuerySites.counts(state, version, forced));
     }
 
     private List<String> forcedSites() {
-        forcedUntilNanos.values().removeIf(until -> loop.nanos() - until >= 0);
-        return List.copyOf(forcedUntilNanos.keySet());
+        return List.copyOf(forcedSites);
     }
 
     /** Why an urgent handover can't go ahead with the draft's sites, or null if it can. */

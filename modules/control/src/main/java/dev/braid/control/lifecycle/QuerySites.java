@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -114,18 +115,22 @@ public final class QuerySites {
     }
 
     /**
-     * The sites that a version leaves out, and that can't count yet whether or not they are suspended: they don't seal on time, or have
-     * given up some of the input that is needed.
+     * The sites that a version leaves out, and that can't count yet whether or not they are suspended: they don't seal on time, have
+     * given up some of the input that is needed, or their tables' rows are on silent nodes.
      */
     static List<String> notBack(ClusterView view, ClusterState state, Query version, long neededFrom) {
         if (version.leftOutSites().isEmpty()) return List.of();
         List<String> read = Zones.trios(state.topology(), version.plan());
+        // A new text has no tables yet.
+        Query newest = Objects.requireNonNullElse(state.newest(version.name()), version);
+        var holders = new CheckpointHolders(view, state);
         var sites = new ArrayList<String>();
         for (Feed feed : state.catalog().feeds()) {
             if (!read.contains(feed.trio())) continue;
             Trio trio = state.topology().trio(feed.trio());
             if (version.leftOutSites().contains(trio.site())
                     && (!Lag.sealsWithinGrace(view, state.catalog(), trio)
+                            || !holders.awaitedFor(newest, trio.site()).isEmpty()
                             || Lag.keptFrom(view, trio)
                                     > Math.max(neededFrom, feed.firstWindowOf(state.topology(), version.plan()))))
                 sites.add(trio.site());

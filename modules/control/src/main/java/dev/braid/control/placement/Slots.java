@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Says how many replicas each partition wants, and at which sites they may be. */
@@ -24,31 +25,37 @@ final class Slots {
 
     private static final int SPREAD_SITES = 3;
 
+    /** The sites of one slot of a final stage, and how many replicas it wants. */
+    private record Group(BitSet sites, int copies) {}
+
     private final List<Site> sites;
     private final BitSet everywhere = new BitSet();
     private final BitSet staying = new BitSet();
+    private final BitSet live = new BitSet();
     private final BitSet consoleSites = new BitSet();
     private final int[] consoles;
 
-    /** The sites of each slot of a final stage. Empty if its two replicas may be anywhere. */
-    private final List<BitSet> finalGroups;
+    /** The slots of a final stage. Empty if its two replicas may be anywhere. */
+    private final List<Group> finalGroups;
 
     /** The same for a final stage that reads site stages. Gateways read only those at other sites, and need two. */
-    private final List<BitSet> spreadGroups;
+    private final List<Group> spreadGroups;
 
-    Slots(Delays delays, Set<String> closingSites) {
+    Slots(Delays delays, Set<String> closingSites, Predicate<Site> isLost) {
         sites = delays.sites();
         everywhere.set(0, sites.size());
         for (int site = 0; site < sites.size(); site++) {
             staying.set(site, !closingSites.contains(sites.get(site).name()));
+            live.set(site, !isLost.test(sites.get(site)));
             consoleSites.set(site, staying.get(site) && sites.get(site).consoles());
         }
         consoles = consoleSites.isEmpty() ? new int[] {0} : farApart(delays);
         int count = consoleSites.cardinality();
-        if (count > MOST_CONSOLE_SITES) finalGroups = byRegion();
-        else finalGroups = count < 2 ? List.of() : singly(withStandbys());
+        if (count > MOST_CONSOLE_SITES) finalGroups = aroundLostSites(byRegion());
+        else finalGroups = count < 2 ? List.of() : aroundLostSites(singly(withStandbys()));
         boolean enough = count == 0 || count > MOST_CONSOLE_SITES || staying.cardinality() < SPREAD_SITES;
-        spreadGroups = enough ? finalGroups : singly(spread(count < 2 ? consoleSites : withStandbys()));
+        spreadGroups =
+                enough ? finalGroups : aroundLostSites(singly(spread(count < 2 ? consoleSites : withStandbys())));
     }
 
     /** The console sites that stand for them all. */
@@ -59,21 +66,39 @@ final class Slots {
     List<Slot> of(Query query, Partition partition) {
         int[] all = IntStream.range(0, consoles.length).toArray();
         boolean last = query.plan().stages().get(partition.stage()).scope() == Stage.Scope.FINAL;
-        List<BitSet> groups = Dataflow.finalStageReadsSites(query.plan()) ? spreadGroups : finalGroups;
+        List<Group> groups = Dataflow.finalStageReadsSites(query.plan()) ? spreadGroups : finalGroups;
         if (!last || groups.isEmpty()) return List.of(new Slot(query, partition, 2, everywhere, all));
         return groups.stream()
                 .map(group -> {
                     int[] served = Arrays.stream(all)
-                            .filter(c -> group.get(consoles[c]))
+                            .filter(c -> group.sites().get(consoles[c]))
                             .toArray();
-                    return new Slot(
-                            query,
-                            partition,
-                            Math.min(2, group.cardinality()),
-                            group,
-                            served.length == 0 ? all : served);
+                    return new Slot(query, partition, group.copies(), group.sites(), served.length == 0 ? all : served);
                 })
                 .toList();
+    }
+
+    /** A slot whose sites are lost also takes in the nearest that has no final replica. The other slots stay as they are. */
+    private List<Group> aroundLostSites(List<BitSet> wanted) {
+        if (live.cardinality() < 2) return List.of();
+        var spare = (BitSet) everywhere.clone();
+        wanted.forEach(spare::andNot);
+        var groups = new ArrayList<Group>();
+        for (BitSet group : wanted) {
+            if (group.intersects(live) || !spare.intersects(live)) {
+                groups.add(new Group(group, Math.min(2, group.cardinality())));
+                continue;
+            }
+            var widened = (BitSet) group.clone();
+            // Lost sites on the way may have had this replica in their turn.
+            while (!widened.intersects(live)) {
+                int next = nearestOther(group.nextSetBit(0), spare);
+                widened.set(next);
+                spare.clear(next);
+            }
+            groups.add(new Group(widened, 1));
+        }
+        return groups;
     }
 
     private List<BitSet> byRegion() {

@@ -49,7 +49,11 @@ public final class WorkingPlacement {
         this.facts = facts;
         ClusterState state = facts.state();
         delays = new Delays(state.topology(), facts.delays());
-        slots = new Slots(delays, closingSites(state));
+        slots = new Slots(
+                delays,
+                closingSites(state),
+                site -> site.nodes().stream()
+                        .allMatch(node -> facts.condition(node.id()).mustLeave()));
         sitesLeft = state.topology().sites().stream()
                 .filter(site -> site.nodes().stream()
                         .map(node -> facts.condition(node.id()))

@@ -15,6 +15,7 @@ import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.CheckpointHolders;
 import dev.braid.control.lifecycle.TableSuccession;
+import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import dev.braid.platform.Warning;
 import dev.braid.replica.Replicas;
@@ -89,13 +90,22 @@ final class Maintenance {
         movedInWindow = now;
         for (ListIterator<Feed> feeds = draft.feeds.listIterator(); feeds.hasNext(); ) {
             Feed feed = feeds.next();
-            long held = waiting.get(feed.trio()) instanceof Set<Long> readers
-                    ? Math.max(
-                            neededFrom(state, query -> readers.contains(query.id()), keepWindows, fitsFrom),
-                            state.catalog().safeBeforeWindow(List.of(feed.trio())))
-                    : Query.OPEN;
+            long held = Query.OPEN;
+            if (waiting.get(feed.trio()) instanceof Set<Long> readers) {
+                held = state.catalog().safeBeforeWindow(List.of(feed.trio()));
+                // A silent trio's log doesn't grow, and while all of it is kept a table can be rebuilt without the
+                // site.
+                if (!isSilent(state.topology().trio(feed.trio())))
+                    held = Math.max(
+                            held, neededFrom(state, query -> readers.contains(query.id()), keepWindows, fitsFrom));
+            }
             feeds.set(feed.heldFrom(held < draft.safeBeforeWindow ? held : Query.OPEN));
         }
+    }
+
+    private boolean isSilent(Trio trio) {
+        return trio.members().stream().filter(view::isUp).count()
+                <= trio.members().size() / 2;
     }
 
     /** A query that reads suspended sites alone may wait for ever. Nodes of 0.3 know only the window that holds for all. */
@@ -121,7 +131,7 @@ final class Maintenance {
                     || (!query.isOpen() && !running.contains(query))) continue;
             Replicas.Report report = view.report(ReplicaId.of(replica));
             // Any other replica needs only what the results that are not yet safe look back on.
-            if (report == null && query.hasUnboundedHistory()) return 0;
+            if (report == null && query.hasUnboundedHistory() && !canDoWithout(state, replica, keepWindows)) return 0;
             if (report != null) safe = Math.min(safe, report.safeBeforeWindow());
         }
 
@@ -144,6 +154,16 @@ final class Maintenance {
                     safe = Math.min(safe, needed);
             }
         return safe;
+    }
+
+    /** A dead replica may have nowhere to move to. Once it has missed more than is kept, it must copy a twin's state on its return. */
+    private boolean canDoWithout(ClusterState state, Replica silent, long keepWindows) {
+        return fitness.isLost(silent.node())
+                && view.silentNanos(silent.node()) > Seconds.nanos((double) keepWindows)
+                && state.replicasOf(silent.partition()).stream()
+                        .filter(Replica::serving)
+                        .anyMatch(twin ->
+                                view.report(ReplicaId.of(twin)) instanceof Replicas.Report report && report.caughtUp());
     }
 
     /**

@@ -107,7 +107,7 @@ public final class NodeFitness {
     }
 
     /** Whether it is drained or limps, but runs, while no more than one site has a usable node. */
-    boolean isLastResort(NodeId node) {
+    public boolean isLastResort(NodeId node) {
         return view.isUp(node)
                 && !view.isOverdue(node)
                 && !isUsable(node)
