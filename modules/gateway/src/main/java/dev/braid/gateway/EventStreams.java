@@ -73,10 +73,10 @@ final class EventStreams {
 
     private Start start(String query, OptionalLong asked) {
         ResultFeed feed = findFeed(query);
-        if (asked.isEmpty() && !backend.results().ready()) throw backend.notReady();
+        if (asked.isEmpty() && !backend.results().ready(query)) throw backend.notReady();
         long from = asked.orElse(WindowSubscriptions.newest(feed));
-        if (from < feed.oldestKept())
-            throw backend.onceReady(gone("window " + from + " is no longer kept", feed.oldestKept()));
+        long oldest = feed.oldestKeptFor(from);
+        if (from < oldest) throw backend.onceReady(gone("window " + from + " is no longer kept", oldest));
         return new Start(query, feed, from);
     }
 

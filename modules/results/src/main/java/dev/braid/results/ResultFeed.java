@@ -4,10 +4,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The windows of one query name, through all its versions, with no gap. */
+/** The windows of one query name, through all its versions. Only a stop can leave a gap. */
 public interface ResultFeed {
     /** The oldest window that can be read. */
     long oldestKept();
+
+    /** The same, for a reader at a window: once it has come to a gap, the first window after that. */
+    default long oldestKeptFor(long window) {
+        return oldestKept();
+    }
 
     /** The first window that has not arrived yet. */
     long nextWindow();

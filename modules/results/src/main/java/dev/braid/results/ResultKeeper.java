@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class ResultKeeper implements Results {
     private final Map<Long, Kept> kept = new TreeMap<>();
     private final Map<String, VersionChain> feeds = new TreeMap<>();
     private Set<String> directories = Set.of("");
+    private Set<Long> firstVersions = Set.of();
     private boolean known;
     private boolean serving;
     private boolean watching;
@@ -81,6 +83,7 @@ public final class ResultKeeper implements Results {
         touched.forEach(VersionChain::changed);
         if (serving && !watching) {
             watching = true;
+            firstVersions = Set.copyOf(queries.keySet());
             chase();
             context.loop.schedule(context.loop.random().nextLong(MAINTENANCE_NANOS), this::maintain);
         }
@@ -93,7 +96,17 @@ public final class ResultKeeper implements Results {
 
     @Override
     public boolean ready() {
-        for (Kept each : kept.values()) if (!each.version().located()) return false;
+        return hasLocated(version -> firstVersions.contains(version.id()));
+    }
+
+    @Override
+    public boolean ready(String query) {
+        return hasLocated(version -> version.name().equals(query));
+    }
+
+    private boolean hasLocated(Predicate<Query> wanted) {
+        for (Kept each : kept.values())
+            if (wanted.test(each.version().query()) && !each.version().located()) return false;
         return known;
     }
 

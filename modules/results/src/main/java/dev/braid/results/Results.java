@@ -25,8 +25,13 @@ public interface Results {
     @Nullable
     ResultFeed feed(String query);
 
-    /** Whether it can answer for every query in the catalog. */
+    /** Whether it can answer for every query that it started with. A later version comes to all nodes at once. */
     boolean ready();
+
+    /** Whether it has had the chance to learn which of a query's windows is the newest. */
+    default boolean ready(String query) {
+        return ready();
+    }
 
     /** Every query's results below this window are synced on this node. It is 0 at a site with no consoles. */
     long safeBeforeWindow();

@@ -39,12 +39,17 @@ final class VersionChain implements ResultFeed {
 
     @Override
     public long oldestKept() {
+        return oldestKeptFor(Long.MIN_VALUE);
+    }
+
+    @Override
+    public long oldestKeptFor(long window) {
         long oldest = versions.isEmpty() ? expiredBefore : versions.getFirst().oldestKept();
         for (VersionFeed version : versions) {
             if (version.oldestKept() > version.query().firstWindow()) oldest = version.oldestKept();
             boolean leavesGap =
                     version.complete() && version.next() < version.query().endWindow();
-            if (leavesGap && !version.equals(versions.getLast()))
+            if (leavesGap && Math.max(window, oldest) >= version.next() && !version.equals(versions.getLast()))
                 oldest = version.query().endWindow();
         }
         return Math.min(oldest, nextWindow());

@@ -295,6 +295,8 @@ class SiteRepairTest extends TableScenario {
         var window = deliveries.of("q").lastEntry().getValue();
         assertThat(window.leftOutSites()).isEmpty();
         assertThat(window.tablesLackSites()).containsExactly("s2");
+        request("POST queries", query("m", DERIVED_TABLE));
+        assertThat(keysAfter(30)).isEqualTo(keys);
     }
 
     @ParameterizedTest

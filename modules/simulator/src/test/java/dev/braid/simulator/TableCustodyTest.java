@@ -361,6 +361,29 @@ class TableCustodyTest extends TableScenario {
         assertThat(send("POST queries", query("m", DERIVED_TABLE))).isEqualTo(200);
     }
 
+    @Test
+    void deletedKeysThatPassTheFixedLimitAtATrioCostNoTable() {
+        start("measurements");
+        cluster.heapBytes = 32L << 30;
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(15));
+        String copies = IntStream.range(0, 20).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
+        String wide = "CREATE TABLE copies (i BIGINT NOT NULL) AS VALUES " + copies + ";"
+                + "CREATE TABLE notes (note VARCHAR NOT NULL) AS VALUES ('" + "x".repeat(30_000) + "');"
+                + "CREATE VIEW wide AS SELECT ts, target, i, note FROM measurements, copies, notes;"
+                + "CREATE QUERY big AS SELECT COUNT(*) AS n, MAX(note) AS note"
+                + " FROM LATEST(TABLE wide, DESCRIPTOR(ts), DESCRIPTOR(target, i)) WHERE note = ''";
+        Requests.ok(cluster, new NodeId("s0-1"), "POST queries", wide);
+        feed("s0");
+        world.runFor(Duration.ofSeconds(30));
+        sources.getFirst().stop();
+        world.runFor(Duration.ofSeconds(100));
+        assertThat(cluster.catalog().queries())
+                .extracting(Query::stoppedBecause)
+                .containsOnlyNulls();
+    }
+
     private ResultWindow lastWindow() {
         return deliveries.of("q").lastEntry().getValue();
     }

@@ -88,6 +88,28 @@ class TableIdentityTest extends TableScenario {
     }
 
     @Test
+    void aTableThatWasAddedLaterGainsNoEarlierRowsWhenItIsRebuilt() {
+        start(TABLE);
+        long keys = fill();
+        String both = "CREATE OR REPLACE QUERY q AS SELECT (SELECT COUNT(*) FROM %s) + COUNT(*) AS n FROM %s";
+        assertThat(send("POST queries", both.formatted(TABLE, REGIONAL_TABLE))).isEqualTo(200);
+        assertThat(keysAfter(8)).isEqualTo(keys);
+        assertThat(send("POST sites/s2/suspend", "")).isEqualTo(200);
+        assertThat(keysAfter(10)).isEqualTo(keys);
+    }
+
+    @Test
+    void feedsAreRefusedToATableThatMustStayCheckpointed() {
+        String both =
+                "CREATE OR REPLACE QUERY q AS SELECT COUNT(*) AS n FROM %s a LEFT JOIN %s b ON a.target = b.target";
+        startScript(both.formatted(TABLE, DERIVED_TABLE), PLANNER);
+        fillAndExpire();
+        String withFeeds = query("n", TABLE).replace(" q AS", " q WITH (regional_feeds = 'always') AS");
+        assertThat(send("POST queries", withFeeds)).isEqualTo(409);
+        assertThat(send("POST queries", query("n", TABLE))).isEqualTo(200);
+    }
+
+    @Test
     void aTableWithOtherColumnsStartsEmpty() {
         start(TABLE);
         fill();

@@ -17,6 +17,7 @@ import dev.braid.control.catalog.QueryCodec;
 import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ServedRequest;
 import dev.braid.control.catalog.SliceOrder;
+import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.RegionalFeeds;
 import dev.braid.control.lifecycle.TableSuccession;
@@ -245,8 +246,12 @@ final class QueryChanges {
             return;
         }
         long first = from.orElse(context.window());
+        long oldest =
+                Math.max(oldestStart(), Lag.keptFrom(context.view(), state.catalog(), plan, draft.triosFor(plan)));
+        if (from.isPresent() && first < oldest)
+            throw new Refusal(422, "the oldest window that " + name + " can start from is " + oldest);
         // A mended query goes on where it stopped, and one that was dropped must not seem to.
-        if (old != null && exists && old.endWindow() >= oldestStart()) first = old.endWindow();
+        if (old != null && exists && old.endWindow() >= oldest) first = old.endWindow();
         else if (from.isEmpty()) first = clearOfEarlierVersions(state, name, first);
         var start = new TableSuccession.Start(plan, first, null);
         if (old != null && exists)

@@ -1,6 +1,7 @@
 package dev.braid.control.health;
 
 import dev.braid.catalog.Catalog;
+import dev.braid.catalog.Feed;
 import dev.braid.catalog.Query;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -10,6 +11,7 @@ import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.messaging.Seconds;
 import dev.braid.frame.StreamDefinition;
+import dev.braid.operators.plan.QueryPlan;
 import dev.braid.replica.Replicas;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
@@ -88,6 +90,17 @@ public final class Lag {
                 .filter(Objects::nonNull)
                 .min(Long::compare)
                 .orElse(0L);
+    }
+
+    /** The first window from which these trios have all their rows for a plan. One may have given windows up, which the catalog doesn't tell. */
+    public static long keptFrom(ClusterView view, Catalog catalog, QueryPlan plan, List<String> trios) {
+        long kept = 0;
+        for (Feed feed : catalog.feeds()) {
+            if (!trios.contains(feed.trio())) continue;
+            long reported = keptFrom(view, catalog.topology().trio(feed.trio()));
+            if (reported > feed.firstWindowOf(catalog.topology(), plan)) kept = Math.max(kept, reported);
+        }
+        return kept;
     }
 
     /** How many ended windows of a version the site's foremost gateway lacks. */

@@ -167,6 +167,8 @@ final class Cutovers {
     /** The first window of a version that no console node can have, or its end. */
     private long reached(ClusterState state, Query query, boolean broken, Map<Partition, Long> given) {
         long reached = finishedBefore(given, query, query.finalStage(), "");
+        // A replica counts the window that it is still making, and that may be the one that fails.
+        if (broken && consolesRemember(state, reached - 1)) reached--;
         for (Node node : state.topology().nodes()) {
             NodeReport report = view.health(node.id()) == Health.UNREACHABLE ? null : view.lastReport(node.id());
             Results.Standing standing = report == null ? null : report.standing(query.id());
@@ -174,6 +176,14 @@ final class Cutovers {
         }
         if (!broken) reached = Math.max(reached, suppliedBefore(state, query, given));
         return Math.min(Math.max(reached, query.firstWindow()), query.endWindow());
+    }
+
+    /** Whether every console node can say for itself if it has had this window. */
+    private boolean consolesRemember(ClusterState state, long window) {
+        return state.topology().sites().stream()
+                .filter(Site::consoles)
+                .flatMap(site -> site.nodes().stream())
+                .allMatch(node -> view.report(node.id()) != null && !isInDoubt(node.id(), Windows.startMillis(window)));
     }
 
     /** How far each partition's foremost replica has come, among the nodes that are up. */

@@ -1,6 +1,5 @@
 package dev.braid.control.lifecycle;
 
-import dev.braid.catalog.Feed;
 import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
@@ -15,7 +14,9 @@ import dev.braid.control.health.ClusterView;
 import dev.braid.control.health.Lag;
 import dev.braid.operators.plan.LatestTable;
 import dev.braid.operators.plan.Planner;
+import dev.braid.operators.plan.QueryOptions;
 import dev.braid.operators.plan.QueryPlan;
+import dev.braid.operators.plan.Stage;
 import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Horizons;
 import dev.braid.wire.Windows;
@@ -67,15 +68,9 @@ public final class TableSuccession {
         formers = StopReasons.isStateLost(earlier.stoppedBecause()) ? List.of() : StageTable.all(earlier.plan());
     }
 
-    /** A trio that comes back may have given up its windows, which the catalog doesn't tell. */
     private long keptFrom(QueryPlan plan, List<String> trios) {
         long kept = Math.min(state.catalog().inputKeptFrom(plan), state.oldestInput(Windows.of(view.millis())));
-        for (Feed feed : state.catalog().feeds()) {
-            if (!trios.contains(feed.trio()) || earlier.trios().contains(feed.trio())) continue;
-            long reported = Lag.keptFrom(view, state.topology().trio(feed.trio()));
-            if (reported > feed.firstWindowOf(state.topology(), plan)) kept = Math.max(kept, reported);
-        }
-        return kept;
+        return Math.max(kept, Lag.keptFrom(view, state.catalog(), plan, trios));
     }
 
     /** For a version with this plan and these trios, whose results begin at {@code firstWindow}. */
@@ -98,16 +93,23 @@ public final class TableSuccession {
                     + " keep the table as it was, or drop the query first and send its rows again");
         List<StageTable> carried = carried(plan);
         if (carried.isEmpty()) return new Start(plan, Query.OPEN, null);
-        long first = firstWindowOfTables();
+        long first = firstWindowOf(carried);
         // The input is on three disks of each trio, and a checkpoint may be on one.
         long keptFrom = keptFrom(plan, trios);
-        if (first >= keptFrom) return new Start(plan, first, null);
+        // A site that the tables lack has lost some of its input, though it may be too silent to say so.
+        boolean lacksInput = earlier.tableOrigin() instanceof TableOrigin origin
+                && !origin.lackingSites().isEmpty();
+        if (first >= keptFrom && !lacksInput) return new Start(plan, first, null);
         QueryPlan keeping = checkpointing(plan, carried);
         List<Pair> pairs = pairs(carried(keeping));
         if (pairs.isEmpty())
             return new Obstacle("a LATEST table of " + earlier.name()
                     + " would lose the rows whose input has expired, since the new text filters it or places it differently;"
                     + " keep the table as it was, or drop the query first and send its rows again");
+        if (plan.options().regionalFeeds() != QueryOptions.RegionalFeeds.OFF && !isCheckpointed(plan))
+            return new Obstacle(earlier.name()
+                    + " can't have regional feeds, since only checkpoints have the older rows of its LATEST table;"
+                    + " leave the option out, or drop the query first and send its rows again");
         Set<String> regions = regionsOf(trios);
         Start again = start(keeping, keptFrom, beginningAgain(pairs, regions));
         Start onward = earlier.stoppedBecause() == null
@@ -213,6 +215,10 @@ public final class TableSuccession {
                 .toList();
     }
 
+    private static boolean isCheckpointed(QueryPlan plan) {
+        return plan.stages().stream().anyMatch(stage -> stage.historyWindows() == Stage.UNBOUNDED);
+    }
+
     private static QueryPlan checkpointing(QueryPlan plan, List<StageTable> tables) {
         var stages = new ArrayList<>(plan.stages());
         for (StageTable table : tables)
@@ -232,11 +238,20 @@ public final class TableSuccession {
         return pairs.size() == tables.size() ? pairs : List.of();
     }
 
-    private long firstWindowOfTables() {
-        long first =
-                earlier.tableOrigin() instanceof TableOrigin origin ? origin.firstWindow() : earlier.inputFromWindow();
-        for (LatestTable table : LatestTable.of(earlier.plan())) first = Math.min(first, earlier.firstWindowOf(table));
+    /** A table that stays with the trios may be older, and must not take these into its past. */
+    private long firstWindowOf(List<StageTable> carried) {
+        long first = firstWindowOfCheckpoints();
+        for (LatestTable table : LatestTable.of(earlier.plan()))
+            for (StageTable former : formers)
+                if (former.stage() == table.stage()
+                        && former.operator() == table.operator()
+                        && carried.stream().anyMatch(later -> later.id().equals(former.id())))
+                    first = Math.min(first, earlier.firstWindowOf(table));
         return first;
+    }
+
+    private long firstWindowOfCheckpoints() {
+        return earlier.tableOrigin() instanceof TableOrigin origin ? origin.firstWindow() : earlier.inputFromWindow();
     }
 
     private @Nullable Start start(QueryPlan plan, long keptFrom, @Nullable TableOrigin origin) {
@@ -323,7 +338,8 @@ public final class TableSuccession {
             oldest = Math.min(oldest, tables.getLast().startWindow());
         }
         long inputFrom = Math.max(earlier.inputFromWindow(), oldest - warmUp);
-        return new TableOrigin(earlier.id(), firstWindowOfTables(), inputFrom, tables, parked, List.copyOf(lacking));
+        return new TableOrigin(
+                earlier.id(), firstWindowOfCheckpoints(), inputFrom, tables, parked, List.copyOf(lacking));
     }
 
     private boolean feeds(String name, StageTable table) {

@@ -41,7 +41,7 @@ public final class Alerts {
 
     private void follow(String query, AlertmanagerClient client) {
         Runnable lookAgain = () -> loop.schedule(LOOK_AGAIN_NANOS, () -> follow(query, client));
-        ResultFeed feed = results.ready() ? results.feed(query) : null;
+        ResultFeed feed = results.ready(query) ? results.feed(query) : null;
         if (feed == null || feed.endedBecause() != null) {
             lookAgain.run();
             return;

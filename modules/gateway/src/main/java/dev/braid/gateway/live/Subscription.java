@@ -134,6 +134,6 @@ public final class Subscription {
     private void end(String reason) {
         if (cancelled) return;
         cancel();
-        subscriber.end(reason, feed.oldestKept());
+        subscriber.end(reason, feed.oldestKeptFor(next));
     }
 }

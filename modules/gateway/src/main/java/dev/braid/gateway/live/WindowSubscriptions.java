@@ -34,7 +34,7 @@ public final class WindowSubscriptions {
 
     /** Where a subscriber begins that names no window. */
     public static long newest(ResultFeed feed) {
-        return Math.max(feed.oldestKept(), feed.nextWindow() - 1);
+        return Math.max(feed.oldestKeptFor(feed.nextWindow() - 1), feed.nextWindow() - 1);
     }
 
     /** The first event comes after this has returned. */

@@ -3,6 +3,7 @@ package dev.braid.replica.table;
 import dev.braid.ingest.SealedLog;
 import dev.braid.operators.Compactor;
 import dev.braid.operators.SiteRunner;
+import dev.braid.operators.vector.Limits;
 import dev.braid.replica.Coverage;
 import dev.braid.replica.flow.FrameEnvelope;
 import dev.braid.replica.resources.MemoryBudget;
@@ -10,6 +11,7 @@ import dev.braid.replica.resources.Worker;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +86,7 @@ final class Compaction {
         if (changes != null) merge(requests.remove(), changes);
         else if (next < window) log.read(next, source.stream(), this::gather, this::fail);
         else
-            worker.run(urgent, this::changedParts, parts -> {
+            work(this::changedParts, parts -> {
                 changes = parts;
                 gathering = null;
                 resume();
@@ -94,6 +96,11 @@ final class Compaction {
     void close() {
         worker.stop();
         room.close();
+    }
+
+    /** Only its room bounds it. The fixed limits are a query's, and a share has deleted keys too, and may serve a protected query. */
+    private <T> void work(Supplier<T> task, Consumer<T> done) {
+        worker.run(urgent, () -> Limits.lifted(task), done);
     }
 
     private Gathering gathering() {
@@ -117,8 +124,7 @@ final class Compaction {
 
     private void gather(SealedLog.SealedWindow sealed) {
         if (worker.isStopped()) return;
-        worker.run(
-                urgent,
+        work(
                 () -> {
                     gathering().changes().add(gathering().runner().run(sealed.window(), sealed.batches()));
                     long bytes = gathering().changes().heapBytes();
@@ -141,11 +147,7 @@ final class Compaction {
                     request.part(),
                     older -> {
                         if (from == window) answer(request, older);
-                        else
-                            worker.run(
-                                    urgent,
-                                    () -> merged(older, newer, bytesOf(changed)),
-                                    part -> answer(request, part));
+                        else work(() -> merged(older, newer, bytesOf(changed)), part -> answer(request, part));
                     },
                     this::fail);
     }

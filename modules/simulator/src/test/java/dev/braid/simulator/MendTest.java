@@ -1,0 +1,152 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.catalog.Query;
+import dev.braid.catalog.Replica;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.operators.plan.UserFunction;
+import dev.braid.results.ResultFeed;
+import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+/** A stopped query that is replaced goes on where it stopped, and that costs nothing else. */
+public class MendTest extends TableScenario {
+    private static final NodeId ASKED = new NodeId("s0-2");
+
+    @UserFunction
+    public static long failing(boolean fails) {
+        if (fails) throw new StackOverflowError();
+        return 0;
+    }
+
+    @Test
+    void aTwinThatIsSlowToFailCostsNoWindow() {
+        long failed = Windows.of(world.millis()) + 20;
+        startFailingAt(failed);
+        Replica twin = finalReplicas().getLast();
+        Machine slow = cluster.machine(twin.node());
+        await(() -> world.millis() >= Windows.endMillis(failed), 30);
+        slow.extraWorkNanos = 8_000_000_000L;
+        await(
+                () -> cluster.running(twin.node()).member().replicas().reports().stream()
+                        .anyMatch(
+                                report -> report.partition().equals(twin.partition()) && report.nextWindow() > failed),
+                1);
+        slow.extraWorkNanos = 0;
+        run(15);
+        assertThat(console.nextWindow()).isEqualTo(failed);
+        assertThat(mend().firstWindow()).isEqualTo(failed);
+    }
+
+    @Test
+    void windowsThatAStopLeftOutTakeNoEarlierOnesAlong() {
+        long failed = Windows.of(world.millis()) + 20;
+        startFailingAt(failed);
+        long first = newest().firstWindow();
+        List<Machine> away = List.of(cluster.machine(new NodeId("s0-3")), cluster.machine(new NodeId("s1-3")));
+        await(() -> console.nextWindow() >= failed - 6, 30);
+        away.forEach(Machine::kill);
+        await(() -> newest().stoppedBecause() != null, 30);
+        away.forEach(Machine::start);
+        run(20);
+        long resumed = mend().firstWindow();
+        run(20);
+        assertThat(resumed).isGreaterThan(failed);
+        ResultFeed feed = cluster.running(ASKED).member().results().feed("q");
+        var read = new ArrayList<Long>();
+        feed.read(failed - 1, windows -> read.add(windows.getFirst().window()), () -> {});
+        run(1);
+        assertThat(read).containsExactly(failed - 1);
+        assertThat(feed.oldestKept()).isEqualTo(first);
+        assertThat(feed.oldestKeptFor(failed - 1)).isEqualTo(first);
+        assertThat(feed.oldestKeptFor(failed)).isEqualTo(resumed);
+    }
+
+    @Test
+    void everyNodeStaysReadyWhileAMendCatchesUp() {
+        start("measurements");
+        stopQuery();
+        run(20);
+        var unready = new HashSet<NodeId>();
+        watchReadiness(unready);
+        mend();
+        run(5);
+        assertThat(unready).isEmpty();
+    }
+
+    @Test
+    void aLostTableStartsAfreshAfterTheWindowsThatItsTrioHasGivenUp() {
+        start("LATEST((SELECT ts, target FROM measurements WHERE site = 's2'), DESCRIPTOR(ts), DESCRIPTOR(target))");
+        String text = newest().sql();
+        run(10);
+        stopQuery();
+        List<Machine> lost = site("s2").trios().getFirst().members().stream()
+                .map(cluster::machine)
+                .toList();
+        for (Machine machine : lost) {
+            machine.losePower();
+            machine.disk().wipe();
+        }
+        lost.forEach(Machine::start);
+        run(15);
+        Requests.ok(cluster, ASKED, "POST nodes/" + lost.getFirst().name() + "/accept-loss?force=true", "");
+        run(15);
+        Requests.ok(cluster, ASKED, "POST queries", text);
+        await(() -> newest().stoppedBecause() != null, 60);
+        run(10);
+        Requests.ok(cluster, ASKED, "POST queries", text);
+        run(40);
+        assertThat(newest().stoppedBecause()).isNull();
+        follow();
+        keysAfter(5);
+    }
+
+    private void watchReadiness(Set<NodeId> unready) {
+        for (Site site : cluster.topology.sites())
+            site.nodes().stream()
+                    .filter(node -> !cluster.running(node.id()).member().ready())
+                    .forEach(node -> unready.add(node.id()));
+        world.after(Duration.ofMillis(5), () -> watchReadiness(unready));
+    }
+
+    private void startFailingAt(long window) {
+        String time = Instant.ofEpochMilli(Windows.startMillis(window))
+                .toString()
+                .replace('T', ' ')
+                .replace("Z", "");
+        startScript(
+                "CREATE FUNCTION failing AS '%s.failing';".formatted(MendTest.class.getName())
+                        + "CREATE QUERY q AS SELECT failing(COUNT(*) = 0 AND THIS_SECOND() >= TIMESTAMP '%s') AS n FROM measurements"
+                                .formatted(time),
+                PLANNER);
+    }
+
+    private List<Replica> finalReplicas() {
+        return cluster.catalog().placement().ofZone(newest().id(), newest().finalStage(), "");
+    }
+
+    private Query mend() {
+        Requests.ok(cluster, ASKED, "POST queries", query("m", "measurements"));
+        return newest();
+    }
+
+    private void run(int seconds) {
+        world.runFor(Duration.ofSeconds(seconds));
+    }
+
+    private void await(BooleanSupplier condition, int seconds) {
+        assertThat(world.runUntil(condition, Duration.ofSeconds(seconds)))
+                .as(cluster::complaints)
+                .isTrue();
+    }
+}
