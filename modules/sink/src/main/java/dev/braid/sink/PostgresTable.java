@@ -43,6 +43,11 @@ final class PostgresTable implements Destination {
     /** A table that release 0.3 made lacks these. They are added only when needed, since that takes the owner's rights. */
     private static final List<String> RARE_COLUMNS = List.of("kept_in_tables", "tables_lack_sites");
 
+    /** A restore makes the table, then fills it, and adds the key last. Until then, the table doesn't show its newest window. */
+    private static final String HAS_KEY =
+            "EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(?) AND indisunique)";
+
+    private static final String NO_SUCH_TABLE = "42P01";
     private static final String NOT_IN_ENCODING = "22P05";
     private static final ObjectWriter ASCII = new ObjectMapper().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
@@ -77,6 +82,8 @@ final class PostgresTable implements Destination {
         try (PreparedStatement newest = connection.prepareStatement(
                 "SELECT window_number FROM " + table + " WHERE query = ? ORDER BY 1 DESC LIMIT 1")) {
             if (!exists()) create();
+            if (!holds(HAS_KEY))
+                throw new IOException("PostgreSQL: " + table + " has no primary key, as while it is being restored");
             newest.setString(1, query);
             try (ResultSet found = newest.executeQuery()) {
                 last = found.next() ? OptionalLong.of(found.getLong(1)) : OptionalLong.empty();
@@ -89,7 +96,11 @@ final class PostgresTable implements Destination {
 
     /** Even CREATE TABLE IF NOT EXISTS needs the right to create. */
     private boolean exists() throws SQLException {
-        try (PreparedStatement find = connection.prepareStatement("SELECT 1 WHERE to_regclass(?) IS NOT NULL")) {
+        return holds("to_regclass(?) IS NOT NULL");
+    }
+
+    private boolean holds(String ofTable) throws SQLException {
+        try (PreparedStatement find = connection.prepareStatement("SELECT 1 WHERE " + ofTable)) {
             find.setString(1, table);
             try (ResultSet found = find.executeQuery()) {
                 return found.next();
@@ -106,7 +117,7 @@ final class PostgresTable implements Destination {
         }
     }
 
-    /** Only while the last window is still there, since a restore may take it and leave the connection open. */
+    /** Only while the table is as it was last seen, since a restore may change it and leave the connection open. */
     @Override
     public void write(WindowReader.Window window) throws IOException {
         List<String> rare = RARE_COLUMNS.stream().filter(window.event()::has).toList();
@@ -115,8 +126,8 @@ final class PostgresTable implements Destination {
                 + " (query, window_number, window_start, missing_sources, left_out_sites, more_rows, rows"
                 + rare.stream().map(column -> ", " + column).collect(Collectors.joining()) + ")"
                 + " SELECT ?, ?, to_timestamp(?), ?, ?::json, ?, ?::json" + ", ?::json".repeat(rare.size())
-                + " WHERE ? OR EXISTS (SELECT FROM " + table
-                + " WHERE query = ? AND window_number = ?) ON CONFLICT DO NOTHING")) {
+                + " WHERE " + HAS_KEY + " AND " + (last.isEmpty() ? "NOT " : "") + "EXISTS (SELECT FROM " + table
+                + " WHERE query = ? AND window_number BETWEEN ? AND ?) ON CONFLICT DO NOTHING")) {
             insert.setString(1, query);
             insert.setLong(2, window.window());
             insert.setLong(3, window.window());
@@ -126,9 +137,10 @@ final class PostgresTable implements Destination {
             int next = 8;
             for (String column : rare)
                 insert.setString(next++, window.event().path(column).toString());
-            insert.setBoolean(next++, last.isEmpty());
+            insert.setString(next++, table);
             insert.setString(next++, query);
-            insert.setLong(next, last.orElse(0));
+            insert.setLong(next++, last.orElse(Long.MIN_VALUE));
+            insert.setLong(next, last.orElse(Long.MAX_VALUE));
             if (withRows(insert, window.rows()) > 0) last = OptionalLong.of(window.window());
             // Otherwise another sink may have been first.
             else if (resume().orElse(Long.MIN_VALUE) < window.window())
@@ -191,8 +203,8 @@ final class PostgresTable implements Destination {
         String message = "PostgreSQL: " + cause.getMessage();
         String state = Objects.requireNonNullElse(cause.getSQLState(), "08");
         // 08004 is a refused login.
-        if (state.equals("08004") || !PASSING_TROUBLES.contains(state.substring(0, 2)))
-            throw new MalformedException(message);
+        boolean passing = PASSING_TROUBLES.contains(state.substring(0, 2)) || state.equals(NO_SUCH_TABLE);
+        if (state.equals("08004") || !passing) throw new MalformedException(message);
         return new IOException(message, cause);
     }
 }

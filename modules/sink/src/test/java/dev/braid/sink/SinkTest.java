@@ -124,6 +124,7 @@ class SinkTest {
                             "SELECT concat(kept_in_tables, tables_lack_sites) FROM braid_windows WHERE query = 'forced'");
                     assertThat(kept.next() ? kept.getString(1) : "").isEqualTo("[\"fra\"][\"syd\"]");
                 }
+                assertARestoreInSeveralStepsIsAwaited(url, statement);
                 assertTheManualsViewReadsAnyText(url, statement);
                 assertADatabaseInLatin1TakesAnyText(url, statement);
                 assertAWriteIntoABlackHoleEnds(url, port);
@@ -131,6 +132,27 @@ class SinkTest {
                 statement.execute("LOCK braid_windows");
                 assertThatThrownBy(table::resume).as("a reason to wait").isInstanceOf(IOException.class);
             }
+        }
+    }
+
+    /** The steps of a plain {@code pg_restore --clean}. */
+    private static void assertARestoreInSeveralStepsIsAwaited(String url, Statement admin) throws Exception {
+        try (var table = new PostgresTable(url, null, "restored", "q")) {
+            table.resume();
+            table.write(window(1));
+            admin.execute("CREATE TABLE dump AS TABLE restored; DROP TABLE restored");
+            assertThatThrownBy(() -> table.write(window(2))).isInstanceOf(IOException.class);
+            admin.execute("CREATE TABLE restored (LIKE dump)");
+            assertThatThrownBy(table::resume).isInstanceOf(IOException.class).hasMessageContaining("primary key");
+            admin.execute("INSERT INTO restored TABLE dump");
+            assertThatThrownBy(() -> table.write(window(2))).isInstanceOf(IOException.class);
+            admin.execute("ALTER TABLE restored ADD PRIMARY KEY (query, window_number)");
+            assertThat(table.resume()).hasValue(1);
+
+            admin.execute("TRUNCATE restored");
+            assertThat(table.resume()).isEmpty();
+            admin.execute("INSERT INTO restored TABLE dump");
+            assertThatThrownBy(() -> table.write(window(5))).as("a gap").isInstanceOf(IOException.class);
         }
     }
 
