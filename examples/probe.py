@@ -8,6 +8,7 @@ As a program it reads one JSON row a line, without "ts", and sends each as it co
 BRAID_SITE names the source's site, where the addresses don't show it.
 It keeps unsent batches in memory only, so a probe that is killed loses them.
 """
+import decimal
 import http.client
 import json
 import os
@@ -36,6 +37,15 @@ PROXY_RETRIES = 5
 
 def now_ms():
     return time.time_ns() // 1_000_000
+
+
+def to_json(value):
+    """As json.dumps, but a Decimal that a column could hold keeps every digit."""
+    if isinstance(value, decimal.Decimal) and value.is_finite() and abs(value.adjusted()) < 20 and len(str(value)) < 40:
+        return str(value)
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{json.dumps(str(name))}: {to_json(field)}" for name, field in value.items()) + "}"
+    return json.dumps(value, allow_nan=False, default=decimal.Decimal.__float__)
 
 
 def resolve(url):
@@ -106,7 +116,7 @@ class Probe:
         """Raises TypeError or ValueError for a row that JSON can't carry, which would otherwise cost its whole batch."""
         with self.lock:
             self.newest = max(now_ms(), self.start, self.newest)
-            self.rows.append(json.loads(json.dumps({**row, "ts": self.newest}, allow_nan=False)))
+            self.rows.append((self.newest, to_json({**row, "ts": self.newest})))
 
     def close(self):
         """Tells the site not to wait, and returns once every batch is saved or refused."""
@@ -126,19 +136,20 @@ class Probe:
                 self.stopping.set()
             until = max(now_ms(), self.newest + 1, self.start + 1)
             while self.start < until:  # more than once only after a sleep or a step of the clock
-                self.start = max(self.start, min([until - LONGEST_COVERED_GAP_MS] + [row["ts"] for row in self.rows[:1]]))
+                self.start = max(self.start, min([until - LONGEST_COVERED_GAP_MS] + [ts for ts, _ in self.rows[:1]]))
                 end = min(until, self.start + LONGEST_BATCH_MS)
-                rows = [row for row in self.rows if row["ts"] < end]
-                self.waiting.put({"source": self.source, "from": self.start, "until": end, "last": last and end == until, "rows": rows})
+                rows = [(ts, text) for ts, text in self.rows if ts < end]
+                self.waiting.put(({"source": self.source, "from": self.start, "until": end, "last": last and end == until}, rows))
                 self.rows, self.start = self.rows[len(rows):], end
 
     def keep_sending(self):
         while True:
-            batch = self.waiting.get()
-            status, reply = self.deliver_patiently(json.dumps(batch).encode())
+            batch, rows = self.waiting.get()
+            body = json.dumps(batch)[:-1] + ', "rows": [' + ", ".join(text for _, text in rows) + "]}"
+            status, reply = self.deliver_patiently(body.encode())
             if status == 200 and reply["open_from"] <= batch["until"]:
                 self.joined.set()
-            late = any(row["ts"] // 1000 in reply.get("late_windows", []) for row in batch["rows"])
+            late = any(ts // 1000 in reply.get("late_windows", []) for ts, _ in rows)
             if status != 200 or late or reply.get("rejected"):
                 self.failures += 1
                 print(f"probe: some rows count in no result: {status} {reply}", file=sys.stderr)
@@ -241,8 +252,8 @@ def main():
         for number, line in enumerate(sys.stdin.buffer, 1):
             try:
                 if line.strip():
-                    probe.add(json.loads(line))
-            except (TypeError, ValueError, RecursionError) as error:
+                    probe.add(json.loads(line, parse_float=decimal.Decimal))
+            except (TypeError, ValueError, ArithmeticError, RecursionError) as error:
                 probe.failures += 1
                 print(f"probe: skipped line {number}: {error}", file=sys.stderr)
     finally:

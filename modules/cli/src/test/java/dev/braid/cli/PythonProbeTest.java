@@ -142,6 +142,19 @@ class PythonProbeTest {
     }
 
     @Test
+    void aDecimalKeepsEveryDigit() throws Exception {
+        start(node(exchange -> {
+            requests.add(new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+            reply(exchange, "{\"saved\": 0, \"open_from\": 0}");
+        }));
+        probe.outputWriter().write("{\"d\": 123456789012.345678, \"tiny\": 1e-99999999999, \"more\": [1.5]}\n");
+        sendOneRow();
+        assertThat(requests)
+                .anyMatch(
+                        body -> body.contains("{\"d\": 123456789012.345678, \"tiny\": 0.0, \"more\": [1.5], \"ts\": "));
+    }
+
+    @Test
     void aLargeBatchThatNeedsLongerThanTheUsualTimeGetsIt() throws Exception {
         start(node(exchange -> {
             if (exchange.getRequestBody().readAllBytes().length > 100_000) LockSupport.parkNanos(3_300_000_000L);
