@@ -6,6 +6,7 @@ import { Windows } from './windows.js';
 
 /** After a longer break, the present matters more than what was missed, which history still has. */
 const LONGEST_REPLAY_SECONDS = 300;
+const MOST_PATIENCE_MS = 60_000;
 
 /**
  * What one gateway says of this query. A subscription that doesn't resume begins with a window that was ready before
@@ -27,6 +28,10 @@ export class Feed {
   #followsOn = false;
   /** @type {AbortController | undefined} */
   #loading;
+  /** @type {Set<Gateway>} */
+  #gaveNoHistory = new Set();
+  /** For the next window of history. It grows while no gateway has one, since that may have to be computed again. */
+  #patienceMs = SILENCE_MS;
   /** @type {number | undefined} */
   #version;
   /** After an end, or a break that could hide one, the name may be another query's. */
@@ -138,8 +143,14 @@ export class Feed {
 
   /** @param {number} from @param {number} to */
   async #load(from, to) {
-    const gateway = this.#cluster.gateways[0];
+    const { gateways } = this.#cluster;
+    if (gateways.every((each) => this.#gaveNoHistory.has(each))) {
+      this.#gaveNoHistory.clear();
+      this.#patienceMs = Math.min(2 * this.#patienceMs, MOST_PATIENCE_MS);
+    }
+    const gateway = gateways.find((each) => !this.#gaveNoHistory.has(each));
     if (!gateway) return;
+    let progressAt = performance.now();
     this.#loading = new AbortController();
     const stop = this.#loading.signal;
     const path = `queries/${encodeURIComponent(this.query)}/windows?from=${from}`;
@@ -147,14 +158,25 @@ export class Feed {
       for await (const { type, data } of readEvents((signal) => this.#cluster.get(gateway, path, { signal }), stop)) {
         stop.throwIfAborted();
         if (type === 'end') throw new Refusal(410, data);
+        // A gateway that has lost its peers goes on sending statuses.
+        if (type !== 'window' && performance.now() - progressAt > this.#patienceMs) {
+          this.#gaveNoHistory.add(gateway);
+          break;
+        }
         if (type !== 'window') continue;
+        progressAt = performance.now();
         this.windows.add(data);
-        if (data.window >= to) break;
+        if (data.window < to) continue;
+        this.#patienceMs = SILENCE_MS;
+        break;
       }
     } catch (error) {
       const oldest = error instanceof Refusal && !stop.aborted ? error.body.oldest_window : undefined;
       if (oldest !== undefined && oldest > from) this.windows.oldest = oldest;
-      else if (!stop.aborted) await sleep(4 * RETRY_MS);
+      else if (!stop.aborted) {
+        this.#gaveNoHistory.add(gateway);
+        await sleep(4 * RETRY_MS);
+      }
     }
     this.#loading = undefined;
     this.#onChange();

@@ -134,6 +134,14 @@ class PageEvidenceTest {
         tab.await(".gateways:text-is('2 gateways')");
     }
 
+    @Test
+    void historyComesFromAnotherGatewayIfTheFirstHasLostItsPeers() {
+        open(TOTALS, ".gateways:text-is('2 gateways')");
+        long earlier = System.currentTimeMillis() / 1000 - 600;
+        run("site.cutOff = ['first.test']; location.hash = '" + TOTALS + "&at=" + earlier + "'");
+        tab.await("table[data-window='" + earlier + "']");
+    }
+
     private void pauseWithAnOutdatedList() {
         open(TOTALS, ".rows td:text-is('3')");
         tab.press("Pause");

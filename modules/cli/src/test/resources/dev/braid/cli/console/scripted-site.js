@@ -20,6 +20,8 @@
     ].map((each) => [each.name, each])),
     /** The hosts that don't answer. */
     down: [],
+    /** The hosts that answer, but have lost their peers, and so give no windows. */
+    cutOff: [],
     /** What /v1/queries says, if not the truth. */
     list: undefined,
     saysStale: false,
@@ -51,7 +53,7 @@
               open.delete(each);
               continue;
             }
-            while (each.next <= (query.last ?? present()))
+            while (!site.cutOff.includes(url.host) && each.next <= (query.last ?? present()))
               send('window', { query: name, window: each.next++, late: false, missing_sources: 0, ...query.fields, rows: query.rows });
             send('status', { query: name, stale: site.saysStale, waiting_for: [] });
           }
