@@ -18,4 +18,4 @@ The same command stopped at the first member that answered, even one that was me
 
 **The script** passes now: no row is late.
 
-**Left.** The last resort still makes live probes' rows late. [Without it](full-disks-never-recover.md) the disks would stay full for good.
+The last resort still made live probes' rows late. That was [fixed later](last-resort-makes-live-probes-late.md).

@@ -373,7 +373,7 @@ final class TrioMember implements Peer.Handler {
             case JUDGED -> closer.receiveJudged(peer, in);
             case SOURCE -> witness.receiveSource(peer, in);
             case RELEASE -> releaseHere();
-            case RELEASE_ALL -> releaseAllHere();
+            case RELEASE_GONE -> releaseGoneHere();
             case PING -> peer.send(Item.STATUS);
             case STATUS -> {}
         }
@@ -437,7 +437,7 @@ final class TrioMember implements Peer.Handler {
     private void upkeep() {
         if (peers.knowsSiteClock()) retention.apply(catalog, peers.siteMillis());
         admission.measureRoom();
-        if (retention.isStuck() && isHaltedByFullDisks()) releaseAll();
+        if (retention.isStuck() && isHaltedByFullDisks()) sealToMakeRoom();
         store.liveFrom(ledger.sealedBefore() - CACHED_SEALED_WINDOWS);
         roster.tidy();
         if (recovery.isReady()) stamper.noteFrontier();
@@ -447,16 +447,16 @@ final class TrioMember implements Peer.Handler {
         if (store.takeLostEntries()) for (Peer peer : peers) history.due(peer);
     }
 
-    /** The last resort for full disks. A member of release 0.3 takes a plain release for the same. */
-    private void releaseAll() {
-        LOG.warn("The disks of trio {} are still full, so it stops waiting for its sources", trio.name());
-        for (Peer peer : peers) peer.send(catalog.isUpgraded() ? Item.RELEASE_ALL : Item.RELEASE);
-        releaseAllHere();
+    /** The last resort for full disks. A member of release 0.3 is not told, since its release would spare nobody. */
+    private void sealToMakeRoom() {
+        admission.lendHeadroom();
+        if (catalog.isUpgraded()) for (Peer peer : peers) peer.send(Item.RELEASE_GONE);
+        releaseGoneHere();
     }
 
-    private void releaseAllHere() {
+    private void releaseGoneHere() {
         grace.reconsider();
-        roster.releaseAll(peers.siteMillis());
+        roster.releaseGone(peers.siteMillis());
     }
 
     private int releaseHere() {

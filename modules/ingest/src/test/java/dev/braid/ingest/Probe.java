@@ -70,6 +70,7 @@ final class Probe {
     private long silentUntilMillis;
     private boolean leaving;
     private boolean stopped;
+    private boolean vanished;
 
     Probe(TestSite site, String name, int home, boolean naive) {
         this.site = site;
@@ -92,6 +93,12 @@ final class Probe {
     void die() {
         LOG.debug("{} dies at {}", name, until);
         atFault = stopped = dead = true;
+    }
+
+    /** Dies, and doesn't finish sending what it has made either. */
+    void vanish() {
+        die();
+        vanished = true;
     }
 
     void fallSilent(long millis) {
@@ -152,7 +159,7 @@ final class Probe {
     }
 
     private void attempt(Sent one, int target, long hedgeMillis) {
-        if (one.receipt != null) return;
+        if (one.receipt != null || vanished) return;
         Runnable moveOn =
                 () -> attempt(one, (target + 1) % site.ids.size(), Math.min(2 * hedgeMillis, LONGEST_HEDGE_MILLIS));
         long deadline = site.world.millis() + TIMEOUT_MILLIS;

@@ -2,6 +2,7 @@ package dev.braid.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.braid.catalog.Level;
 import dev.braid.frame.Batch;
 import dev.braid.world.Machine;
 import java.time.Duration;
@@ -82,17 +83,55 @@ class RoomTest {
         Promises.check(site.run(30_000));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true"})
+    void theLastResortGivesUpOnNoProbeThatIsStillAsking(boolean upgraded, boolean naive) {
+        if (!upgraded) site.level = Level.OLDEST;
+        Probe probe = fillOneDiskOfTwo(naive);
+        probe.rows = 3;
+        site.run(800_000).machine(2).start();
+        makeRoom();
+        site.run(30_000);
+        assertThat(probe.lateWindows()).isEmpty();
+        assertThat(site.windows().lastKey()).isGreaterThan(site.window() - 3);
+    }
+
     @Test
-    void theLastResortGivesUpOnProbesThatAreStillAsking() {
+    void theLastResortGivesUpOnAProbeThatHasStoppedAsking() {
+        Probe probe = fillOneDiskOfTwo(true);
+        long filled = site.window();
+        site.run(100_000);
+        probe.vanish();
+        assertThat(site.run(500_000).windows().lastKey()).isLessThan(filled + 16);
+        assertThat(site.run(300_000).windows().lastKey()).isGreaterThan(filled + 60);
+    }
+
+    /** Nothing can expire, since a query holds it all. */
+    private Probe fillOneDiskOfTwo(boolean naive) {
         site.keepWindows = 60;
         site.safeBeforeWindow = FIRST;
-        site.start().addProbes(1, true).forEach(probe -> probe.rows = 2000);
+        Probe probe = site.start().addProbe(0, naive);
+        probe.rows = 2000;
         site.run(3000).machine(2).kill();
         site.machine(0).disk().capacityBytes = site.machine(0).disk().usedBytes();
         site.world.runUntil(() -> site.warnings(0).contains("ingest-disk-full"), Duration.ofSeconds(200));
-        long filled = site.window();
-        assertThat(site.run(600_000).windows().lastKey()).isLessThan(filled + 16);
-        assertThat(site.run(300_000).windows().lastKey()).isGreaterThan(filled + 60);
+        return probe;
+    }
+
+    @Test
+    void aBurstTooShortToExpireEndsWithNoLiveProbeLate() {
+        site.keepWindows = 60;
+        for (Machine machine : site.world.machines()) machine.disk().capacityBytes = 24_000_000;
+        site.start().addProbes(3, true).forEach(probe -> probe.batchMillis = 1000);
+        long from = site.run(2000).world.millis();
+        while (site.save(0, TestSite.batch("burst", from, from + 50, false, 120_000)) instanceof SaveOutcome.Saved) {
+            from += 50;
+            site.run(45);
+        }
+        assertThat(site.run(10_000).windows().lastKey()).isLessThan(FIRST + 16);
+        assertThat(site.run(750_000).windows().lastKey()).isGreaterThan(site.window() - 3);
+        for (Probe probe : site.probes) assertThat(probe.lateWindows()).isEmpty();
+        assertThat(site.warnings(0)).doesNotContain("ingest-disk-full");
     }
 
     private void fillTwoDisks() {

@@ -190,7 +190,7 @@ public final class GracePeriod {
     }
 
     /** No window waits longer than this while the member is up, whatever the evidence. */
-    private static long longestMillis(Source source) {
+    static long longestMillis(Source source) {
         var stream = source.stream;
         long failover = Math.max(stream.graceMillis() + source.bindingFailoverMillis(), stream.failoverGraceMillis());
         return Math.max(failover, stream.outageGraceMillis()) + Windows.LENGTH_MILLIS;

@@ -267,9 +267,12 @@ public final class Roster {
         return release(source -> isSending(source, nowMillis), nowMillis);
     }
 
-    /** Stops waiting for every source that is behind, however hard it is trying. */
-    public void releaseAll(long nowMillis) {
-        release(_ -> false, nowMillis);
+    /**
+     * Stops waiting for the sources that have not even asked for longer than an outage may last. It goes by the clock, since
+     * a member with a full disk still sees requests. One that tries two members is spared by one of any two.
+     */
+    public void releaseGone(long nowMillis) {
+        release(source -> availability.nowAt() - source.seenAt() <= GracePeriod.longestMillis(source), nowMillis);
     }
 
     private int release(Predicate<Source> spared, long nowMillis) {

@@ -40,6 +40,7 @@ public final class Admission {
     private final Disputes disputes;
     private boolean full;
     private boolean wasRefusing;
+    private boolean lendsHeadroom;
     private long syncsSeen;
     private int ticksInSync;
 
@@ -74,8 +75,15 @@ public final class Admission {
 
     /** Call it once a second, since others use the disk too. */
     public void measureRoom() {
-        writableBytes = store.log().writtenBytes() + spareBytes();
+        long spareBytes = spareBytes(), headroomBytes = store.bytes() / HEADROOM_DIVISOR;
+        lendsHeadroom &= spareBytes < headroomBytes;
+        writableBytes = store.log().writtenBytes() + spareBytes + (lendsHeadroom ? headroomBytes / 2 : 0);
         if (!leavesHeadroom(0)) full = wasRefusing = true;
+    }
+
+    /** Lets batches use half of the headroom until there is room again, so that more windows can be sealed and expire. */
+    public void lendHeadroom() {
+        lendsHeadroom = true;
     }
 
     /** Looks at the disk, and says whether it has just become able to take batches again. */

@@ -46,8 +46,8 @@ public enum Item {
     ENDORSED(false),
     /** The digest of the request body that a batch came from. */
     PARSED(false),
-    /** The sender's full disk can make room only if the held windows are sealed without their sources. */
-    RELEASE_ALL(false);
+    /** The sender's full disk can make room only if the held windows are sealed, so sources that are gone must not hold them. */
+    RELEASE_GONE(false);
 
     private static final Item[] ALL = values();
 
