@@ -191,9 +191,7 @@ public final class GracePeriod {
 
     /** No window waits longer than this while the member is up, whatever the evidence. */
     static long longestMillis(Source source) {
-        var stream = source.stream;
-        long failover = Math.max(stream.graceMillis() + source.bindingFailoverMillis(), stream.failoverGraceMillis());
-        return Math.max(failover, stream.outageGraceMillis()) + Windows.LENGTH_MILLIS;
+        return Math.max(source.mostIdleMillis(), source.stream.outageGraceMillis()) + Windows.LENGTH_MILLIS;
     }
 
     private void measureIn(long millis) {

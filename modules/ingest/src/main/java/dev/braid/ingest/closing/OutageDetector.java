@@ -35,19 +35,23 @@ public final class OutageDetector {
     void survey(long window, long endedAt) {
         long at = availability.readThrough.at();
         long quiet = at - availability.requestAt();
-        long heardAt = ReadThrough.NEVER, reachedMillis = Long.MAX_VALUE;
+        long heardAt = ReadThrough.NEVER, reachedMillis = Long.MAX_VALUE, longestPeriodMillis = 0;
         for (Source source : roster.awaited()) {
             heardAt = Math.max(heardAt, source.heardAt);
+            longestPeriodMillis = Math.max(longestPeriodMillis, source.periodMillis);
             if (source.stopsUntil == Source.UNENDING) reachedMillis = Math.min(reachedMillis, source.newestUntil);
         }
         // Sources that are far ahead may then be silent because the wait for this window keeps their batches out.
         long admittedUntil = indexIsFull.getAsBoolean() ? Windows.startMillis(window + Page.WINDOWS) : Long.MAX_VALUE;
         int all = 0, missing = 0, behind = 0, heldUp = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
-        int unseen = 0;
+        int unseen = 0, longSilent = 0;
         long unseenSinceAt = at;
         for (Source source : roster.awaited()) {
             // A source that left before all the others fell silent says nothing about why they did.
             if (source.stopsUntil <= reachedMillis && source.covers(window)) continue;
+            // Nor does one that has died by itself, or deaths would add up to an outage during a long wait.
+            if (!halfMissing) source.checkIfGone(at, longestPeriodMillis);
+            if (source.isGone()) continue;
             all++;
             long grace = source.stream.graceMillis();
             long overdue = source.newestUntil > admittedUntil
@@ -58,7 +62,9 @@ public final class OutageDetector {
                 unseen++;
                 unseenSinceAt = Math.min(unseenSinceAt, expectedAt);
             }
-            if (Math.min(overdue, quiet) > grace / 5) heldUp++;
+            // Requests came for long after it had fallen silent, so it says nothing about a brief cut now.
+            if (overdue - quiet > 2 * grace) longSilent++;
+            else if (Math.min(overdue, quiet) > grace / 5) heldUp++;
             // While requests still come here, a peer's queue is the likelier cause of a brief silence. A cut that began
             // just after this source had sent has lasted a batch longer than the source is overdue.
             boolean cut = Math.min(overdue, quiet) > grace - grace / 5 || (overdue > 2 * grace / 5 && quiet > grace);
@@ -77,7 +83,7 @@ public final class OutageDetector {
         }
         if (ownHeldUp > 1 && isHalf(ownHeldUp, own)) availability.doubt(at - SURVEY_MILLIS, at);
         // A cut shows only when batches are overdue, but may have begun just after the last one came.
-        if (isHalf(heldUp, all)) availability.doubt(Math.min(heardAt, at - SURVEY_MILLIS), at);
+        if (isHalf(heldUp, all - longSilent)) availability.doubt(Math.min(heardAt, at - SURVEY_MILLIS), at);
         if (isHalf(missing, all)) availability.doubt(Math.max(endedAt, surveyedAt), at);
         if (isHalf(behind, all)) availability.skip(Math.max(endedAt, surveyedAt), at);
         if ((ownShutOut > 1 && isHalf(ownShutOut, own)) || isHalf(silent, all)) availability.shutOut(at);

@@ -86,6 +86,7 @@ final class Source {
     long releasedThroughWindow = Marks.NEVER;
 
     private final Availability availability;
+    private long goneAt = ReadThrough.NEVER;
     private long forwardedAt = ReadThrough.NEVER;
     private int formerFailoverMillis;
     private long formerBindsUntilAt = ReadThrough.NEVER;
@@ -120,6 +121,25 @@ final class Source {
         return availability.nowAt() < formerBindsUntilAt
                 ? Math.max(formerFailoverMillis, failoverMillis)
                 : failoverMillis;
+    }
+
+    /** The idle time that it is allowed however the members have failed. */
+    long mostIdleMillis() {
+        return Math.max(stream.graceMillis() + bindingFailoverMillis(), stream.failoverGraceMillis());
+    }
+
+    /**
+     * Notes if it has used that up in silence, so that only the wait of an earlier window keeps it awaited.
+     *
+     * @param longestPeriodMillis how much later than its own another source's silence might show
+     */
+    void checkIfGone(long at, long longestPeriodMillis) {
+        if (!isGone() && at - seenAt() - longestPeriodMillis > mostIdleMillis() && idle.millis(at) > mostIdleMillis())
+            goneAt = at;
+    }
+
+    boolean isGone() {
+        return goneAt > seenAt();
     }
 
     /** How far it has covered time, from the start of a window. */
