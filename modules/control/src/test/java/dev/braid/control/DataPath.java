@@ -169,7 +169,7 @@ final class DataPath implements Routes, Ingest, Replicas, Results {
                 .filter(trio -> trio.members().contains(self))
                 .map(trio -> new TrioState(
                         trio.name(),
-                        true,
+                        !rig.merging.contains(trio.name()),
                         true,
                         trio.members().stream().filter(rig.notStoring::contains).toList(),
                         trio.members().stream().filter(rig.fenced::contains).toList(),

@@ -9,6 +9,7 @@ import dev.braid.cluster.Trios;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,6 +58,19 @@ class DrainedSitesTest {
                 "empty nodes",
                 90,
                 () -> !rig.hosts(second) && !rig.hosts(third) && allStages(nodes -> nodes.size() == 2));
+    }
+
+    @Test
+    void aTrioThatCannotMergeDoesNotUnsettleItsMembersOtherTrios() {
+        rig.merging.add(rig.catalog().topology().node(second).site());
+        assertThat(rig.requestAt(ASKED, "GET", "ok-to-stop?nodes=europe1-3", "")
+                        .json()
+                        .toString())
+                .doesNotContain("merging");
+        assertThat(rig.requestAt(ASKED, "GET", "ok-to-stop?nodes=" + second, "")
+                        .json()
+                        .toString())
+                .contains("merging");
     }
 
     private boolean allStages(Predicate<List<NodeId>> wanted) {

@@ -71,6 +71,22 @@ class FeedsTest {
         assertThat(rig.query("another").trios()).contains("new");
     }
 
+    @Test
+    void anAddedSiteIsNotSilentBeforeItsFirstWindow() {
+        rig.ok("POST", "queries", "impatient:small");
+        rig.run(10);
+        rig.merging.add("new");
+        addSite();
+        rig.await("the site to count", 30, () -> rig.query("small").trios().contains("new"));
+        long counting = rig.query("small").id();
+        rig.run(10);
+        assertThat(rig.query("small").id()).isEqualTo(counting);
+        rig.await(
+                "its silence to count",
+                40,
+                () -> rig.query("small").leftOutSites().contains("new"));
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {0, 3})
     void aMomentsSilenceAtAConsoleSiteDoesNotFailASuspension(double secondsBefore) {

@@ -86,6 +86,9 @@ final class Rig {
     /** Nodes that their trios have fenced off. */
     final Set<NodeId> fenced = new HashSet<>();
 
+    /** Trios whose members have yet to merge their logs. */
+    final Set<String> merging = new HashSet<>();
+
     long logsFitFromWindow;
 
     /** Nodes whose frames differ from everyone else's. */

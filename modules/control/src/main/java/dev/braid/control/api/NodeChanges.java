@@ -90,7 +90,9 @@ final class NodeChanges {
                                     + " is gone for good");
                 if (!node.equals(heir)
                         && !call.isForced()
-                        && (!report.settled()
+                        && (state.triosOf(old).stream()
+                                        .anyMatch(
+                                                trio -> trio.members().contains(node) && !report.isSettled(trio.name()))
                                 || report.version() < state.catalog().version()))
                     throw new Refusal(
                             409,

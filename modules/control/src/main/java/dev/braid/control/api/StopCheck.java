@@ -106,7 +106,7 @@ final class StopCheck {
                 if (report == null)
                     objections.add("the trio " + trio.name() + " would be left with one node, since " + member
                             + (stopping.contains(member) ? " would stop too" : " does not answer"));
-                else if (!report.settled())
+                else if (!report.isSettled(trio.name()))
                     objections.add(member + " is still merging or copying the batches or tables of " + trio.name());
                 else
                     for (NodeId unsound : report.notStoring())

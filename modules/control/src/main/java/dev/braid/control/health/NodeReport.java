@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param level the newest {@link dev.braid.catalog.Level} that its release knows
  * @param notStoring the members of its trios that can't take a copy as far as it knows, itself included
  * @param keptFrom the oldest window that it has of each trio whose log it has merged
+ * @param settledTrios those that are settled, if not all are
  */
 public record NodeReport(
         long version,
@@ -50,13 +51,18 @@ public record NodeReport(
         int roomForSiteStages,
         int level,
         List<NodeId> notStoring,
-        SortedMap<String, Long> keptFrom) {
+        SortedMap<String, Long> keptFrom,
+        List<String> settledTrios) {
 
     /** No version has this id. Its standing is for all that have no replicas, and is there only if the node lacks some of their windows. */
     public static final long ENDED_VERSIONS = 0;
 
     /** What is wrong here, and what the network looks like from here. */
     public record Details(List<Warning> warnings, List<Routes.Link> links, List<Routes.Flow> detours) {}
+
+    public boolean isSettled(String trio) {
+        return settled || settledTrios.contains(trio);
+    }
 
     public Replicas.@Nullable Report replica(Partition partition) {
         for (Replicas.Report report : replicas)

@@ -94,20 +94,22 @@ public final class ReportBuilder {
     public NodeReport report(boolean detailed) {
         var sealedBefore = new TreeMap<String, Long>();
         var keptFrom = new TreeMap<String, Long>();
-        boolean settled = !replicas.isCopyingTables();
+        boolean hasTables = !replicas.isCopyingTables();
+        var settledTrios = new ArrayList<String>();
         var fenced = new ArrayList<NodeId>();
         var notStoring = new ArrayList<NodeId>();
         long logFitsFrom = 0;
         for (TrioState trio : ingest.trios()) {
             // A member that is still merging knows less than its trio has sealed.
             sealedBefore.put(trio.trio(), trio.ready() ? trio.sealedBefore() : 0);
-            settled &= trio.ready() && trio.whole();
+            if (hasTables && trio.ready() && trio.whole()) settledTrios.add(trio.trio());
             if (trio.ready() && ingest.sealedLog(trio.trio()) instanceof SealedLog log)
                 keptFrom.put(trio.trio(), log.oldestKept());
             fenced.addAll(trio.fenced());
             notStoring.addAll(trio.notStoring());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
         }
+        boolean settled = hasTables && settledTrios.size() == sealedBefore.size();
         var reports = new ArrayList<Replicas.Report>();
         for (Replicas.Report report : replicas.reports())
             reports.add(compared.contains(report.partition()) ? report : withoutDigests(report));
@@ -140,7 +142,8 @@ public final class ReportBuilder {
                 replicas.roomForSiteStages(),
                 Level.NEWEST,
                 notStoring,
-                keptFrom);
+                keptFrom,
+                settled ? List.of() : settledTrios);
     }
 
     private NodeReport.Details details() {

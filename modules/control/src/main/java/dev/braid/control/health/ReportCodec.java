@@ -56,6 +56,7 @@ final class ReportCodec {
         out.list(
                 report.keptFrom().entrySet(),
                 (_, trio) -> out.text(trio.getKey()).varint(trio.getValue()));
+        out.list(report.settledTrios(), WireWriter::text);
         return out.toBytes();
     }
 
@@ -94,6 +95,7 @@ final class ReportCodec {
         List<NodeId> notStoring = in.remaining() > 0 ? in.list(Fields::readNode) : List.of();
         SortedMap<String, Long> keptFrom =
                 in.remaining() > 0 ? readMap(in, WireReader::text, WireReader::varint) : new TreeMap<>();
+        List<String> settledTrios = in.remaining() > 0 ? in.list(WireReader::text) : List.of();
         return new NodeReport(
                 version,
                 wallMillis,
@@ -116,7 +118,8 @@ final class ReportCodec {
                 room,
                 level,
                 notStoring,
-                keptFrom);
+                keptFrom,
+                settledTrios);
     }
 
     private static void writeReplica(WireWriter out, Replicas.Report report) {

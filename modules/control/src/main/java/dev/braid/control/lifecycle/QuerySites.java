@@ -107,7 +107,7 @@ public final class QuerySites {
                         ? !keepsUp(state, trio)
                         : query.trios().contains(trio.name())
                                 && !keepsUp(state, trio)
-                                && silentMillis(trio) >= options.leaveOutAfterMillis())
+                                && silentMillis(state, trio) >= options.leaveOutAfterMillis())
                 .map(Trio::site)
                 .distinct()
                 .sorted()
@@ -230,9 +230,12 @@ public final class QuerySites {
         return Lag.sealsWithinGrace(view, state.catalog(), trio);
     }
 
-    /** A trio that is sealing its backlog is late, but not silent. */
-    private long silentMillis(Trio trio) {
+    /** A trio that is sealing its backlog is late, but not silent. A new one owes nothing until its first window has ended. */
+    private long silentMillis(ClusterState state, Trio trio) {
         long behind = Lag.silentMillis(view, trio);
+        for (Feed feed : state.catalog().feeds())
+            if (feed.trio().equals(trio.name()))
+                behind = Math.min(behind, view.millis() - Windows.endMillis(feed.firstWindow()));
         return lastSeals.get(trio.name()) instanceof Seal seal
                 ? Math.min(behind, view.millis() - seal.seenMillis())
                 : behind;

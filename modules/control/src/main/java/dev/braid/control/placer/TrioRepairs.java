@@ -39,7 +39,9 @@ final class TrioRepairs {
         for (NodeId member : trio.members()) {
             NodeReport report = view.report(member);
             if (!member.equals(dead)
-                    && (report == null || !report.settled() || !report.fenced().contains(dead))) return false;
+                    && (report == null
+                            || !report.isSettled(trio.name())
+                            || !report.fenced().contains(dead))) return false;
         }
         return true;
     }
