@@ -40,6 +40,9 @@ public interface Control {
         return true;
     }
 
+    /** Whether this node's trios have merged, apart from those of suspended sites to which it only lends a seat. */
+    boolean isIngestReady();
+
     /** Calls the listener with the present version, if any, and with newer ones. Versions may be skipped. */
     void watch(Consumer<Catalog> listener);
 

@@ -60,6 +60,7 @@ public final class ControlPlane implements Control {
     private final Bootstrap bootstrap;
     private final Pledger pledger;
     private final Witness witness;
+    private final ReportBuilder reportBuilder;
     private final Reporter reporter;
     private final ClusterView view;
     private final Placer placer;
@@ -97,7 +98,7 @@ public final class ControlPlane implements Control {
         bootstrap = new Bootstrap(loop, channel, store, catalogAcceptor, proposer, election, file, planner);
         pledger = new Pledger(loop, channel, ceilings);
         witness = new Witness(loop, channel);
-        var reportBuilder = new ReportBuilder(
+        reportBuilder = new ReportBuilder(
                 platform, self, routes, ingest, replicas, results, witness, this::warnings, heapBytes);
         reporter = new Reporter(loop, channel, reportBuilder);
         placer = new Placer(loop, self, store, view, catalogAcceptor, proposer, election, planner);
@@ -140,6 +141,11 @@ public final class ControlPlane implements Control {
     @Override
     public boolean isCurrent() {
         return !dismissal.holds() && startupCheck.hasPassed();
+    }
+
+    @Override
+    public boolean isIngestReady() {
+        return reportBuilder.isIngestReady();
     }
 
     @Override

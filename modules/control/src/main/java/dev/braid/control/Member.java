@@ -77,7 +77,7 @@ public record Member(
 
     /** Whether the node can do all of its work. */
     public boolean ready() {
-        return control.catalog() != null && control.isCurrent() && ingest.ready() && results.ready();
+        return control.catalog() != null && control.isCurrent() && control.isIngestReady() && results.ready();
     }
 
     /** What could keep the node from being ready comes first. */

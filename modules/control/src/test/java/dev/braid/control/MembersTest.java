@@ -91,6 +91,21 @@ class MembersTest {
     }
 
     @Test
+    void alsoIfThatSiteWasFrozen() {
+        rig = Rig.formed(1, Maps.topology(5, 3, 1));
+        rig.run(70);
+        List<Machine> site = rig.world.machines().stream()
+                .filter(machine -> machine.name().startsWith("oceania1"))
+                .toList();
+        site.forEach(Machine::pause);
+        rig.await("no seat there", 25, () -> seatsBySite().size() == 4);
+        site.forEach(Machine::resume);
+        rig.run(40);
+        assertThat(seatsBySite()).hasSize(4);
+        rig.await("seats at every site", 60, () -> seatsBySite().size() == 5);
+    }
+
+    @Test
     void aNodeCanBeDrainedAndRemovedThoughEveryNodeHasASeat() {
         rig = Rig.formed(1, Maps.topology(1, 4, 1));
         var asked = new NodeId("europe1-1");

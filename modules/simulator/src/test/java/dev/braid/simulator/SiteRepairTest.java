@@ -372,7 +372,7 @@ class SiteRepairTest extends TableScenario {
         return new Site(site.name(), site.region(), site.location(), site.streams(), false, site.nodes(), site.trios());
     }
 
-    private static String json(Node node) {
+    static String json(Node node) {
         return "{\"name\": \"%s\", \"site\": \"%s\", \"peer\": \"%s\", \"http\": \"%s\"}"
                 .formatted(node.id(), node.site(), node.peer(), node.http());
     }

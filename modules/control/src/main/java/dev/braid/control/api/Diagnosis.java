@@ -90,6 +90,7 @@ final class Diagnosis {
             running.forEach(this::stages);
             running.forEach(this::consoles);
             running.forEach(this::unfinishedResumes);
+            state.topology().sites().forEach(this::unopened);
             state.draining().forEach(this::unfinishedDrain);
             unfinishedUpgrade();
         } else
@@ -146,6 +147,22 @@ final class Diagnosis {
                         "Its windows leave out " + site,
                         "Start those nodes. If their disks are lost, start them on empty ones or remove them with --force; the table then lacks those rows");
         }
+    }
+
+    private void unopened(Site site) {
+        List<Trio> shut = site.trios().stream()
+                .filter(trio -> state.catalog().feeds().stream()
+                        .noneMatch(feed -> feed.trio().equals(trio.name())))
+                .toList();
+        if (shut.isEmpty() || isUnreachable(site)) return;
+        List<NodeId> away = shut.stream()
+                .flatMap(trio -> trio.members().stream())
+                .filter(this::isAway)
+                .toList();
+        String advice = away.isEmpty()
+                ? context.placer().querySites().whyShut(state, site)
+                : "Start " + some(away) + ", or give those seats to others with `braid nodes replace`";
+        if (advice != null) add("site-unopened", site.name() + " can't open", 0, "Its batches are refused", advice);
     }
 
     private void unfinishedDrain(NodeId node) {

@@ -69,16 +69,30 @@ final class NodeChanges {
         if (old.equals(heir))
             throw new Refusal(409, "to replace a machine under the same name, just start it on an empty directory");
         var needed = new TreeSet<>(List.of(heir));
-        for (Trio trio : state.triosOf(old)) {
+        for (Trio trio : state.triosOf(old))
             if (trio.members().contains(heir)) throw new Refusal(409, heir + " is already in the trio " + trio.name());
-            needed.addAll(trio.members());
-        }
+        // One that has never opened has no batches, and a retired site's nodes may never run again.
+        List<Trio> guarded = state.triosOf(old).stream()
+                .filter(trio -> state.catalog().feeds().stream()
+                        .anyMatch(feed -> feed.trio().equals(trio.name())))
+                .filter(trio -> !call.isForced() || !state.suspendedSites().contains(trio.site()))
+                .toList();
+        guarded.forEach(trio -> needed.addAll(trio.members()));
         needed.remove(old);
         context.refresh(call, needed, answered -> {
             for (NodeId node : needed) {
                 NodeReport report = context.view().report(node);
                 if (!answered.test(node) || report == null)
-                    throw new Refusal(409, node + " must be running, and does not answer");
+                    throw new Refusal(
+                            409,
+                            node + " must be running, and does not answer"
+                                    + (!node.equals(heir)
+                                                    && state.suspendedSites()
+                                                            .contains(state.topology()
+                                                                    .siteOf(node)
+                                                                    .name())
+                                            ? "; if its site is retired, force this, and that site's batches may be lost"
+                                            : ""));
                 if (!node.equals(heir)
                         && !call.isForced()
                         && report.notStoring().contains(node)
@@ -90,7 +104,7 @@ final class NodeChanges {
                                     + " is gone for good");
                 if (!node.equals(heir)
                         && !call.isForced()
-                        && (state.triosOf(old).stream()
+                        && (guarded.stream()
                                         .anyMatch(
                                                 trio -> trio.members().contains(node) && !report.isSettled(trio.name()))
                                 || report.version() < state.catalog().version()))
@@ -103,7 +117,8 @@ final class NodeChanges {
             context.change(
                     call,
                     draft -> {
-                        if (!draft.topology.equals(state.topology()))
+                        if (!draft.topology.equals(state.topology())
+                                || draft.feeds.size() != state.catalog().feeds().size())
                             throw new Refusal(409, "the nodes changed meanwhile; try again");
                         for (Trio trio : state.triosOf(old)) draft.topology = draft.topology.withSeat(trio, old, heir);
                         drain(draft, old);

@@ -76,6 +76,7 @@ final class SiteChanges {
                         isNew
                                 ? "Added " + site.name()
                                         + "; start its nodes. Its rows count from a few seconds after that, plus as long as the queries look back"
+                                        + keptShut(site.name())
                                 : "Updated " + site.name() + comingStreams(site.name())));
     }
 
@@ -161,6 +162,17 @@ final class SiteChanges {
             if (!Collections.disjoint(version.leftOutSites(), sites)) first = version.firstWindow();
         }
         return first;
+    }
+
+    private String keptShut(String name) {
+        ClusterState state = context.state();
+        return context.placer().isPlacer()
+                        && context.placer()
+                                        .querySites()
+                                        .whyShut(state, state.topology().site(name))
+                                instanceof String reason
+                ? ". But " + reason
+                : "";
     }
 
     private String comingStreams(String name) {
@@ -256,13 +268,25 @@ final class SiteChanges {
         }
     }
 
-    private static void formTrios(Draft draft, Site site, List<List<NodeId>> groups) {
+    private void formTrios(Draft draft, Site site, List<List<NodeId>> groups) {
         for (List<NodeId> group : groups) {
             for (NodeId member : group) Call.node(draft.topology, member.name());
             if (!group.isEmpty() && (group.size() != Trios.SIZE || new HashSet<>(group).size() != Trios.SIZE))
                 throw new Refusal(400, "each list in `ingest` must name three different nodes");
         }
-        NodeChanges.setSite(draft, Trios.form(site, groups, draft.topology));
+        Site formed = Trios.form(site, groups, draft.topology);
+        for (Trio trio : formed.trios())
+            for (NodeId member : trio.members()) {
+                String home = draft.topology.siteOf(member).name();
+                if (!home.equals(site.name())
+                        && (draft.suspendedSites.contains(home) || draft.draining.contains(member))
+                        && !context.view().isUp(member))
+                    throw new Refusal(
+                            409,
+                            site.name() + " would borrow " + member
+                                    + ", which is retired and doesn't run; name three other nodes in its `ingest`");
+            }
+        NodeChanges.setSite(draft, formed);
     }
 
     private static Site parse(JsonNode body) {

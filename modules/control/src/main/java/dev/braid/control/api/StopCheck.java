@@ -9,6 +9,7 @@ import dev.braid.cluster.Site;
 import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Refusal;
+import dev.braid.control.health.Health;
 import dev.braid.control.health.NodeReport;
 import dev.braid.replica.Replicas;
 import java.util.LinkedHashSet;
@@ -100,20 +101,39 @@ final class StopCheck {
         }
 
         private void checkTrio(Trio trio, NodeId node) {
+            List<NodeId> retired = retiredMembers(trio);
+            if (retired.size() > 1) return;
             for (NodeId member : trio.members()) {
-                if (member.equals(node)) continue;
+                if (member.equals(node) || retired.contains(member)) continue;
                 NodeReport report = remaining(member);
                 if (report == null)
                     objections.add("the trio " + trio.name() + " would be left with one node, since " + member
                             + (stopping.contains(member) ? " would stop too" : " does not answer"));
                 else if (!report.isSettled(trio.name()))
                     objections.add(member + " is still merging or copying the batches or tables of " + trio.name());
+                else if (!report.fenced().containsAll(retired))
+                    objections.add(member + " has yet to fence off " + retired.getFirst());
                 else
                     for (NodeId unsound : report.notStoring())
                         if (trio.members().contains(unsound) && remaining(unsound) != null)
                             objections.add(unsound + " can't store batches of " + trio.name()
                                     + ", since its disk is full or stuck, or it is out of touch");
             }
+        }
+
+        /** The members at suspended sites that are switched off, if the trio's own site is one. No wait brings those back. */
+        private List<NodeId> retiredMembers(Trio trio) {
+            if (!isSwitchedOff(state.topology().site(trio.site()))) return List.of();
+            return trio.members().stream()
+                    .filter(member -> isSwitchedOff(state.topology().siteOf(member)))
+                    .toList();
+        }
+
+        private boolean isSwitchedOff(Site site) {
+            return state.suspendedSites().contains(site.name())
+                    && site.nodes().stream()
+                            .map(mate -> context.view().health(mate.id()))
+                            .allMatch(health -> health == Health.DOWN || health == Health.UNREACHABLE);
         }
 
         private void checkTwins(Partition partition) {

@@ -316,6 +316,7 @@ public final class ClusterView {
         long thenNanos = now
                 - liveness.ageMillis() * 1_000_000
                 - (reporter.equals(channel.self()) ? 0 : channel.roundTripNanos(reporter) / 2);
+        boolean wasUp = isUp(liveness.node());
         seen.mentionedNanos = now;
         if (!liveness.alive()) {
             // Another part of a divided group may hear it, or it may report for itself.
@@ -327,7 +328,7 @@ public final class ClusterView {
             seen.said = Health.DOWN;
             return;
         }
-        if (seen.said != Health.UP) seen.upSinceNanos = now;
+        if (!wasUp) seen.upSinceNanos = now;
         seen.said = Health.UP;
         seen.aliveNanos = now;
         if (liveness.report().length > 0 && (seen.report == null || thenNanos - seen.reportNanos >= 0))

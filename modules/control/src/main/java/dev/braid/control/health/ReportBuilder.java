@@ -5,6 +5,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Trio;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
@@ -47,6 +48,7 @@ public final class ReportBuilder {
     private final Set<Partition> compared = new HashSet<>();
     private final Set<Long> running = new HashSet<>();
 
+    private List<String> lentToSuspendedSites = List.of();
     private long version;
     private boolean awaited;
 
@@ -76,6 +78,11 @@ public final class ReportBuilder {
     /** Call once the components have been given this version. */
     void follow(ClusterState state) {
         version = state.catalog().version();
+        lentToSuspendedSites = state.triosOf(self).stream()
+                .filter(trio -> state.suspendedSites().contains(trio.site())
+                        && !trio.site().equals(state.topology().siteOf(self).name()))
+                .map(Trio::name)
+                .toList();
         compared.clear();
         for (Move move : state.moves()) for (ReplicaId joiner : move.joiners()) compared.add(joiner.partition());
         running.clear();
@@ -89,6 +96,14 @@ public final class ReportBuilder {
     /** Whether the placer is waiting to hear from this node. */
     boolean isAwaited() {
         return awaited;
+    }
+
+    /** A retired site's trio may never merge again, and must not keep its neighbour from being ready. */
+    public boolean isIngestReady() {
+        return ingest.ready()
+                || (!lentToSuspendedSites.isEmpty()
+                        && ingest.trios().stream()
+                                .allMatch(trio -> trio.ready() || lentToSuspendedSites.contains(trio.trio())));
     }
 
     public NodeReport report(boolean detailed) {
@@ -106,7 +121,8 @@ public final class ReportBuilder {
             if (trio.ready() && ingest.sealedLog(trio.trio()) instanceof SealedLog log)
                 keptFrom.put(trio.trio(), log.oldestKept());
             fenced.addAll(trio.fenced());
-            notStoring.addAll(trio.notStoring());
+            // One that is merging stores nothing, which says nothing of its members' other trios.
+            if (trio.ready()) notStoring.addAll(trio.notStoring());
             logFitsFrom = Math.max(logFitsFrom, trio.fitsFromWindow());
         }
         boolean settled = hasTables && settledTrios.size() == sealedBefore.size();
@@ -124,7 +140,7 @@ public final class ReportBuilder {
                 version,
                 platform.loop().wallMillis(),
                 (int) Math.round(100 * platform.loop().load()),
-                ingest.ready() && results.ready(),
+                isIngestReady() && results.ready(),
                 settled,
                 fenced,
                 logFitsFrom,

@@ -226,6 +226,10 @@ public final class Handovers {
                         == null;
     }
 
+    boolean canConfirmAhead(ClusterState state, Query query) {
+        return cutovers.canConfirmAhead(state, query);
+    }
+
     /** Stops one version. One that waits behind an unfinished version is left alone until its turn, so call this for as long as it fails. */
     public void stop(ClusterState state, Draft draft, long id, String reason) {
         if (state.catalog().findJob(id) instanceof SharedJob job) {

@@ -192,16 +192,40 @@ public final class QuerySites {
      */
     public void admitNewSites(ClusterState state, Draft draft) {
         if (!draft.handovers.isEmpty() || !state.handovers().isEmpty()) return;
-        List<String> newcomers = draft.topology.trios().stream()
+        List<String> newcomers = newcomers(view, draft);
+        List<Query> readers = draft.readersOf(newcomers);
+        if (!readers.stream()
+                .allMatch(
+                        query -> handovers.canConfirmAhead(state, query) && handovers.mayPlan(state, query, newcomers)))
+            return;
+        if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()));
+        for (Query query : readers)
+            handovers.renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
+    }
+
+    /** The trios that have yet to open, and whose nodes run. */
+    static List<String> newcomers(ClusterView view, Draft draft) {
+        return draft.topology.trios().stream()
                 .filter(trio -> !draft.isOpened(trio.name())
                         && trio.members().stream().allMatch(member -> view.report(member) != null))
                 .map(Trio::name)
                 .toList();
-        List<Query> readers = draft.readersOf(newcomers);
-        if (!readers.stream().allMatch(query -> handovers.mayPlan(state, query, newcomers))) return;
-        if (readers.isEmpty()) for (String trio : newcomers) draft.open(trio, Windows.of(view.millis()));
-        for (Query query : readers)
-            handovers.renewAhead(state, draft, query.leavingOut(silentSites(state, query)), newcomers);
+    }
+
+    /** Why a query keeps a new site from opening, or null. A regional feed gives way by itself. */
+    public @Nullable String whyShut(ClusterState state, Site site) {
+        var draft = new Draft(state);
+        List<String> shut = site.trios().stream()
+                .map(Trio::name)
+                .filter(trio -> !draft.isOpened(trio))
+                .toList();
+        for (Query query : draft.readersOf(shut))
+            if (!query.isRegionalFeed() && !handovers.canConfirmAhead(state, query))
+                return query.name()
+                        + " reads only sites that are silent, and silent consoles might go on with it and lack the rows of "
+                        + site.name()
+                        + ". If those sites are retired, switch their consoles off with `braid site add SITE --force`, or drop the query";
+        return null;
     }
 
     /** Whether a version is late at every console site, while one of these sites that it counts doesn't seal. */

@@ -1,0 +1,160 @@
+package dev.braid.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.cluster.Location;
+import dev.braid.cluster.NodeId;
+import dev.braid.cluster.Site;
+import dev.braid.cluster.Topology;
+import dev.braid.cluster.Trios;
+import dev.braid.control.Control;
+import dev.braid.simulator.cluster.DrawnGeography;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The site s2 is alone in its region. It is suspended and switched off, and if it is small it has borrowed nodes of s0. */
+class RetiredSiteTest extends TableScenario {
+    private static final NodeId ASKED = new NodeId("s1-1");
+    private static final String COUNT = query("n", "measurements");
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void itsNeighboursCanBeRestartedAndReplaced(int nodes) {
+        retire(nodes, COUNT);
+        for (NodeId node : site("s0").trios().getFirst().members()) {
+            keysAfter(10);
+            assertThat(Requests.ok(cluster, ASKED, "GET ok-to-stop?nodes=" + node, "")
+                            .path("reasons"))
+                    .isEmpty();
+            cluster.machine(node).kill();
+            cluster.machine(node).start();
+            world.runFor(Duration.ofSeconds(1));
+            await(() -> cluster.running(node).member().ready(), 20);
+        }
+        Site grown = site("s0", "r0", 4, 0);
+        cluster.startMachines(grown);
+        Requests.ok(
+                cluster, ASKED, "POST nodes", SiteRepairTest.json(grown.nodes().getLast()));
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(ask("POST nodes/s0-1/replace", "{\"with\": \"s0-4\"}").status())
+                .isEqualTo(409);
+        Requests.ok(cluster, ASKED, "POST nodes/s0-1/replace?force=true", "{\"with\": \"s0-4\"}");
+        keysAfter(10);
+        assertThat(cluster.running(new NodeId("s0-4")).member().ready()).isTrue();
+    }
+
+    @Test
+    void aNewSiteDoesNotBorrowItsNodes() {
+        retire(3, COUNT);
+        Control.Response refusal = add(1, "[]");
+        assertThat(refusal.status()).isEqualTo(409);
+        assertThat(Requests.json(refusal).toString()).contains("s2-1", "`ingest`");
+    }
+
+    @Test
+    void aTrioThatHasNeverOpenedCanSwapItsDeadMembers() {
+        form(3, COUNT);
+        cluster.machine(new NodeId("s0-3")).kill();
+        cluster.machine(new NodeId("s2-3")).kill();
+        world.runFor(Duration.ofSeconds(15));
+        assertThat(add(1, "[[\"s3-1\", \"s0-3\", \"s2-3\"]]").status()).isEqualTo(200);
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(status()).contains("site-unopened");
+        Requests.ok(cluster, ASKED, "POST nodes/s0-3/replace", "{\"with\": \"s1-2\"}");
+        world.runFor(Duration.ofSeconds(3));
+        Requests.ok(cluster, ASKED, "POST nodes/s2-3/replace", "{\"with\": \"s1-3\"}");
+        await(() -> newest().trios().contains("s3"), 30);
+    }
+
+    @Test
+    void itsRegionsFeedDoesNotKeepANewSiteThereShut() {
+        retire(3, COUNT.replace(" q AS", " q WITH (regional_feeds = 'always') AS"));
+        assertThat(add(3, "[]").status()).isEqualTo(200);
+        await(() -> newest().trios().contains("s3"), 30);
+        await(
+                () -> cluster.catalog().queries().stream()
+                        .anyMatch(feed -> feed.isOpen() && feed.trios().equals(List.of("s3"))),
+                40);
+        keysAfter(5);
+    }
+
+    @Test
+    void aQueryThatOnlyItFeedsKeepsANewSiteShutUntilItsConsolesAreGivenUp() {
+        retire(3, COUNT + "; CREATE QUERY there AS SELECT COUNT(*) AS n FROM measurements WHERE region = 'r2'");
+        assertThat(Requests.json(add(3, "[]")).toString()).contains("there", "consoles");
+        world.runFor(Duration.ofSeconds(10));
+        assertThat(status()).contains("site-unopened");
+        Requests.ok(cluster, ASKED, "POST sites?force=true", json(site("s2"), "[]"));
+        await(
+                () -> cluster.catalog().queries().stream()
+                        .allMatch(query -> !query.isOpen() || query.trios().contains("s3")),
+                20);
+    }
+
+    private void form(int nodes, String sql) {
+        var bare = new Topology(List.of(site("s0", "r0", 3, 0), site("s1", "r1", 3, -80), site("s2", "r2", nodes, 5)));
+        startScript(
+                sql,
+                PLANNER,
+                new Topology(bare.sites().stream()
+                        .map(site -> Trios.form(site, List.of(List.of()), bare))
+                        .toList()));
+    }
+
+    private void retire(int nodes, String sql) {
+        form(nodes, sql);
+        Requests.ok(cluster, ASKED, "POST sites/s2/suspend", "");
+        keysAfter(8);
+        site("s2").nodes().forEach(node -> cluster.machine(node.id()).kill());
+        keysAfter(20);
+    }
+
+    private Control.Response add(int nodes, String ingest) {
+        Site site = site("s3", "r2", nodes, 6);
+        cluster.startMachines(site);
+        return ask("POST sites", json(site, ingest));
+    }
+
+    private static Site site(String name, String region, int nodes, int longitude) {
+        return new Site(
+                name,
+                region,
+                new Location(50, longitude),
+                List.of(DrawnGeography.MEASUREMENTS),
+                true,
+                IntStream.rangeClosed(1, nodes)
+                        .mapToObj(number -> DrawnGeography.node(name, number))
+                        .toList(),
+                List.of());
+    }
+
+    /** Without consoles. */
+    private static String json(Site site, String ingest) {
+        return "{\"name\": \"%s\", \"region\": \"%s\", \"location\": [50, %s], \"streams\": [\"measurements\"], \"nodes\": %s, \"ingest\": %s}"
+                .formatted(
+                        site.name(),
+                        site.region(),
+                        site.location().longitude(),
+                        site.nodes().stream().map(SiteRepairTest::json).toList(),
+                        ingest);
+    }
+
+    private Control.Response ask(String line, String body) {
+        return Requests.send(cluster, ASKED, line, body);
+    }
+
+    private String status() {
+        return Requests.ok(cluster, ASKED, "GET status", "").toString();
+    }
+
+    private void await(BooleanSupplier condition, int seconds) {
+        for (int waited = 0; waited < seconds && !condition.getAsBoolean(); waited++)
+            world.runFor(Duration.ofSeconds(1));
+        assertThat(condition.getAsBoolean()).as(cluster::complaints).isTrue();
+    }
+}
