@@ -8,6 +8,8 @@
 
 **Not done.** From the drain on, the query has two sites to run at, so the crash still holds its windows until the repair, as it would if the drained node were off. `ok-to-stop` knows of that.
 Letting the first site finish windows alone would end it, but a suspension's cut counts on every node agreeing that it can't.
+A later trial in virtual time killed each node in turn beside a drained site. With three nodes a site, no window was late in five shapes of cluster. With two, a table's windows were 5 s late in both shapes tried,
+when a node crashed while the moves off the new weak points were still under way.
 
 **Test.** `DrainedSitesTest.aDrainedNodeStandsInForTheLastOtherSiteUntilThatIsBack`, which failed before the fix for both shapes of query.
 

@@ -115,8 +115,7 @@ CREATE QUERY targets AS SELECT COUNT(*) AS n FROM (
     }
 
     @Test
-    @ExpectedToFail(
-            "Its replacement needs the input since the twin's checkpoint, and the dead node's disk stays in reserve until then")
+    @ExpectedToFail("Its twin is at that site, so no state can be copied, and the dead node's disk stays in reserve")
     void ofATableWhileASiteThatFeedsItIsCutOff() {
         form(QUERIES + TABLE_QUERY);
         cutOff("s0");
@@ -131,6 +130,27 @@ CREATE QUERY targets AS SELECT COUNT(*) AS n FROM (
                 .orElseThrow();
         kill(dead);
         await(() -> cluster.catalog().placement().on(dead).isEmpty(), PROMISED_SECONDS);
+    }
+
+    /** The replacement gets its twin's checkpoint, and can then give the table alone. */
+    @Test
+    void ofATableWhoseInputHasExpiredWhileASiteThatFeedsItIsCutOff() {
+        start(DERIVED_TABLE);
+        long keys = fillAndExpire();
+        List<Replica> twins = cluster.catalog().placement().ofZone(newest().id(), 2, "");
+        String away = Stream.of("s0", "s1", "s2")
+                .filter(site ->
+                        twins.stream().noneMatch(twin -> twin.node().name().startsWith(site)))
+                .findFirst()
+                .orElseThrow();
+        Runnable heal = cutOff(away);
+        world.runFor(Duration.ofSeconds(15));
+        NodeId dead = twins.getFirst().node();
+        kill(dead);
+        await(() -> cluster.catalog().placement().on(dead).isEmpty(), PROMISED_SECONDS);
+        cluster.machine(twins.getLast().node()).kill();
+        heal.run();
+        assertThat(keysAfter(40)).isEqualTo(keys);
     }
 
     /** As one that had nowhere to move to, and was dead for longer than the retention time. */

@@ -245,7 +245,7 @@ final class Migrations {
             caughtUpSince.remove(joiner);
             // Its history may be beyond a cut too. Like a replica that has restarted, it gives nothing until it has
             // that.
-            return rebuilds
+            return (rebuilds || custody.couldGoOnAlone(state, draft, joiner))
                     && heldUp
                     && report != null
                     && !catchUps.isGaining(joiner)

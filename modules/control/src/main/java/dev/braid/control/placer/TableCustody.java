@@ -49,12 +49,23 @@ final class TableCustody {
                 .filter(copy -> !leavers.contains(copy) && !fitness.isLost(copy.node()))
                 .map(copy -> copy.serving(true))
                 .toList();
-        long safe = Math.min(
-                version.endWindow(), Lag.resultsSafeBefore(view, state.topology(), version, draft.keepWindows));
+        long safe = firstUnsafe(state, draft, version);
         Predicate<Replica> suffices = replica -> succession.couldGoOnWith(replica, safe);
         if (staying.isEmpty()) return false;
         return leavers.stream().allMatch(leaver -> fitness.isLost(leaver.node()))
                 ? staying.stream().anyMatch(suffices)
                 : staying.stream().allMatch(suffices);
+    }
+
+    /** Whether a joiner is as good as a replica that has restarted: its disk and the kept input can give all that is still needed. */
+    boolean couldGoOnAlone(ClusterState state, Draft draft, ReplicaId joiner) {
+        if (!(state.findQuery(joiner.partition().query()) instanceof Query version)) return false;
+        var succession = new TableSuccession(view, state, version);
+        return succession.canRunAgain()
+                || succession.couldGoOnWith(joiner.serving(true), firstUnsafe(state, draft, version));
+    }
+
+    private long firstUnsafe(ClusterState state, Draft draft, Query version) {
+        return Math.min(version.endWindow(), Lag.resultsSafeBefore(view, state.topology(), version, draft.keepWindows));
     }
 }

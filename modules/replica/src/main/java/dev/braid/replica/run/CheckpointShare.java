@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a new slice its keys from a checkpoint of the slice that it splits. A paused table gives no snapshot, and its consoles would never
- * pass a checkpoint of the new slice's own, so the catalog names one from before the pause.
+ * Gives a joiner its keys from a checkpoint of the slice that it splits or takes over. A paused table gives no snapshot, and its consoles would never
+ * pass a checkpoint of the joiner's own, so the catalog names one from before the pause.
  */
 public final class CheckpointShare {
     private final Assignment assignment;
@@ -36,7 +36,14 @@ public final class CheckpointShare {
                 || restartPoints.checkpointWindows().stream().anyMatch(window -> window <= source.window())) return;
         NodeId holder = source.holders().get(turn++ % source.holders().size());
         var name = new ReplicaMessage.StateName(source.partition(), source.window(), true, 0, 1);
-        fetch = assignment.context.fetches().start(holder, name, true, this::divide);
+        fetch = assignment
+                .context
+                .fetches()
+                .start(
+                        holder,
+                        name,
+                        true,
+                        source.partition().equals(assignment.partition) ? this::adopt : this::divide);
     }
 
     public void close() {
@@ -55,11 +62,16 @@ public final class CheckpointShare {
                         && old.query() == own.query()
                         && old.stage() == own.stage()
                         && old.zone().equals(own.zone())
-                        && old.slices() < own.slices()
                         && own.slices() % old.slices() == 0
                         && old.overlaps(own))
                 .min(Comparator.comparingLong(TableOrigin.Checkpoint::window))
                 .orElse(null);
+    }
+
+    private void adopt() {
+        if (fetch == null || !fetch.isWhole()) return;
+        restartPoints.adopt(fetch.window(), fetch.bytes());
+        close();
     }
 
     private void divide() {
