@@ -182,6 +182,11 @@ final class ScriptedMember implements Ingest, Replicas, Results, ResultFeed, Con
     }
 
     @Override
+    public boolean isIngestReady() {
+        return ready();
+    }
+
+    @Override
     public boolean ready() {
         return ready;
     }

@@ -135,9 +135,11 @@ CREATE QUERY targets AS SELECT COUNT(*) AS n FROM (
     /** The replacement gets its twin's checkpoint, and can then give the table alone. */
     @Test
     void ofATableWhoseInputHasExpiredWhileASiteThatFeedsItIsCutOff() {
-        start(DERIVED_TABLE);
-        long keys = fillAndExpire();
-        List<Replica> twins = cluster.catalog().placement().ofZone(newest().id(), 2, "");
+        form(query("n", REGIONAL_TABLE));
+        sources.forEach(source -> source.stop());
+        long keys = keysAfter(3);
+        expire();
+        List<Replica> twins = tableReplicas();
         String away = Stream.of("s0", "s1", "s2")
                 .filter(site ->
                         twins.stream().noneMatch(twin -> twin.node().name().startsWith(site)))

@@ -9,9 +9,11 @@ import dev.braid.cluster.Topology;
 import dev.braid.cluster.Trios;
 import dev.braid.control.Control;
 import dev.braid.simulator.cluster.DrawnGeography;
+import dev.braid.world.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,18 +98,41 @@ class RetiredSiteTest extends TableScenario {
                 20);
     }
 
+    @Test
+    void aNewPlacerKnowsThatItHasLongBeenSilent() {
+        var bare = new Topology(List.of(
+                site("s0", "r0", 3, 0), site("s1", "r1", 3, -80), site("s2", "r2", 3, 5), site("s3", "r3", 3, 140)));
+        startScript(COUNT, PLANNER, withTrios(bare));
+        retire();
+        keysAfter(60);
+        String lost =
+                cluster.catalog().topology().node(cluster.placers().getFirst()).site();
+        Predicate<Machine> inside = machine -> machine.name().startsWith(lost);
+        world.network().cut(inside, inside.negate());
+        world.runFor(Duration.ofSeconds(20));
+        var asked = new NodeId(lost.equals("s0") ? "s1-1" : "s0-1");
+        assertThat(Requests.ok(cluster, asked, "POST sites/" + lost + "/suspend", "")
+                        .toString())
+                .contains("q leaves it out");
+    }
+
     private void form(int nodes, String sql) {
         var bare = new Topology(List.of(site("s0", "r0", 3, 0), site("s1", "r1", 3, -80), site("s2", "r2", nodes, 5)));
-        startScript(
-                sql,
-                PLANNER,
-                new Topology(bare.sites().stream()
-                        .map(site -> Trios.form(site, List.of(List.of()), bare))
-                        .toList()));
+        startScript(sql, PLANNER, withTrios(bare));
+    }
+
+    private static Topology withTrios(Topology bare) {
+        return new Topology(bare.sites().stream()
+                .map(site -> Trios.form(site, List.of(List.of()), bare))
+                .toList());
     }
 
     private void retire(int nodes, String sql) {
         form(nodes, sql);
+        retire();
+    }
+
+    private void retire() {
         Requests.ok(cluster, ASKED, "POST sites/s2/suspend", "");
         keysAfter(8);
         site("s2").nodes().forEach(node -> cluster.machine(node.id()).kill());

@@ -38,7 +38,8 @@ public record ClusterState(
         List<FailureScore> failureScores,
         long expiredBeforeWindow,
         List<SliceOrder> sliceOrders,
-        List<ServedRequest> servedRequests) {
+        List<ServedRequest> servedRequests,
+        List<SiteSilence> silences) {
 
     public Topology topology() {
         return catalog.topology();
@@ -92,6 +93,11 @@ public record ClusterState(
 
     public @Nullable ServedRequest findRequest(long id) {
         for (ServedRequest request : servedRequests) if (request.id() == id) return request;
+        return null;
+    }
+
+    public @Nullable SiteSilence findSilence(String site) {
+        for (SiteSilence silence : silences) if (silence.site().equals(site)) return silence;
         return null;
     }
 

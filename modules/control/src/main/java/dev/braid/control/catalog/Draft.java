@@ -40,6 +40,7 @@ public final class Draft {
     public final List<FailureScore> failureScores;
     public final List<SliceOrder> sliceOrders;
     public final List<ServedRequest> servedRequests;
+    public final List<SiteSilence> silences;
     public Definitions definitions;
     public Topology topology;
     public NodeId placer;
@@ -78,6 +79,7 @@ public final class Draft {
         failureScores = new ArrayList<>(base.failureScores());
         sliceOrders = new ArrayList<>(base.sliceOrders());
         servedRequests = new ArrayList<>(base.servedRequests());
+        silences = new ArrayList<>(base.silences());
     }
 
     /** A first version, with no streams or queries yet. */
@@ -95,6 +97,7 @@ public final class Draft {
                         List.of(),
                         List.of(),
                         0,
+                        List.of(),
                         List.of(),
                         List.of()),
                 1);
@@ -305,7 +308,8 @@ public final class Draft {
                 List.copyOf(failureScores),
                 expiredBeforeWindow,
                 List.copyOf(sliceOrders),
-                List.copyOf(servedRequests));
+                List.copyOf(servedRequests),
+                List.copyOf(silences));
     }
 
     /** The open queries that can need some of these trios. */

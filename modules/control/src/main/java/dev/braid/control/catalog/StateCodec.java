@@ -48,6 +48,7 @@ final class StateCodec {
     private static final String HELD_FEEDS = "held-feeds";
     private static final String GAINS = "gains";
     private static final String REQUESTS = "requests";
+    private static final String SILENCES = "silences";
     private static final String PLAN = "plan/";
     private static final String QUERY = "query/";
     private static final String REPLICAS = "replicas/";
@@ -148,6 +149,11 @@ final class StateCodec {
                             (out, request) -> out.i64(request.id())
                                     .varint(request.window())
                                     .varint(request.nextQueryId()));
+        if (!state.silences().isEmpty())
+            section.apply(SILENCES)
+                    .list(
+                            state.silences(),
+                            (out, silence) -> out.text(silence.site()).varint(silence.sinceMillis()));
         writeHandovers(section.apply(HANDOVERS), state.handovers());
 
         section.apply(SHARED)
@@ -211,7 +217,9 @@ final class StateCodec {
                 sections.readOr(
                         REQUESTS,
                         in -> Fields.readList(in, _ -> new ServedRequest(in.i64(), in.varint(), in.varint())),
-                        List.of()));
+                        List.of()),
+                sections.readOr(
+                        SILENCES, in -> Fields.readList(in, _ -> new SiteSilence(in.text(), in.varint())), List.of()));
     }
 
     /** Also adds its replicas to the list. */

@@ -9,6 +9,7 @@ import dev.braid.control.catalog.CatalogStore;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
+import dev.braid.control.catalog.SiteSilence;
 import dev.braid.control.messaging.ControlChannel;
 import dev.braid.control.messaging.MessageKind;
 import dev.braid.control.messaging.ReportGroups;
@@ -51,6 +52,7 @@ public final class ClusterView {
         final ArrayDeque<Long> originsMillis = new ArrayDeque<>();
 
         double load;
+        boolean heard;
         Health said = Health.UNKNOWN;
 
         @Nullable
@@ -184,9 +186,18 @@ public final class ClusterView {
                 || loop.nanos() - seen.mentionedNanos > periodNanos + LATE_NANOS;
     }
 
+    /** For a node that has been missed all through this term, an earlier placer's word counts too. */
     public long silentNanos(NodeId node) {
         Seen seen = nodes.get(node);
-        return seen == null ? 0 : loop.nanos() - seen.aliveNanos;
+        if (seen == null) return 0;
+        long nanos = loop.nanos() - seen.aliveNanos;
+        ClusterState state = store.state();
+        if (!seen.heard
+                && health(node) != Health.UNKNOWN
+                && state.topology().contains(node)
+                && state.findSilence(state.topology().node(node).site()) instanceof SiteSilence silence)
+            return Math.max(nanos, (millis() - silence.sinceMillis()) * 1_000_000);
+        return nanos;
     }
 
     /** For how long a node has been up with no restart and no absence, as far as this term has seen. */
@@ -330,6 +341,7 @@ public final class ClusterView {
         }
         if (!wasUp) seen.upSinceNanos = now;
         seen.said = Health.UP;
+        seen.heard = true;
         seen.aliveNanos = now;
         if (liveness.report().length > 0 && (seen.report == null || thenNanos - seen.reportNanos >= 0))
             absorb(liveness.node(), seen, ReportCodec.read(liveness.report()), thenNanos);

@@ -158,6 +158,7 @@ public final class Placer {
                         now.memberRenewal.advance(state, draft);
                         now.maintenance.advance(state, draft);
                         SealMarks.advance(state, draft, view);
+                        SiteSilences.advance(state, draft, view);
                         now.pauses.review(state, draft);
                         if (!now.incidents.isStorm()) now.sharing.advance(state, draft);
                     }
