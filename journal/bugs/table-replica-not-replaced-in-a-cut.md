@@ -6,8 +6,9 @@
 
 **Fix.** While a query is held up, the catalog already names the checkpoints that it would go on from. A new replica now fetches its own from there. It takes the dead one's place once it is as good as a replica that has restarted:
 it has such a checkpoint, or all of the table's input is still kept.
+The first try still failed, since the new replica asked the dead holder first, and waited 10 s for it. It now tries each holder briefly before it waits for any.
 
-**Test.** `RepairTimeTest.ofATableWhoseInputHasExpiredWhileASiteThatFeedsItIsCutOff`, which failed before. It then kills the twin, and counts the keys.
+**Test.** `RepairTimeTest.ofATableWhoseInputHasExpiredWhileASiteThatFeedsItIsCutOff`, which failed before. It then kills the twin, and counts the keys. Its first form, with a global table, passed without the fix: that one reads regional stages, whose spools are on this side of the cut.
 
 **Cost.** If the input is all kept and the twin dies as well before the cut heals, the table may be rebuilt from the start.
 

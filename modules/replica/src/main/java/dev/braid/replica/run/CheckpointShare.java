@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a joiner its keys from a checkpoint of the slice that it splits or takes over. A paused table gives no snapshot, and its consoles would never
- * pass a checkpoint of the joiner's own, so the catalog names one from before the pause.
+ * Gives a joiner its keys from a checkpoint of the slice that it splits or takes over. A table that is paused or held up gives no snapshot, and its consoles would never
+ * pass a checkpoint of the joiner's own, so the catalog names an earlier one.
  */
 public final class CheckpointShare {
     private final Assignment assignment;
@@ -22,6 +22,7 @@ public final class CheckpointShare {
     private SnapshotFetches.@Nullable Fetch fetch;
     private MemoryBudget.@Nullable Account memory;
     private int turn;
+    private boolean hasOthersToTry;
 
     public CheckpointShare(Assignment assignment, RestartPoints restartPoints) {
         this.assignment = assignment;
@@ -30,11 +31,13 @@ public final class CheckpointShare {
 
     /** Call now and then. */
     public void review() {
-        if (memory != null || (fetch != null && fetch.persist())) return;
+        if (memory != null || (fetch != null && fetch.persist() && !(hasOthersToTry && fetch.isUnanswered()))) return;
         close();
         if (!(source() instanceof TableOrigin.Checkpoint source)
                 || restartPoints.checkpointWindows().stream().anyMatch(window -> window <= source.window())) return;
         NodeId holder = source.holders().get(turn++ % source.holders().size());
+        // One may be the dead replica. In later rounds, a slow one gets its time.
+        hasOthersToTry = turn < source.holders().size();
         var name = new ReplicaMessage.StateName(source.partition(), source.window(), true, 0, 1);
         fetch = assignment
                 .context

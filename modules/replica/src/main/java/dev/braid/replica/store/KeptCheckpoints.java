@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 public final class KeptCheckpoints {
     private static final long REVIEW_NANOS = 500_000_000;
 
-    /** A holder may be at the very site whose silence calls for the copy. */
-    private static final long ANSWER_NANOS = 1_500_000_000;
-
     private final Platform platform;
     private final NodeId self;
     private final SnapshotFetches fetches;
@@ -93,7 +90,6 @@ public final class KeptCheckpoints {
     private final class Copy {
         private final Checkpoint checkpoint;
         private final Checkpoints files;
-        private final long startNanos = platform.loop().nanos();
         private final SnapshotFetches.Fetch fetch;
 
         Copy(Checkpoint checkpoint, String directory, NodeId holder) {
@@ -106,7 +102,8 @@ public final class KeptCheckpoints {
         /** False once it is done or has failed. */
         boolean persist() {
             if (fetch.isWhole()) return files.isWriting();
-            return fetch.persist() && (fetch.window() > 0 || platform.loop().nanos() - startNanos < ANSWER_NANOS);
+            // A holder may be at the very site whose silence calls for the copy.
+            return fetch.persist() && !fetch.isUnanswered();
         }
 
         void close() {

@@ -21,6 +21,7 @@ public final class SnapshotFetches {
     /** Long enough for the catch-up lane to gather speed across an ocean. */
     private static final long HURRY_NANOS = 3_000_000_000L;
 
+    private static final long ANSWER_NANOS = 1_500_000_000;
     private static final long ASK_AGAIN_NANOS = 4_000_000_000L;
     private static final long GIVE_UP_NANOS = 10_000_000_000L;
 
@@ -87,6 +88,11 @@ public final class SnapshotFetches {
 
         public boolean isRefused() {
             return refused;
+        }
+
+        /** Whether the donor has been silent for so long that another had better be asked, if there is one. */
+        public boolean isUnanswered() {
+            return window == 0 && loop.nanos() - startNanos >= ANSWER_NANOS;
         }
 
         public long window() {
