@@ -4,7 +4,8 @@
 
 **Cause.** A trio that had reported no seal counted as silent for as long as the placer had been in office. A new trio reports none until its members have merged, so it was left out as soon as it was admitted.
 
-**Fix.** A trio's silence begins no sooner than the end of its first window. The regional feeds use the same measure, but had a guard of their own.
+**Fix.** A trio's silence begins no sooner than the end of its first window.
+By reading, the old measure can still start standby feeds for a minute when a site is added. That costs work, and changes no window.
 
 **Test.** `FeedsTest.anAddedSiteIsNotSilentBeforeItsFirstWindow`, which failed before.
 

@@ -18,10 +18,12 @@ import dev.braid.replica.flow.Producer;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireWriter;
 import dev.braid.world.Machine;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -346,6 +348,20 @@ class OperationsTest {
             if (!query.trios().contains("new")) assertThat(query.endWindow()).isLessThanOrEqualTo(feed.firstWindow());
         assertThat(rig.serving(new Partition(rig.query("anomalies").id(), 1, "arctic", 0, 1)))
                 .hasSize(2);
+    }
+
+    @Test
+    void aFloodOfExplanationsIsRefusedAndLeavesNoBacklog() {
+        NodeId placer = rig.placer();
+        var request = new Control.Request("GET", List.of("queries", "anomalies", "explain"), Map.of(), new byte[0]);
+        var statuses = new ArrayList<Integer>();
+        rig.machine(placer).run(() -> {
+            for (int i = 0; i < 100; i++)
+                rig.peers.get(placer.name()).control.handle(request, response -> statuses.add(response.status()));
+        });
+        rig.await("every answer", 10, () -> statuses.size() == 100);
+        assertThat(statuses).containsOnly(200, 429);
+        rig.get("queries/anomalies/explain");
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.braid.cluster.Topology;
 import dev.braid.control.catalog.ClusterState;
 import dev.braid.control.catalog.Draft;
 import dev.braid.control.catalog.Outliner;
+import dev.braid.control.catalog.Refusal;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.placement.Families;
 import dev.braid.control.placement.PlacementInput;
@@ -41,8 +42,12 @@ final class Explanations {
     /** The other queries of its family, and what it adds to their work. */
     private record Shared(List<String> with, SharedPlan.Addition adds) {}
 
+    /** Each compares all queries. They stay out of the scripts' queue, so that readers can't crowd out changes. */
+    private static final int MOST_UNDER_WAY = 8;
+
     private final ApiContext context;
     private final PlanningQueue scripts;
+    private int underWay;
 
     Explanations(ApiContext context, PlanningQueue scripts) {
         this.context = context;
@@ -81,8 +86,11 @@ final class Explanations {
     void ofRunning(Call call) {
         ClusterState state = context.state();
         Query query = Call.query(state, call.name());
+        if (underWay >= MOST_UNDER_WAY)
+            throw new Refusal(429, "too many queries are being explained; try again shortly");
         PlacementInput facts = context.placer().isInCharge() ? context.placer().facts() : PlacementInput.guess(state);
         List<Replica> replicas = state.catalog().replicasFor(query);
+        underWay++;
         context.loop()
                 .offload(
                         Loop.Priority.QUERY,
@@ -91,7 +99,10 @@ final class Explanations {
                                 replicas,
                                 replicas.isEmpty() ? 0 : new WorkingPlacement(facts).worstDelayMillis(query),
                                 shared(query, Families.of(open(state, List.of())))),
-                        trial -> call.answer(explain(state, trial)));
+                        trial -> {
+                            underWay--;
+                            call.answer(explain(state, trial));
+                        });
     }
 
     private static List<Trial> tryOut(PlacementInput facts, List<Query> queries) {
