@@ -1,6 +1,9 @@
 package dev.braid.agent;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.braid.agent.formats.Format;
+import dev.braid.client.ExactJson;
 import dev.braid.client.RowValues;
 import dev.braid.frame.Field;
 import dev.braid.frame.JsonRows;
@@ -10,6 +13,7 @@ import dev.braid.frame.Type;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** Prints rows as JSON lines with their recorded times. Rows of one key and time are set a millisecond apart, in order. */
 final class RowPrinter implements Format.Sink {
     private static final int MOST_REMEMBERED_KEYS = 500_000;
+
+    /** A reader tells a number's unit by its digits, so a time outside 1973 to 2286 is written as a date. */
+    private static final long LEAST_PLAIN_MILLIS = 100_000_000_000L;
+
+    private static final long MOST_PLAIN_MILLIS = 9_999_999_999_999L;
+    private static final ObjectMapper JSON = ExactJson.mapper().build();
 
     private record Newest(long recordedMillis, long printedMillis) {}
 
@@ -48,9 +58,23 @@ final class RowPrinter implements Format.Sink {
         boolean sourced = layout.source(values) != null;
         Rows rows = sourced ? withSource : plain;
         RowValues.append(rows, sourced ? values : layout.columns(values));
-        out.println(new String(JsonRows.object(rows, 0), StandardCharsets.UTF_8));
+        out.println(lineOf(rows));
         rows.truncate(0);
         if (out.checkError()) throw new IOException("the output is cut short");
+    }
+
+    private static String lineOf(Rows rows) throws IOException {
+        String line = new String(JsonRows.object(rows, 0), StandardCharsets.UTF_8);
+        for (int column = 0; column < rows.schema().size(); column++) {
+            Field field = rows.schema().field(column);
+            if (!field.type().equals(Type.TIMESTAMP) || rows.column(column).isNull(0)) continue;
+            long millis = rows.longs(column).get(0);
+            if (millis >= LEAST_PLAIN_MILLIS && millis <= MOST_PLAIN_MILLIS) continue;
+            var object = (ObjectNode) JSON.readTree(line);
+            line = JSON.writeValueAsString(
+                    object.put(field.name(), Instant.ofEpochMilli(millis).toString()));
+        }
+        return line;
     }
 
     private long inOrder(Object key, long millis) {

@@ -45,6 +45,16 @@ class AgentTest {
         return print(format, Files.writeString(directory.resolve("input"), text));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1960-01-01", "1970-01-01", "1970-02-01", "1972-01-01", "2300-01-01", "9999-12-31"})
+    void aPrintedTimeIsReadBackAsItself(String day) throws Exception {
+        String[] options = {"--stream", "s", "--columns", "ts TIMESTAMP, expires TIMESTAMP"};
+        Path file = Files.writeString(directory.resolve("input"), "ts,expires\n1799145600," + day + " 00:00\n");
+        String printed = print("csv", file, options);
+        assertThat(print("jsonl", Files.writeString(file, printed), options)).isEqualTo(printed);
+        assertThat(printed).contains(day);
+    }
+
     private static Path sample(String name) {
         Path file = Path.of(System.getProperty("braid.root"), "../shared/samples", name);
         Assumptions.assumeTrue(Files.exists(file));
