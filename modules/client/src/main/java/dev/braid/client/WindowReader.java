@@ -35,8 +35,11 @@ public final class WindowReader implements AutoCloseable {
 
     private static final Duration RECONNECT_PAUSE = Duration.ofMillis(200);
 
-    /** A node sends a status each second, and a window too unless it is held up. */
-    private static final int MOST_STATUSES_IN_A_ROW = 5;
+    /** Statuses in a row after which a node is left. It sends four a second, and a window too unless it is held up. */
+    private static final int LEAST_PATIENCE = 20;
+
+    /** With one address no connection stays, so the patience doubles up to this, lest a slow read never finish. */
+    private static final int MOST_PATIENCE = 320;
 
     /** One window. The event is all of its JSON, and the rows are an array of objects. */
     public record Window(long window, boolean late, JsonNode rows, JsonNode event) {}
@@ -54,6 +57,7 @@ public final class WindowReader implements AutoCloseable {
     private long refusalsInARow;
     private long bufferedChars;
     private long next;
+    private int patience = LEAST_PATIENCE;
     private @Nullable IOException failure;
 
     public WindowReader(Nodes nodes, String query, long from) {
@@ -117,13 +121,19 @@ public final class WindowReader implements AutoCloseable {
                 if (line.startsWith("event:")) {
                     kind = line.substring("event:".length()).strip();
                     statuses = kind.equals("status") ? statuses + 1 : 0;
-                    if (scouts && statuses > MOST_STATUSES_IN_A_ROW) return;
+                    if (scouts && givesUpAfter(statuses)) return;
                 } else if (line.startsWith("data:")
                         && kind.equals("window")
                         && !offer(Replies.JSON.readTree(line.substring("data:".length())), line.length())) return;
         } finally {
             connection.disconnect();
         }
+    }
+
+    private synchronized boolean givesUpAfter(int statuses) {
+        if (statuses <= patience) return false;
+        if (nodes.count() == 1) patience = Math.min(2 * patience, MOST_PATIENCE);
+        return true;
     }
 
     private synchronized String pathFromNext() {
@@ -139,6 +149,7 @@ public final class WindowReader implements AutoCloseable {
         arrived.add(new Arrival(new Window(window, event.path("late").asBoolean(), event.path("rows"), event), chars));
         bufferedChars += chars;
         next = window + 1;
+        patience = LEAST_PATIENCE;
         refusing.clear();
         notifyAll();
         return true;

@@ -688,6 +688,19 @@ class ClientTest {
     }
 
     @Test
+    void aReaderWithOneAddressComesToWaitForASlowFirstWindow() throws Exception {
+        var requests = new AtomicLong();
+        String slow = node(exchange -> {
+            boolean seldom = requests.incrementAndGet() < 4;
+            String window = "event: window\ndata: {\"window\": 100, \"rows\": []}\n\n";
+            reply(exchange, seldom ? 200 : 404, "event: status\ndata: {\"stale\": true}\n\n".repeat(60) + window);
+        });
+        try (var reader = new WindowReader(Nodes.of("t", slow), "q", 100)) {
+            assertThat(reader.take().window()).isEqualTo(100);
+        }
+    }
+
+    @Test
     void anEventThatIsCutShortIsNoWindow() throws Exception {
         var cut = new AtomicBoolean(true);
         String node = node(exchange -> {
