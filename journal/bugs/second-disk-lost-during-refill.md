@@ -18,5 +18,4 @@ It now puts the batch in an earlier page than the live windows.
 
 **What I dropped.** Stopping the trio, as for two empty disks. A member that is being refilled looks to its peers like one that has merely restarted, so that needs a mark on disk and a new field in the greeting.
 
-**Left.** No seal names a late batch, so a backfill that only the two disks held still vanishes unseen: `OpenBugsTest.aBackfillIsMissedIfASecondDiskIsLostBeforeTheFirstIsRefilled`.
-The mark above would show it. No warning tells of the hole, and `accept-loss` doesn't apply to it.
+**Left.** No seal names a late batch, so a backfill that only the two disks held still vanished unseen. [A later fix](backfill-lost-during-refill.md) added the mark above, and a warning.

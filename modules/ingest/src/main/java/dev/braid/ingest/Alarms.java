@@ -98,7 +98,14 @@ final class Alarms {
                                                 : "A member that restarts has to wait for it.")
                                 : "This node is alone, and refuses batches.",
                         "Start or reconnect " + peer.id() + ", or replace it.");
-        if (!member.history.isWhole())
+        if (member.refill.unfilledPeer() instanceof Peer peer)
+            found.add(
+                    "ingest-history-in-doubt",
+                    trio,
+                    "This node and " + peer.id() + " of " + trio + " lost their disks before either was refilled.",
+                    "Batches that only those two held are gone, so exports of earlier times are refused.",
+                    "Start one of them on its own disk. If both are gone, run `braid nodes stop-waiting --force` for this node.");
+        else if (!member.isWhole())
             found.add(
                     "ingest-history-incomplete",
                     trio,

@@ -35,6 +35,7 @@ import dev.braid.ingest.recovery.Fencing;
 import dev.braid.ingest.recovery.Greeting;
 import dev.braid.ingest.recovery.HistoryMerge;
 import dev.braid.ingest.recovery.Recovery;
+import dev.braid.ingest.recovery.Refill;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
 import dev.braid.ingest.seal.Seal;
@@ -77,6 +78,7 @@ final class TrioMember implements Peer.Handler {
     final Admission admission;
     final HistoryMerge history;
     final Recovery recovery;
+    final Refill refill;
     final Availability availability;
     final GracePeriod grace;
     final RequestWitness witness;
@@ -145,11 +147,12 @@ final class TrioMember implements Peer.Handler {
         admission = new Admission(store, ledger, roster, peers, disputes);
         reconciler = new CopyReconciler(platform, calls, name, store, admission, pulse);
         fetcher = new Fetcher(loop, pulse, peers, store, reconciler);
-        history = new HistoryMerge(loop, peers, ledger, reconciler);
+        refill = new Refill(peers, store, ledger);
+        history = new HistoryMerge(loop, peers, ledger, reconciler, refill);
         peerWatch = new PeerWatch(loop, peers, roster, availability, failed -> history.due(peers.other(failed)));
         agreement = new Agreement(loop, pulse, self, store, ledger, peers, disputes, new Sealing());
         fencing = new Fencing(loop, self, name, calls, peers, store, ledger, reconciler);
-        recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing);
+        recovery = new Recovery(loop, peers, store, ledger, roster, agreement, reconciler, history, fencing, refill);
         forwarders = new Forwarders(calls, name, readThrough);
         witness = new RequestWitness(peers, ledger, roster, availability, forwarders, peerWatch);
         polls = new Polls(peers, pulse, roster, witness, readThrough, admission::supply);
@@ -206,6 +209,7 @@ final class TrioMember implements Peer.Handler {
         intake.configure(catalog::findStream);
         sealed.configure(catalog::findStream);
         stamper.configure(catalog.level().fromWindow());
+        refill.configure(catalog.isUpgraded());
         agreement.configure(trio.members());
         recovery.configure(
                 trio.members(),
@@ -268,6 +272,10 @@ final class TrioMember implements Peer.Handler {
             if (first < oldest) reply.accept(new ExportOutcome.Gone(oldest));
             else if (recovery.mayHaveTheOnlyDisk())
                 reply.accept(new ExportOutcome.NotYet("the other members are out of reach, or on empty disks"));
+            else if (refill.isInDoubtFrom(first))
+                reply.accept(
+                        new ExportOutcome.NotYet(
+                                "two disks were lost together, and perhaps batches of this range; see ingest-history-in-doubt"));
             else reply.accept(outcome);
         });
     }
@@ -340,6 +348,7 @@ final class TrioMember implements Peer.Handler {
     public void closed(Peer peer) {
         recovery.forget(peer);
         fencing.forget(peer);
+        refill.forget(peer);
         agreement.forget(peer);
         disputes.forget(peer);
         endorsements.forget(peer);
@@ -366,6 +375,9 @@ final class TrioMember implements Peer.Handler {
             case POLL -> polls.receivePoll(peer, in);
             case SPARE -> admission.receiveSpare(in, recovery.isReady());
             case FENCE -> fencing.receive(peer, in);
+            case LACKS -> {
+                if (refill.receive(peer, in)) history.due(peer);
+            }
             case DISPUTE -> disputes.receive(peer, in);
             case ENDORSE -> endorsements.receive(peer, in, recovery.mayStore());
             case ENDORSED -> receipts.receiveEndorsed(peer, in);
@@ -386,6 +398,7 @@ final class TrioMember implements Peer.Handler {
         peers.learnSiteClock();
         fencing.step(recovery.needsFence());
         recovery.step();
+        refill.step();
         peerWatch.step(isStoring());
         for (Peer peer : peers) if (peer.isOpen()) copies[peer.slot()].step();
         endorsements.step();
@@ -422,7 +435,7 @@ final class TrioMember implements Peer.Handler {
         peerWatch.wake();
         peerWatch.sendHeartbeats(nextPeer().slot(), grace.isRunning());
         for (Peer peer : peers) if (!fencing.shutsOut(peer)) peer.tick();
-        fencing.tick(recovery.isReady() && history.isWhole());
+        fencing.tick(recovery.isReady() && isWhole());
         if (catalog.isUpgraded()) fencing.askForLaterFence();
         receipts.tick();
         recovery.tick();
@@ -480,7 +493,12 @@ final class TrioMember implements Peer.Handler {
 
     /** Whether it has copied the kept windows since it was last away or refusing. */
     boolean hasMissedNothing() {
-        return history.isWhole() && isCaughtUp() && !history.isInDoubt(ledger.oldestKept());
+        return isWhole() && isCaughtUp() && !history.isInDoubt(ledger.oldestKept());
+    }
+
+    /** Whether all that this member ever acknowledged is on its disk. */
+    boolean isWhole() {
+        return history.isWhole() && refill.isFilled();
     }
 
     private boolean isCaughtUp() {

@@ -113,11 +113,82 @@ class LostDisksTest {
         while ((site.window() + 3) % Page.WINDOWS != 0) site.run(1000);
         long window = saveWithoutTheThird("dead");
         site.run(3000).loseASecondDiskDuringTheRefill();
+        site.goOnFromOneDisk(0);
+        site.run(5000);
         for (int node = 0; node < 3; node++) {
             assertThat(site.tryExport(node, window, window)).isEmpty();
             assertThat(site.tryExport(node, earlier, site.window())).isEmpty();
             assertThat(site.tryExport(node, earlier, earlier + 1)).hasValue(1);
         }
+    }
+
+    @Test
+    void aBackfillIsMissedIfASecondDiskIsLostBeforeTheFirstIsRefilled() {
+        long then = saveABackfillWithoutTheThird();
+        site.loseASecondDiskDuringTheRefill();
+        site.world.machines().forEach(Machine::losePower);
+        site.world.machines().forEach(Machine::start);
+        long later = site.run(10_000).window();
+        assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
+        site.run(3000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.open(node, then, then)).isInstanceOf(ExportOutcome.NotYet.class);
+            assertThat(site.export(node, later, later + 1)).hasSize(1);
+        }
+        for (int node = 0; node < 2; node++) assertThat(site.warnings(node)).containsExactly("ingest-history-in-doubt");
+
+        site.goOnFromOneDisk(1);
+        site.run(5000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.export(node, then, then)).isEmpty();
+            assertThat(site.warnings(node)).isEmpty();
+        }
+    }
+
+    @Test
+    void theDoubtEndsWhenTheSecondDiskIsBack() {
+        long then = saveABackfillWithoutTheThird();
+        var disk = site.machine(1).disk().copy();
+        site.loseASecondDiskDuringTheRefill();
+        site.machine(1).kill();
+        site.machine(1).disk().restore(disk);
+        site.machine(1).start();
+        site.run(10_000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.export(node, then, then)).hasSize(1);
+            assertThat(site.warnings(node)).isEmpty();
+        }
+    }
+
+    @Test
+    void theDoubtEndsWhenItsWindowsHaveExpired() {
+        saveABackfillWithoutTheThird();
+        site.loseASecondDiskDuringTheRefill();
+        assertThat(site.warnings(0)).containsExactly("ingest-history-in-doubt");
+        site.keepWindows = 60;
+        site.publish();
+        site.run(70_000);
+        for (int node = 0; node < 3; node++) assertThat(site.warnings(node)).isEmpty();
+    }
+
+    /** The member dies at each moment of the trio's start, the last being just before its first window closes. */
+    @Test
+    void oneLostDiskDoesNotStopAYoungTrio() {
+        int begun = 0;
+        for (int millis = 0; millis < 900; millis += millis < 160 ? 4 : 100) {
+            var young = new TestSite(1);
+            young.machine(2).disk().syncNanos = 30_000_000;
+            young.world.machines().forEach(Machine::start);
+            young.run(millis).machine(2).losePower();
+            if (young.run(3000).ingest(0).ready()) begun++;
+            young.machine(0).kill();
+            young.machine(0).disk().wipe();
+            young.world.machines().forEach(Machine::start);
+            young.run(7000);
+            for (int node = 0; node < 3; node++)
+                assertThat(young.warnings(node)).as("after %d ms", millis).isEmpty();
+        }
+        assertThat(begun).isPositive();
     }
 
     @Test
@@ -173,6 +244,15 @@ class LostDisksTest {
         long window = site.run(2000).window();
         assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
         site.run(3000);
+        return window;
+    }
+
+    private long saveABackfillWithoutTheThird() {
+        site.follows = false;
+        long window = site.window();
+        Batch backfill = batch();
+        site.run(300_000).machine(2).kill();
+        assertThat(SavingTest.late(site.save(0, backfill))).isNotEmpty();
         return window;
     }
 

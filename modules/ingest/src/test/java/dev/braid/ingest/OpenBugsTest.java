@@ -16,12 +16,6 @@ class OpenBugsTest {
     private final TestSite site = new TestSite(1).start().run(3000);
 
     @Test
-    @ExpectedToFail("A member that died before its trio's first window closed is taken for one with an empty disk")
-    void oneLostDiskDoesNotStopAYoungTrio() {
-        for (long seed : new long[] {10592, 10762, 11260, 11326, 11386, 11462}) new RandomFaultsTest().churn(seed);
-    }
-
-    @Test
     @ExpectedToFail("A member on an old disk looks like one that was away")
     void twoOldDisksNeverPassForAnEmptySecond() {
         site.follows = false;
@@ -37,18 +31,6 @@ class OpenBugsTest {
         assertThat(site.run(10_000)
                         .tryExport(0, Windows.of(now), Windows.of(now))
                         .orElse(1))
-                .isOne();
-    }
-
-    @Test
-    @ExpectedToFail("No seal names a late batch, so nothing shows that it is gone")
-    void aBackfillIsMissedIfASecondDiskIsLostBeforeTheFirstIsRefilled() {
-        site.follows = false;
-        long then = site.world.millis();
-        site.run(300_000).machine(2).kill();
-        site.save(0, TestSite.batch("a", then, then + 1, true, 1));
-        site.loseASecondDiskDuringTheRefill();
-        assertThat(site.tryExport(0, Windows.of(then), Windows.of(then)).orElse(1))
                 .isOne();
     }
 

@@ -47,7 +47,9 @@ public enum Item {
     /** The digest of the request body that a batch came from. */
     PARSED(false),
     /** The sender's full disk can make room only if the held windows are sealed, so sources that are gone must not hold them. */
-    RELEASE_GONE(false);
+    RELEASE_GONE(false),
+    /** The window before which the sender's disk may lack batches that it once acknowledged. */
+    LACKS(false);
 
     private static final Item[] ALL = values();
 

@@ -29,6 +29,7 @@ public final class HistoryMerge {
     private final Peers peers;
     private final Ledger ledger;
     private final CopyReconciler reconciler;
+    private final Refill refill;
     private final boolean[] due = {true, true};
     private final boolean[] mergedOnce = new boolean[2];
     private boolean running;
@@ -45,7 +46,8 @@ public final class HistoryMerge {
     private boolean mergingAhead;
     private final Map<Pages, Vouching> vouchings = new HashMap<>();
 
-    public HistoryMerge(Loop loop, Peers peers, Ledger ledger, CopyReconciler reconciler) {
+    public HistoryMerge(Loop loop, Peers peers, Ledger ledger, CopyReconciler reconciler, Refill refill) {
+        this.refill = refill;
         this.loop = loop;
         this.peers = peers;
         this.ledger = ledger;
@@ -93,6 +95,7 @@ public final class HistoryMerge {
 
     void doWithout(Peer peer) {
         mergedOnce[peer.slot()] = true;
+        refill.doWithout(peer);
     }
 
     public void tick() {
@@ -125,6 +128,7 @@ public final class HistoryMerge {
         running = true;
         due[peer.slot()] = false;
         long doubted = doubtBefore;
+        Runnable filled = refill.merging(peer);
         long first = ledger.oldestKept() - Ledger.MARGIN_WINDOWS;
         reconciler.compare(
                 peer,
@@ -134,7 +138,10 @@ public final class HistoryMerge {
                 result -> {
                     running = false;
                     if (result == CopyReconciler.Result.FAILED) due(peer);
-                    else mergedOnce[peer.slot()] = true;
+                    else {
+                        mergedOnce[peer.slot()] = true;
+                        filled.run();
+                    }
                     if (result != CopyReconciler.Result.FAILED && isWhole() && doubted == doubtBefore)
                         doubtBefore = Long.MIN_VALUE;
                     if (isWhole() || result == CopyReconciler.Result.FAILED) restUntilNanos = loop.nanos() + REST_NANOS;

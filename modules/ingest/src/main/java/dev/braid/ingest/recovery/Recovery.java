@@ -60,12 +60,12 @@ public final class Recovery {
     private final CopyReconciler reconciler;
     private final HistoryMerge history;
     private final Fencing fencing;
+    private final Refill refill;
     private final Side[] sides;
     private final boolean[] merged = new boolean[2];
     private List<NodeId> members = List.of();
     private long knownSealedBefore;
     private long lackingTicks;
-    private boolean trustsOneDisk;
     private boolean inherited;
     private boolean ready;
     private long readyTicket;
@@ -82,7 +82,9 @@ public final class Recovery {
             Agreement agreement,
             CopyReconciler reconciler,
             HistoryMerge history,
-            Fencing fencing) {
+            Fencing fencing,
+            Refill refill) {
+        this.refill = refill;
         this.fencing = fencing;
         this.loop = loop;
         this.peers = peers;
@@ -159,13 +161,17 @@ public final class Recovery {
     }
 
     /**
-     * Goes on without the one peer that is out of reach, or without the lost disk of a peer that is as blank as this member,
-     * and returns it. Null unless that is what holds the merge up.
+     * Goes on without the one peer that is out of reach, or without the lost disk of a peer that is as unfilled as this member,
+     * and returns it. Null unless that is what holds the merge or the exports up.
      */
     public @Nullable NodeId stopWaiting() {
         if (isBlank() && hasLostTwoDisks() && !lacksSealedWindows()) {
-            trustsOneDisk = true;
+            refill.lackNothing();
             return peers.get(isBlank(peers.get(0)) ? 0 : 1).id();
+        }
+        if (ready && refill.unfilledPeer() instanceof Peer peer) {
+            refill.lackNothing();
+            return peer.id();
         }
         for (Peer peer : peers) {
             if (ready
@@ -179,6 +185,7 @@ public final class Recovery {
     }
 
     public void greet(Peer peer) {
+        refill.tell(peer);
         new Greeting(members, ledger.progress(), agreement.votes().undecided()).write(peer.send(Item.GREETING));
     }
 
@@ -207,6 +214,8 @@ public final class Recovery {
         }
         // A peer that has fallen silent since its greeting may have closed a window whose batches died with it.
         for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && (!isGreeted(peer) || peer.isSilent())) return;
+        // A member that died just after the others began would otherwise come back looking as if it had lost its disk.
+        if (!inherited && isUnused() && isUnused(peers.get(0)) && isUnused(peers.get(1)) && !refill.begin()) return;
         for (Peer peer : peers) if (!inherited && !merged[peer.slot()] && !inherit(peer)) return;
         inherited = true;
         for (Peer peer : peers) if (!merged[peer.slot()] && isGreeted(peer)) catchUp(peer);
@@ -214,6 +223,7 @@ public final class Recovery {
         agreement.advance();
         if (readyTicket == 0) {
             agreement.votes().withdrawBaselessVotes();
+            refill.mergedLiveWindows();
             readyTicket = store.log().barrier();
         }
         if (!store.log().reached(readyTicket)) return;
@@ -248,7 +258,6 @@ public final class Recovery {
 
     /** Whether two members are blank beside one with a history. The two may have acknowledged and sealed anything without it. */
     private boolean hasLostTwoDisks() {
-        if (trustsOneDisk) return false;
         int blank = isBlank() ? 1 : 0;
         boolean history = hasHistory(ledger.progress());
         for (Peer peer : peers) {
@@ -263,12 +272,21 @@ public final class Recovery {
         return progress.settledBefore() > Math.max(ledger.firstWindow(), progress.oldestKept());
     }
 
-    /** Whether this member has yet to close a window on its present disk, or to take on a peer's. */
+    /** Whether this member's disk is unused, and not one that the trio began with. */
     private boolean isBlank() {
-        return !ready && ledger.closedBefore() <= ledger.firstWindow();
+        return isUnused() && !refill.isFilled();
     }
 
     private boolean isBlank(Peer peer) {
+        return isUnused(peer) && !refill.saysFilled(peer);
+    }
+
+    /** Whether this member has yet to close a window on its present disk, or to take on a peer's. */
+    private boolean isUnused() {
+        return !ready && ledger.closedBefore() <= ledger.firstWindow();
+    }
+
+    private boolean isUnused(Peer peer) {
         return sides[peer.slot()].greeting instanceof Greeting greeting
                 && !peer.status().ready()
                 && greeting.progress().closedBefore() <= ledger.firstWindow();

@@ -221,6 +221,7 @@ public final class Log {
         active.progress = progress;
         if (room() < SLACK_BYTES) return;
         progress.write(head.clear().u8(Segment.RecordType.PROGRESS.ordinal()).i32(active.syncedEnd));
+        active.lacksBefore.ifPresent(head::varint);
         frame(NOTHING);
     }
 
@@ -297,6 +298,7 @@ public final class Log {
         }
         Frontiers progress = active.progress;
         Fence fence = active.fence;
+        next.lacksBefore = active.lacksBefore;
         active = next;
         allocated = ZEROS.length;
         rollWanted = false;

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,6 +59,7 @@ final class Segment {
     final TreeMap<Long, Part> parts = new TreeMap<>();
     Frontiers progress = Frontiers.NONE;
     Fence fence = Fence.NONE;
+    OptionalLong lacksBefore = OptionalLong.empty();
     long begunInWindow;
     int end;
     int syncedEnd;
@@ -176,6 +178,7 @@ final class Segment {
             footer.varint(part.page).i64(part.keySum).varint(part.position);
         }
         fence.write(footer);
+        lacksBefore.ifPresent(footer::varint);
         int footerAt = end + out.size();
         records().frame(out, footerAt, footer, NOTHING);
         out.i32(footerAt);
@@ -206,6 +209,7 @@ final class Segment {
             parts.put(part.page, part);
         }
         if (in.remaining() > 0) fence = Fence.read(in);
+        if (in.remaining() > 0) lacksBefore = OptionalLong.of(in.varint());
         finished = true;
         return true;
     }
@@ -229,6 +233,9 @@ final class Segment {
                     syncedEnd[0] = Math.max(syncedEnd[0], in.i32());
                     Frontiers noted = Frontiers.read(in);
                     found.add(new Found(position, () -> progress = progress.max(noted)));
+                    if (in.remaining() == 0) return;
+                    var lacks = OptionalLong.of(in.varint());
+                    found.add(new Found(position, () -> lacksBefore = lacks));
                 }
                 case FENCE -> {
                     Fence noted = Fence.read(in);

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,8 @@ public final class Store {
         for (Segment segment : segments) adopt(segment, onSynced);
         segments.getLast().progress = progress;
         segments.getLast().fence = fence;
+        for (Segment segment : segments.reversed())
+            if (segments.getLast().lacksBefore.isEmpty()) segments.getLast().lacksBefore = segment.lacksBefore;
         liveFrom(progress.settledBefore());
         log = new Log(platform, directory, segments.getLast(), onSynced);
         // The segment that holds the fence may expire before this one is finished.
@@ -92,6 +95,17 @@ public final class Store {
     public void note(Frontiers newer) {
         if (newer.equals(progress)) return;
         progress = newer;
+        log.append(progress);
+    }
+
+    /** The window before which this disk may lack batches that its member once acknowledged, if that has been noted. */
+    public OptionalLong lacksBefore() {
+        return log.active().lacksBefore;
+    }
+
+    /** It goes with every note of progress from now on. */
+    public void noteLacksBefore(long window) {
+        log.active().lacksBefore = OptionalLong.of(window);
         log.append(progress);
     }
 
