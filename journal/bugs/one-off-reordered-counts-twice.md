@@ -14,9 +14,6 @@
 
 **Cost.** A sort for each one-off. An export lists its rows in that order.
 
-**Left.** A one-off whose times begin before the upgrade's window is known only in the order in which it was sent. A node that hears of the upgrade over 20 s late, as behind a cut,
-meanwhile saves rows with times unsorted, and a resend that comes after it has heard would count again.
-`OpenBugsTest.aOneOffCountsOnceThoughItsFirstNodeHeardOfTheUpgradeLate` shows that. A node that is cut off can't know, so the resend would have to look for both identities. I weighed two ways and built neither:
-a second digest for every one-off, carried through the gateway and the forwarders, or reading and comparing all one-offs with the same span, which is quadratic where many sources post on the second.
+**Left.** A one-off whose times begin before the upgrade's window is known only in the order in which it was sent. A node that hears of the upgrade late made [a new way to count twice](one-off-at-a-node-that-hears-late.md).
 
 **Rerun** of the case that showed it, once, on real processes: each request counted once.

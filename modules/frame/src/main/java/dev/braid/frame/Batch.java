@@ -43,6 +43,7 @@ public final class Batch {
     private final int rowCount;
     private final int columnsAt;
     private @Nullable Digest digest;
+    private @Nullable Digest alias;
 
     private Batch(byte[] bytes) {
         this.bytes = bytes;
@@ -234,6 +235,18 @@ public final class Batch {
     public Digest digest() {
         Digest known = digest;
         if (known == null) digest = known = Digest.of(bytes);
+        return known;
+    }
+
+    /** The digest that a node on the other side of the upgrade from 0.3 would give this one-off. It is not stored. */
+    public @Nullable Digest alias() {
+        return alias;
+    }
+
+    public Batch withAlias(Digest other) {
+        var known = new Batch(bytes);
+        known.digest = digest;
+        known.alias = other;
         return known;
     }
 

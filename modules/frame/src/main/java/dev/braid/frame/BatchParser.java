@@ -75,12 +75,16 @@ public final class BatchParser {
         BatchHeader header = read(body, sieve);
         if (!header.isOneOff()) {
             Rows good = goodRows(header, sieve);
-            boolean sorts = header.oneOffId != null && Windows.of(header.from) >= sortedFromWindow;
-            return parsed(
-                    header,
-                    Batch.of(headOf(header), good, sorts ? RowOrder.of(good) : null, Batch.MAX_BYTES),
-                    null,
-                    sieve);
+            Batch batch = header.oneOffId == null
+                    ? Batch.of(headOf(header), good, null, Batch.MAX_BYTES)
+                    : oneOf(
+                            new Form(
+                                    headOf(header),
+                                    IntStream.range(0, good.size()).toArray()),
+                            new Form(headOf(header), RowOrder.of(good)),
+                            good,
+                            sortedFromWindow);
+            return parsed(header, batch, null, sieve);
         }
 
         long placeholder = 0;
@@ -95,26 +99,41 @@ public final class BatchParser {
         LongSummaryStatistics times = Arrays.stream(good.longs(0).values(), 0, good.size())
                 .filter(time -> time != noTime)
                 .summaryStatistics();
-        boolean sorts = Windows.of(times.getCount() == 0 ? header.from : times.getMin()) >= sortedFromWindow;
-        int[] timed = select(sorts ? sorted : sent, time -> time != noTime);
         int[] untimed = select(sorted, time -> time == noTime);
 
         // Rows that all have their times are their own identity, so such a request can be repeated with no key.
-        Digest id = untimed.length == 0 ? new Digest(0, 0) : nonce;
-        var stamping = new OneOff(OneOff.Timing.STAMPED, id);
+        Digest asSent = untimed.length == 0 ? new Digest(0, 0) : nonce, inAnyOrder = asSent;
+        var stamping = new OneOff(OneOff.Timing.STAMPED, asSent);
         if (key != null) {
-            Digest asSent = Digest.of(Batch.digestOf(headOf(header), good, sent) + key);
-            Digest inAnyOrder = Digest.of(Batch.digestOf(headOf(header), good, sorted) + key);
-            id = sorts ? inAnyOrder : asSent;
+            asSent = Digest.of(Batch.digestOf(headOf(header), good, sent) + key);
+            inAnyOrder = Digest.of(Batch.digestOf(headOf(header), good, sorted) + key);
             stamping = OneOff.keyed(asSent, inAnyOrder);
         }
         Batch toStamp = Batch.of(headOf(header, stamping), good, untimed, Batch.MAX_BYTES);
-        if (timed.length == 0) return parsed(header, toStamp, null, sieve);
+        if (times.getCount() == 0) return parsed(header, toStamp, null, sieve);
         // Release 0.3 let rejected rows widen the span, which is part of the identity.
-        if (sorts) header.from = times.getMin();
-        header.until = sorts ? times.getMax() + 1 : Math.min(header.until, placeholder);
-        Batch given = Batch.of(headOf(header, new OneOff(OneOff.Timing.GIVEN, id)), good, timed, Batch.MAX_BYTES);
-        return parsed(header, given, untimed.length == 0 ? null : toStamp, sieve);
+        header.until = Math.min(header.until, placeholder);
+        var former =
+                new Form(headOf(header, new OneOff(OneOff.Timing.GIVEN, asSent)), select(sent, time -> time != noTime));
+        header.from = times.getMin();
+        header.until = times.getMax() + 1;
+        var present = new Form(
+                headOf(header, new OneOff(OneOff.Timing.GIVEN, inAnyOrder)), select(sorted, time -> time != noTime));
+        return parsed(
+                header, oneOf(former, present, good, sortedFromWindow), untimed.length == 0 ? null : toStamp, sieve);
+    }
+
+    /** One way to save a one-off's rows. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Form(Batch.Head head, int[] order) {}
+
+    /** A node may hear of the upgrade late, so in a cluster that has run 0.3 the form that isn't chosen is an alias. */
+    private static Batch oneOf(Form former, Form present, Rows good, long sortedFromWindow) {
+        boolean sorts = Windows.of(present.head.from()) >= sortedFromWindow;
+        Form chosen = sorts ? present : former, other = sorts ? former : present;
+        Batch batch = Batch.of(chosen.head, good, chosen.order, Batch.MAX_BYTES);
+        if (sortedFromWindow == 0) return batch;
+        return batch.withAlias(Batch.digestOf(other.head, good, other.order));
     }
 
     private int[] select(int[] from, LongPredicate byTime) {

@@ -9,6 +9,7 @@ import dev.braid.ingest.closing.ReadThrough;
 import dev.braid.ingest.link.Calls;
 import dev.braid.overlay.Messenger;
 import dev.braid.platform.Loop;
+import dev.braid.wire.Digest;
 import dev.braid.wire.WireReader;
 import dev.braid.wire.WireWriter;
 import java.util.ArrayList;
@@ -79,10 +80,11 @@ final class Forwarding {
         String stream = in.text();
         Batch batch = Batch.decode(in.bytes());
         var forwarded = new Forwarded(from, in.varint());
+        int failoverMillis = in.remaining() > 0 ? in.bounded(Ingest.MOST_FAILOVER_MILLIS) : 0;
         member.save(
                 stream,
-                batch,
-                in.remaining() > 0 ? in.bounded(Ingest.MOST_FAILOVER_MILLIS) : 0,
+                in.remaining() > 0 ? batch.withAlias(in.digest()) : batch,
+                failoverMillis,
                 forwarded,
                 outcome -> reply.accept(Outcomes.write(outcome).varint(loop.nanos() - arrivedNanos)));
     }
@@ -204,7 +206,9 @@ final class Forwarding {
                     .text(stream)
                     .bytes(batch.bytes())
                     .varint((askedNanos - arrivedNanos + contact.transitNanos) / 1_000_000);
-            if (failoverMillis > 0) request.varint(failoverMillis);
+            Digest alias = batch.alias();
+            if (failoverMillis > 0 || alias != null) request.varint(failoverMillis);
+            if (alias != null) request.digest(alias);
             calls.call(
                     new Calls.Target(
                             member, trio.name(), Messenger.Priority.LIVE, repeatable ? SAVE_NANOS : STAMP_NANOS),

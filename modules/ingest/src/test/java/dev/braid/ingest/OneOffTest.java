@@ -131,6 +131,22 @@ class OneOffTest {
                 .hasSize(2);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aOneOffCountsOnceThoughOneOfItsNodesHeardOfTheUpgradeLate(boolean thatOneIsFirst) {
+        site = new TestSite(1, 6);
+        site.trios.add(site.trio("second", 3, 4, 5));
+        long heard = site.start().run(5000).window();
+        String rows = "{\"ts\":%d},{\"ts\":%d}".formatted(site.world.millis() + 1, site.world.millis());
+        for (String key : Arrays.asList(null, "a"))
+            for (int node = 0; node < 6; node++) {
+                long fromWindow = (node == 0) == thatOneIsFirst ? Long.MAX_VALUE : heard;
+                assertThat(SavingTest.late(site.run(1500).save(node, oneOff(rows, key, fromWindow))))
+                        .containsExactly(heard);
+            }
+        assertThat(site.export(0, heard, site.window())).hasSize(2);
+    }
+
     @Test
     void aNodeWithASlowClockStampsTheSitesTime() {
         site.machine(0).stepClock(-30_000);
@@ -239,9 +255,13 @@ class OneOffTest {
     }
 
     private Batch oneOff(String rows, String key) {
+        return oneOff(rows, key, site.level.fromWindow());
+    }
+
+    private Batch oneOff(String rows, String key, long sortedFromWindow) {
         byte[] body = ("{\"source\":\"me\",\"rows\":[" + rows + "]}").getBytes(StandardCharsets.UTF_8);
         return new BatchParser(SCHEMA)
-                .request(body, key, new Digest(1, ++requests), site.level.fromWindow())
+                .request(body, key, new Digest(1, ++requests), sortedFromWindow)
                 .batch();
     }
 

@@ -35,8 +35,8 @@ class OpenBugsTest {
     }
 
     @Test
-    @ExpectedToFail("A node that has not heard of the upgrade leaves a one-off's rows unsorted")
-    void aOneOffCountsOnceThoughItsFirstNodeHeardOfTheUpgradeLate() {
+    @ExpectedToFail("Neither node has the other's copy yet, so neither finds the alias")
+    void aOneOffCountsOnceIfItIsSentAtOnceToANodeThatHasHeardOfTheUpgradeAndOneThatHasNot() {
         long now = site.world.millis();
         byte[] body = "{\"source\":\"me\",\"rows\":[{\"ts\":%d},{\"ts\":%d}]}"
                 .formatted(now + 1, now)
@@ -45,7 +45,7 @@ class OpenBugsTest {
             Batch batch = new BatchParser(TestSite.SCHEMA)
                     .request(body, null, new Digest(1, 1), sortedFromWindow)
                     .batch();
-            site.save(0, batch);
+            site.send(sortedFromWindow == Long.MAX_VALUE ? 0 : 1, TestSite.STREAM, batch, _ -> {});
         }
         assertThat(site.run(3000).export(0, Windows.of(now), site.window())).hasSize(1);
     }

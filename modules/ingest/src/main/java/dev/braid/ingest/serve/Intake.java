@@ -90,8 +90,26 @@ public final class Intake {
                             : new SaveOutcome.Unavailable("this node has yet to learn the site's time"));
             return;
         }
-        Label label = Label.of(stream, streamDigests.computeIfAbsent(stream, Digest::of), batch);
-        save(label, batch.bytes(), false, reply);
+        Digest streamDigest = streamDigests.computeIfAbsent(stream, Digest::of);
+        Label label = Label.of(stream, streamDigest, batch);
+        if (batch.alias() instanceof Digest alias && !alias.equals(batch.digest()))
+            saveOnce(label, batch.bytes(), Label.batchKey(alias, streamDigest), reply);
+        else save(label, batch.bytes(), false, reply);
+    }
+
+    /** Saves a one-off unless it is here under its alias, whose receipt then serves for both. */
+    private void saveOnce(Label batch, byte[] bytes, Digest aliasKey, Consumer<SaveOutcome> reply) {
+        Consumer<Boolean> look = vouched -> {
+            // Rejected rows may have widened either span.
+            Entry twin = null;
+            for (long page = Page.of(batch.firstWindow()); twin == null && page <= Page.of(batch.lastWindow()); page++)
+                twin = store.find(page * Page.WINDOWS, aliasKey);
+            if (twin == null || store.find(batch.firstWindow(), batch.key()) != null)
+                save(batch, bytes, vouched, reply);
+            else confirm(twin.label(), (_, outcome) -> reply.accept(outcome));
+        };
+        if (history.isInDoubt(batch.firstWindow())) vouchFirst(batch, reply, () -> look.accept(true));
+        else look.accept(false);
     }
 
     /** Whether some member may be refusing batches that lie far ahead. The three indexes differ a little. */
@@ -159,6 +177,10 @@ public final class Intake {
     }
 
     private void vouchFirst(Label batch, byte[] bytes, Consumer<SaveOutcome> reply) {
+        vouchFirst(batch, reply, () -> save(batch, bytes, true, reply));
+    }
+
+    private void vouchFirst(Label batch, Consumer<SaveOutcome> reply, Runnable then) {
         if (vouching == MAX_VOUCHING) {
             reply.accept(new SaveOutcome.Overloaded("too many old or overlapping batches are being checked"));
             return;
@@ -166,7 +188,7 @@ public final class Intake {
         vouching++;
         history.vouch(batch.firstWindow(), batch.lastWindow(), vouched -> {
             vouching--;
-            if (vouched) save(batch, bytes, true, reply);
+            if (vouched) then.run();
             else
                 reply.accept(
                         new SaveOutcome.Unavailable("this node can't yet tell whether the batch overlaps another"));

@@ -37,10 +37,14 @@ public record Label(
     public static Label of(String stream, Digest streamDigest, Batch batch) {
         OneOff oneOff = batch.oneOff();
         Digest digest = oneOff != null && batch.isStampedOnce() ? oneOff.id() : batch.digest();
-        var key = new Digest(digest.high() ^ streamDigest.high(), digest.low() ^ streamDigest.low());
+        Digest key = batchKey(digest, streamDigest);
         if (batch.isStampedOnce()) key = stampedOnceKey(key.high(), Windows.of(batch.from()));
         var source = new SourceId(stream, oneOff == null ? batch.source() : "");
         return new Label(Kind.BATCH, key, source, batch.from(), batch.until(), batch.last(), false, Marks.NONE);
+    }
+
+    public static Digest batchKey(Digest digest, Digest streamDigest) {
+        return new Digest(digest.high() ^ streamDigest.high(), digest.low() ^ streamDigest.low());
     }
 
     /** The key of a request with an idempotency key, which can be told from the others in its window's seal. */
