@@ -26,6 +26,6 @@ Three older tests had gone on from one disk unasked. Two now give the operator's
 
 **Left.** A disk that is old is not blank: its member looks like one that was away, and only the catalog's mark tells them apart. Nor is a member that has begun to merge, so a second disk that is lost
 before the first is refilled doesn't stop the trio ([exports now notice](second-disk-lost-during-refill.md)). Members of 0.3 don't know the rule.
-`OpenBugsTest.twoOldDisksNeverPassForAnEmptySecond` shows the first. No rule within the trio can mend it: all three disks are then just as they were when all three had lost power together, which must need no operator.
+`OpenBugsTest.twoOldDisksNeverPassForAnEmptySecond` shows the first. No rule within the trio can mend it: all three disks are then just as they were when all three had lost power together, which must need no operator. [Older copies are now noticed](two-old-disks-pass-for-current.md).
 
 **The script** passes now: the trio waits, and says that its history is lost.

@@ -375,7 +375,7 @@ final class TrioMember implements Peer.Handler {
             case POLL -> polls.receivePoll(peer, in);
             case SPARE -> admission.receiveSpare(in, recovery.isReady());
             case FENCE -> fencing.receive(peer, in);
-            case LACKS -> {
+            case REACH -> {
                 if (refill.receive(peer, in)) history.due(peer);
             }
             case DISPUTE -> disputes.receive(peer, in);

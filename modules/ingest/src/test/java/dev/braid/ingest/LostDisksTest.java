@@ -87,6 +87,41 @@ class LostDisksTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"dead,old,0", "dead,empty,2", "cut off,old,2", "cut off,empty,0", "dead,old,-1", "cut off,empty,-1"})
+    void disksFromBeforeTheThirdLeftNeverPassForAnEmptySecond(String third, String second, int askedToAccept) {
+        var disks = site.world.machines().stream()
+                .map(machine -> machine.disk().copy())
+                .toList();
+        long earlier = site.run(5000).window();
+        assertThat(SavingTest.late(site.save(0, batch()))).isEmpty();
+        site.run(20_000);
+        long window = saveWithoutTheThird(third);
+        for (int node = 0; node < 2; node++) {
+            wipe(node);
+            if (node == 0 || second.equals("old")) site.machine(node).disk().restore(disks.get(node));
+        }
+        site.heal();
+        site.world.machines().forEach(Machine::start);
+        site.run(10_000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.open(node, window, window + 1)).isInstanceOf(ExportOutcome.NotYet.class);
+            assertThat(site.warnings(node)).containsExactly("ingest-history-lost");
+        }
+
+        // Going on by force seals the lost windows anew.
+        if (askedToAccept < 0) site.windows().tailMap(window - 3).clear();
+        if (askedToAccept < 0) site.goOnFromOneDisk(0);
+        else assertThat(site.ingest(askedToAccept).acceptLoss()).containsExactly(TestSite.SITE);
+        site.run(5000);
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.warnings(node)).isEmpty();
+            assertThat(SavingTest.late(site.save(node, batch()))).isEmpty();
+            if (askedToAccept < 0)
+                assertThat(site.export(node, earlier, earlier + 1)).hasSize(1);
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"dead", "cut off"})
     void oneOfTwoMissingDisksIsEnough(String third) {
         long window = saveWithoutTheThird(third);
@@ -158,6 +193,19 @@ class LostDisksTest {
             assertThat(site.export(node, then, then)).hasSize(1);
             assertThat(site.warnings(node)).isEmpty();
         }
+    }
+
+    @Test
+    void anOldSecondDiskLeavesTheDoubt() {
+        var disk = site.machine(1).disk().copy();
+        long then = saveABackfillWithoutTheThird();
+        site.loseASecondDiskDuringTheRefill();
+        site.machine(1).kill();
+        site.machine(1).disk().restore(disk);
+        site.machine(1).start();
+        site.run(10_000);
+        for (int node = 0; node < 3; node++)
+            assertThat(site.open(node, then, then)).isInstanceOf(ExportOutcome.NotYet.class);
     }
 
     @Test

@@ -16,7 +16,7 @@ class OpenBugsTest {
     private final TestSite site = new TestSite(1).start().run(3000);
 
     @Test
-    @ExpectedToFail("A member on an old disk looks like one that was away")
+    @ExpectedToFail("Disks from after the third member left look just as they did then")
     void twoOldDisksNeverPassForAnEmptySecond() {
         site.follows = false;
         site.machine(2).kill();

@@ -48,8 +48,8 @@ public enum Item {
     PARSED(false),
     /** The sender's full disk can make room only if the held windows are sealed, so sources that are gone must not hold them. */
     RELEASE_GONE(false),
-    /** The window before which the sender's disk may lack batches that it once acknowledged. */
-    LACKS(false);
+    /** What the sender's disk may lack, how far it has closed windows, and how far all three disks have. */
+    REACH(false);
 
     private static final Item[] ALL = values();
 

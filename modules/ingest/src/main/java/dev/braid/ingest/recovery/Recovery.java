@@ -10,7 +10,6 @@ import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.AcceptorState;
 import dev.braid.ingest.seal.Agreement;
 import dev.braid.ingest.seal.Ledger;
-import dev.braid.ingest.store.Frontiers;
 import dev.braid.ingest.store.Store;
 import dev.braid.platform.Loop;
 import dev.braid.wire.Windows;
@@ -66,6 +65,7 @@ public final class Recovery {
     private List<NodeId> members = List.of();
     private long knownSealedBefore;
     private long lackingTicks;
+    private boolean trustsOneDisk;
     private boolean inherited;
     private boolean ready;
     private long readyTicket;
@@ -109,12 +109,12 @@ public final class Recovery {
     }
 
     /**
-     * Whether both peers may be on empty disks. An acknowledged batch is on any two, so a comparison with them would then
+     * Whether both peers may be on empty or old disks. An acknowledged batch is on any two, so a comparison with them would then
      * prove nothing.
      */
     public boolean mayHaveTheOnlyDisk() {
         for (Peer peer : peers) if (sides[peer.slot()].greeting != null && !isBlank(peer)) return false;
-        return hasHistory(ledger.progress());
+        return hasHistory(ledger.progress().settledBefore(), ledger.oldestKept());
     }
 
     /**
@@ -166,6 +166,7 @@ public final class Recovery {
      */
     public @Nullable NodeId stopWaiting() {
         if (isBlank() && hasLostTwoDisks() && !lacksSealedWindows()) {
+            trustsOneDisk = true;
             refill.lackNothing();
             return peers.get(isBlank(peers.get(0)) ? 0 : 1).id();
         }
@@ -258,27 +259,31 @@ public final class Recovery {
 
     /** Whether two members are blank beside one with a history. The two may have acknowledged and sealed anything without it. */
     private boolean hasLostTwoDisks() {
+        if (trustsOneDisk) return false;
         int blank = isBlank() ? 1 : 0;
-        boolean history = hasHistory(ledger.progress());
+        long reached = Math.max(ledger.progress().settledBefore(), refill.closedByAllBefore());
+        long kept = ledger.oldestKept();
         for (Peer peer : peers) {
             if (isBlank(peer)) blank++;
-            if (sides[peer.slot()].greeting instanceof Greeting greeting) history |= hasHistory(greeting.progress());
+            if (!(sides[peer.slot()].greeting instanceof Greeting greeting)) continue;
+            reached = Math.max(reached, greeting.progress().settledBefore());
+            kept = Math.max(kept, greeting.progress().oldestKept());
         }
-        return blank == 2 && history;
+        return blank >= 2 && hasHistory(reached, kept);
     }
 
     /** A settled window was on two disks. None is kept once a loss has been accepted. */
-    private boolean hasHistory(Frontiers progress) {
-        return progress.settledBefore() > Math.max(ledger.firstWindow(), progress.oldestKept());
+    private boolean hasHistory(long settledBefore, long oldestKept) {
+        return settledBefore > Math.max(ledger.firstWindow(), oldestKept);
     }
 
-    /** Whether this member's disk is unused, and not one that the trio began with. */
+    /** Whether this member's disk is an old one, or is unused and not one that the trio began with. */
     private boolean isBlank() {
-        return isUnused() && !refill.isFilled();
+        return (!ready && ledger.closedBefore() < refill.closedByAllBefore()) || (isUnused() && !refill.isFilled());
     }
 
     private boolean isBlank(Peer peer) {
-        return isUnused(peer) && !refill.saysFilled(peer);
+        return startsBehind(peer, refill.closedByAllBefore()) || (isUnused(peer) && !refill.saysFilled(peer));
     }
 
     /** Whether this member has yet to close a window on its present disk, or to take on a peer's. */
@@ -287,9 +292,13 @@ public final class Recovery {
     }
 
     private boolean isUnused(Peer peer) {
+        return startsBehind(peer, ledger.firstWindow() + 1);
+    }
+
+    private boolean startsBehind(Peer peer, long window) {
         return sides[peer.slot()].greeting instanceof Greeting greeting
                 && !peer.status().ready()
-                && greeting.progress().closedBefore() <= ledger.firstWindow();
+                && greeting.progress().closedBefore() < window;
     }
 
     /** False while a peer that may have them is still to be heard. */

@@ -4,6 +4,7 @@ import dev.braid.ingest.link.Item;
 import dev.braid.ingest.link.Peer;
 import dev.braid.ingest.link.Peers;
 import dev.braid.ingest.seal.Ledger;
+import dev.braid.ingest.store.Reach;
 import dev.braid.ingest.store.Store;
 import dev.braid.wire.Windows;
 import dev.braid.wire.WireReader;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Knows which members may lack batches that they acknowledged on an earlier disk. A new disk is filled if the trio began
  * with it, or once it has merged the history of two filled ones. So two that are new at once both stay unfilled, through
  * restarts too, until a missing disk is back, those windows have expired, or an operator accepts the loss.
+ * A disk that is behind where all three have been is an old one, and counts as new.
  */
 public final class Refill {
     private static final long NOTHING = 0, EVERYTHING = Long.MAX_VALUE, UNSAID = -1;
@@ -20,10 +22,15 @@ public final class Refill {
     /** A batch may end 10 s ahead. */
     private static final int AHEAD_WINDOWS = 11;
 
+    /** How far a member closes windows before it tells its peers again. */
+    private static final int NEWS_WINDOWS = 10;
+
     /** What has been said in the current session with a peer. */
     private static final class Session {
         long told = UNSAID;
         long heard = UNSAID;
+        long toldClosedBefore;
+        long heardClosedBefore;
     }
 
     private final Peers peers;
@@ -35,14 +42,25 @@ public final class Refill {
     private long lacksBefore;
     private long syncedLacksBefore;
     private long ticket;
+    private long closedByAllBefore;
+
+    /** How far this disk had closed windows, if it has turned out to be an old one. */
+    private long wentBackTo = UNSAID;
+
+    private long syncedClosedBefore;
+    private long syncingClosedBefore;
+    private long closingTicket;
     private boolean upgraded;
 
     public Refill(Peers peers, Store store, Ledger ledger) {
         this.peers = peers;
         this.store = store;
         this.ledger = ledger;
-        // Release 0.3 kept no mark.
-        syncedLacksBefore = store.lacksBefore().orElse(hasClosedNothingKept() ? EVERYTHING : NOTHING);
+        syncedLacksBefore = hasClosedNothingKept() ? EVERYTHING : NOTHING;
+        if (store.reach() instanceof Reach noted) {
+            syncedLacksBefore = noted.lacksBefore();
+            closedByAllBefore = noted.closedByAllBefore();
+        }
         mark(syncedLacksBefore);
     }
 
@@ -73,15 +91,31 @@ public final class Refill {
     /** Tells a peer what is on this disk. That goes ahead of the greeting. */
     public void tell(Peer peer) {
         Session session = sessions[peer.slot()];
-        if (!upgraded || session.told == syncedLacksBefore) return;
+        boolean news =
+                session.told != syncedLacksBefore || syncedClosedBefore >= session.toldClosedBefore + NEWS_WINDOWS;
+        if (!upgraded || !news) return;
         session.told = syncedLacksBefore;
-        peer.send(Item.LACKS).varint(syncedLacksBefore);
+        session.toldClosedBefore = syncedClosedBefore;
+        peer.send(Item.REACH)
+                .varint(syncedLacksBefore)
+                .varint(syncedClosedBefore)
+                .varint(closedByAllBefore);
     }
 
     /** True if this member can now be filled from the peer. */
     public boolean receive(Peer peer, WireReader in) {
-        sessions[peer.slot()].heard = peerLacksBefore[peer.slot()] = in.varint();
-        return lacksBefore != NOTHING && saysFilled(peer);
+        Session session = sessions[peer.slot()];
+        boolean wasFilled = saysFilled(peer);
+        session.heard = peerLacksBefore[peer.slot()] = in.varint();
+        session.heardClosedBefore = in.varint();
+        long byPeers = Math.min(sessions[0].heardClosedBefore, sessions[1].heardClosedBefore);
+        long byAll = Math.max(in.varint(), Math.min(syncedClosedBefore, byPeers));
+        if (byAll > closedByAllBefore) {
+            closedByAllBefore = byAll;
+            store.note(new Reach(lacksBefore, byAll));
+        }
+        if (ledger.closedBefore() < closedByAllBefore) wentBackTo = ledger.closedBefore();
+        return lacksBefore != NOTHING && !wasFilled && saysFilled(peer);
     }
 
     public void forget(Peer peer) {
@@ -89,9 +123,20 @@ public final class Refill {
     }
 
     public void step() {
-        if ((filledFrom[0] && filledFrom[1]) || lacksBefore <= ledger.oldestKept()) lackNothing();
+        boolean nothingToGet = (filledFrom[0] && filledFrom[1]) || lacksBefore <= ledger.oldestKept();
+        if (lacksBefore != NOTHING && nothingToGet) lackNothing();
         if (store.log().reached(ticket)) syncedLacksBefore = lacksBefore;
+        if (store.log().reached(closingTicket)) {
+            syncedClosedBefore = syncingClosedBefore;
+            syncingClosedBefore = store.log().writtenClosedBefore();
+            closingTicket = store.log().lazyBarrier();
+        }
         for (Peer peer : peers) if (peer.isOpen()) tell(peer);
+    }
+
+    /** No disk that its member has kept is behind this. */
+    long closedByAllBefore() {
+        return closedByAllBefore;
     }
 
     boolean saysFilled(Peer peer) {
@@ -107,7 +152,7 @@ public final class Refill {
     /** From here on, this member keeps what it acknowledges. */
     void mergedLiveWindows() {
         if (hasClosedNothingKept()) lackNothing();
-        else if (lacksBefore == EVERYTHING)
+        else if (lacksBefore == EVERYTHING || (wentBackTo != UNSAID && !isTheMissingDisk()))
             mark(Math.max(ledger.closedBefore(), Windows.of(peers.siteMillis())) + AHEAD_WINDOWS);
     }
 
@@ -123,7 +168,15 @@ public final class Refill {
     }
 
     void lackNothing() {
+        wentBackTo = UNSAID;
         if (lacksBefore != NOTHING) mark(NOTHING);
+    }
+
+    /** Whether this disk was in use until a peer's was replaced, and so has what that peer lacks. Its last window may have been open. */
+    private boolean isTheMissingDisk() {
+        for (long theirs : peerLacksBefore)
+            if (theirs > NOTHING && theirs - AHEAD_WINDOWS <= wentBackTo + 1) return true;
+        return false;
     }
 
     private boolean hasClosedNothingKept() {
@@ -132,7 +185,7 @@ public final class Refill {
 
     private void mark(long window) {
         lacksBefore = window;
-        store.noteLacksBefore(window);
+        store.note(new Reach(window, closedByAllBefore));
         ticket = store.log().barrier();
     }
 }

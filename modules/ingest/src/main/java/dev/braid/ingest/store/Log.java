@@ -53,6 +53,7 @@ public final class Log {
     private long synced;
     private long syncs;
     private long writtenBytes;
+    private long writtenClosedBefore;
     private boolean syncing;
     private boolean urgent;
     private boolean rollWanted;
@@ -95,6 +96,11 @@ public final class Log {
     /** How much has been appended since the start. */
     public long writtenBytes() {
         return writtenBytes;
+    }
+
+    /** From the last note of progress that there was room for in this run. */
+    public long writtenClosedBefore() {
+        return writtenClosedBefore;
     }
 
     public boolean hasRoomForBatch(int bytes) {
@@ -221,7 +227,8 @@ public final class Log {
         active.progress = progress;
         if (room() < SLACK_BYTES) return;
         progress.write(head.clear().u8(Segment.RecordType.PROGRESS.ordinal()).i32(active.syncedEnd));
-        active.lacksBefore.ifPresent(head::varint);
+        if (active.reach != null) active.reach.write(head);
+        writtenClosedBefore = progress.closedBefore();
         frame(NOTHING);
     }
 
@@ -298,7 +305,7 @@ public final class Log {
         }
         Frontiers progress = active.progress;
         Fence fence = active.fence;
-        next.lacksBefore = active.lacksBefore;
+        next.reach = active.reach;
         active = next;
         allocated = ZEROS.length;
         rollWanted = false;

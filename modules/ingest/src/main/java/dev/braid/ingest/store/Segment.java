@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -59,7 +58,10 @@ final class Segment {
     final TreeMap<Long, Part> parts = new TreeMap<>();
     Frontiers progress = Frontiers.NONE;
     Fence fence = Fence.NONE;
-    OptionalLong lacksBefore = OptionalLong.empty();
+
+    @Nullable
+    Reach reach;
+
     long begunInWindow;
     int end;
     int syncedEnd;
@@ -178,7 +180,7 @@ final class Segment {
             footer.varint(part.page).i64(part.keySum).varint(part.position);
         }
         fence.write(footer);
-        lacksBefore.ifPresent(footer::varint);
+        if (reach != null) reach.write(footer);
         int footerAt = end + out.size();
         records().frame(out, footerAt, footer, NOTHING);
         out.i32(footerAt);
@@ -209,7 +211,7 @@ final class Segment {
             parts.put(part.page, part);
         }
         if (in.remaining() > 0) fence = Fence.read(in);
-        if (in.remaining() > 0) lacksBefore = OptionalLong.of(in.varint());
+        reach = Reach.readIfAny(in);
         finished = true;
         return true;
     }
@@ -233,9 +235,7 @@ final class Segment {
                     syncedEnd[0] = Math.max(syncedEnd[0], in.i32());
                     Frontiers noted = Frontiers.read(in);
                     found.add(new Found(position, () -> progress = progress.max(noted)));
-                    if (in.remaining() == 0) return;
-                    var lacks = OptionalLong.of(in.varint());
-                    found.add(new Found(position, () -> lacksBefore = lacks));
+                    if (Reach.readIfAny(in) instanceof Reach newer) found.add(new Found(position, () -> reach = newer));
                 }
                 case FENCE -> {
                     Fence noted = Fence.read(in);

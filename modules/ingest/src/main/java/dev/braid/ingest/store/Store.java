@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +58,7 @@ public final class Store {
         segments.getLast().progress = progress;
         segments.getLast().fence = fence;
         for (Segment segment : segments.reversed())
-            if (segments.getLast().lacksBefore.isEmpty()) segments.getLast().lacksBefore = segment.lacksBefore;
+            if (segments.getLast().reach == null) segments.getLast().reach = segment.reach;
         liveFrom(progress.settledBefore());
         log = new Log(platform, directory, segments.getLast(), onSynced);
         // The segment that holds the fence may expire before this one is finished.
@@ -98,14 +97,13 @@ public final class Store {
         log.append(progress);
     }
 
-    /** The window before which this disk may lack batches that its member once acknowledged, if that has been noted. */
-    public OptionalLong lacksBefore() {
-        return log.active().lacksBefore;
+    /** Null on a new disk, and on one that only release 0.3 has written. */
+    public @Nullable Reach reach() {
+        return log.active().reach;
     }
 
-    /** It goes with every note of progress from now on. */
-    public void noteLacksBefore(long window) {
-        log.active().lacksBefore = OptionalLong.of(window);
+    public void note(Reach newer) {
+        log.active().reach = newer;
         log.append(progress);
     }
 
