@@ -39,20 +39,22 @@ public final class BatchParser {
                     .build())
             .build();
 
-    private final int mostRows;
     private final Rows rows;
     private final PlainBatchReader plainReader;
     private final JsonRowReader rowReader;
+    private int mostRows;
 
     public BatchParser(Schema schema) {
-        mostRows = Math.min(MAX_ROWS, MAX_VALUES / schema.size());
         rows = new Rows(schema);
+        allowValues(MAX_VALUES);
         plainReader = new PlainBatchReader(rows, mostRows);
         rowReader = new JsonRowReader(rows);
     }
 
     /** Reads the JSON form from a file. Without {@code from} and {@code until}, a row with no time gets {@code nowMillis}. */
     public ParsedBatch json(byte[] body, int offset, int length, long nowMillis) {
+        // An export's line has the columns that its stream has gained since, and spells out each in over four bytes.
+        allowValues(Math.max(MAX_VALUES, length / 4));
         var sieve = new RowSieve();
         BatchHeader header =
                 read(length == body.length ? body : Arrays.copyOfRange(body, offset, offset + length), sieve);
@@ -71,6 +73,7 @@ public final class BatchParser {
      *     identity that release 0.3 may have saved it under
      */
     public ParsedBatch request(byte[] body, @Nullable String key, Digest nonce, long sortedFromWindow) {
+        allowValues(MAX_VALUES);
         var sieve = new RowSieve();
         BatchHeader header = read(body, sieve);
         if (!header.isOneOff()) {
@@ -144,6 +147,7 @@ public final class BatchParser {
 
     /** Reads the binary form, which is {@link Batch#bytes()}, and keeps the array. */
     public ParsedBatch binary(byte[] body) {
+        allowValues(MAX_VALUES);
         Batch batch = Batch.decode(body);
         if (batch.oneOff() != null) throw new MalformedException("a one-off must be sent as JSON");
         RowSieve.checkHeader(batch.source(), batch.from(), batch.until());
@@ -279,6 +283,10 @@ public final class BatchParser {
             header.until = Math.max(header.until, times.get(row) + 1);
         }
         if (header.until == 0) header.from = header.until = nowMillis;
+    }
+
+    private void allowValues(int count) {
+        mostRows = Math.min(MAX_ROWS, count / rows.schema().size());
     }
 
     private void checkRowCount(int count) {

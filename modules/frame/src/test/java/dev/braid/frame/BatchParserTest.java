@@ -9,6 +9,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -136,6 +138,21 @@ class BatchParserTest {
         byte[] body =
                 ("{\"source\":\"a\",\"rows\":[" + "{},".repeat(900_000) + "{}]}").getBytes(StandardCharsets.UTF_8);
         assertThatThrownBy(() -> wide.json(body, 0, body.length, 0)).hasMessageContaining("at most 50000 rows");
+    }
+
+    @Test
+    void aFullBatchIsReadFromItsExportLineAfterItsStreamHasGainedAColumn() {
+        var gained = new BatchParser(Schema.parse("ts TIMESTAMP" + each(", c%d BIGINT")));
+        String row = "{\"ts\":1" + each(",\"c%d\":1") + "}";
+        byte[] line = ("{\"source\":\"a\",\"rows\":[" + (row + ",").repeat(49_999) + row + "]}")
+                .getBytes(StandardCharsets.UTF_8);
+        assertThat(gained.json(line, 0, line.length, 0).rowCount()).isEqualTo(50_000);
+        assertThatThrownBy(() -> gained.request(line, null, new Digest(1, 1), 0))
+                .hasMessageContaining("at most");
+    }
+
+    private static String each(String column) {
+        return IntStream.range(0, 100).mapToObj(column::formatted).collect(Collectors.joining());
     }
 
     @Test
