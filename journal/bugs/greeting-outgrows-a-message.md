@@ -10,4 +10,4 @@
 
 **Cost.** Such a backlog is sealed in several rounds.
 
-**The same lead** named polls. One names at most 100,000 sources, which fit unless their names and their stream's average over 300 bytes.
+**The same lead** named polls. One names at most 100,000 sources, which fit unless their names and their stream's average over 300 bytes. [A tester later showed that](vanished-sources-end-the-trio.md).

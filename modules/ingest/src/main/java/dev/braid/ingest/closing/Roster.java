@@ -36,6 +36,10 @@ public final class Roster {
 
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     private static final int MAX_SOURCES = 100_000;
+
+    /** A vote may name every source twice, and must fit into one message. */
+    private static final int MAX_NAME_BYTES = 8 << 20;
+
     private static final long FORGET_MILLIS = 600_000;
 
     /** A source that has sent nothing for longer, beyond its grace, is silent to an operator. */
@@ -48,6 +52,7 @@ public final class Roster {
     private final Ledger ledger;
     private final SealedWithout sealedWithout;
     private final LinkedHashMap<SourceId, Source> sources = new LinkedHashMap<>();
+    private long nameBytes;
     private final ArrayList<Source> awaited = new ArrayList<>();
     private Function<String, @Nullable StreamDefinition> streams = _ -> null;
     private int siteNodes = 3;
@@ -80,7 +85,7 @@ public final class Roster {
     }
 
     public boolean hasRoomFor(SourceId id) {
-        return sources.size() < MAX_SOURCES || sources.containsKey(id);
+        return (sources.size() < MAX_SOURCES && nameBytes < MAX_NAME_BYTES) || sources.containsKey(id);
     }
 
     public int awaitedCount() {
@@ -162,6 +167,7 @@ public final class Roster {
     /** Starts afresh from the batches of the live windows. */
     public void rebuild(Store store, long nowMillis) {
         sources.clear();
+        nameBytes = 0;
         awaited.clear();
         checked = checkedHere = 0;
         var labels = new ArrayList<Label>();
@@ -289,7 +295,11 @@ public final class Roster {
     /** Forgets sources that stopped long ago. */
     public void tidy() {
         long horizon = availability.nowAt() - FORGET_MILLIS;
-        sources.values().removeIf(source -> !source.awaited && source.heardAt < horizon);
+        sources.values().removeIf(source -> {
+            boolean forgotten = !source.awaited && source.heardAt < horizon;
+            if (forgotten) nameBytes -= source.id.bytes();
+            return forgotten;
+        });
     }
 
     /** This node's time at a moment on the site's clock. */
@@ -349,6 +359,7 @@ public final class Roster {
         if (source != null) return source;
         source = new Source(id, definition(id), siteNodes, availability);
         sources.put(id, source);
+        nameBytes += id.bytes();
         return source;
     }
 

@@ -20,6 +20,13 @@ public record SourceId(String stream, String name) implements Comparable<SourceI
         out.text(stream).text(name);
     }
 
+    /** How much it takes in a message. */
+    public int bytes() {
+        var out = new WireWriter();
+        write(out);
+        return out.size();
+    }
+
     // Written out because a record's own methods start slowly, and this keys a map that every batch visits.
     @Override
     public boolean equals(Object other) {
