@@ -1,6 +1,6 @@
 # Two old disks passed for current ones (fixed in part)
 
-**Found by** us, as what [the fix for two empty disks](one-site-forgets-its-seal-mark.md) had left. It has been shown only in the ingest tests' simulated site.
+**Found by** us, as what [the fix for two empty disks](one-site-forgets-its-seal-mark.md) had left. The loss has been shown only in the ingest tests' simulated site.
 
 **How it showed.** Two members saved a batch while the third was away, and then started from yesterday's snapshots, or one from a snapshot and one empty. The trio sealed those windows again, without the batch.
 
@@ -13,6 +13,8 @@ One number serves for both peers, so it needs no names, and outlives a replaceme
 My first version took every old disk for unfilled. A volume that had failed to mount then came back and did not end the doubt, as a test showed. A disk that was in use until its peer's was replaced now does.
 
 **Tests.** `LostDisksTest.disksFromBeforeTheThirdLeftNeverPassForAnEmptySecond` and `anOldSecondDiskLeavesTheDoubt`.
+
+On real processes, `experiments/findings/disks/two-old-disks.py` passed once, in a cluster that was upgraded from 0.3, with one node going back to 0.3 on the way.
 
 **Cost.** A small message and a record every 10 s, once all nodes are upgraded. Restoring two members' snapshots now needs an operator even if the third was current, as two empty disks do.
 

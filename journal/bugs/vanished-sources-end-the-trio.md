@@ -10,3 +10,5 @@ Splitting the lists would have changed the seal's format, and so waited for the 
 **Test.** `LongNamesTest` saw a message of 37 MB before the fix.
 
 **Cost.** A trio takes fewer than 100,000 sources if their names, with their stream's, average over 80 bytes. Sources that a log already holds are still awaited, so the limit doesn't help a trio that is past it as it is upgraded.
+
+**Rerun** of the script, once, with heaps of 384 MiB: 14,558 sources were saved and the rest got 429, no node died, and the query went live again. The script now counts a 429 as an answer.
