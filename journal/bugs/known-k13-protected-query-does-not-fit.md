@@ -23,6 +23,6 @@ A pause that lasts becomes a stop.
 - The second filled nodes to 40% of their heaps, going by what the replica had held when it was paused. That paused the sound slices there.
   The size of the other slices now counts too, and a node that holds anything is filled to 30% only.
 
-Replicas of checkpointed tables, and of queries under ten minutes old, are not moved.
+Replicas of queries under ten minutes old are not moved. [Those of checkpointed tables](paused-table-never-moves.md) came later.
 
 **Tests.** `OverloadTest.aProtectedQueryGetsPastABurstThatItsSiteStageHasNoRoomFor` is expected to fail, and the test beside it shows the way out. `aSliceThatIsPausedOnBothItsNodesMovesToOneWithRoom` fails without the move.

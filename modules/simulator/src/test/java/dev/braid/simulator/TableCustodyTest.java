@@ -101,6 +101,35 @@ class TableCustodyTest extends TableScenario {
         assertThat(keysAfter(40)).isEqualTo(keys);
     }
 
+    @Test
+    void aTableThatIsPausedAndCanBeSplitNoFurtherMovesToANodeWithRoom() {
+        String copies = IntStream.range(0, 100).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
+        startScript(
+                "CREATE TABLE copies (i BIGINT NOT NULL) AS VALUES " + copies + ";"
+                        + "CREATE VIEW wide AS SELECT ts, region, target, i FROM regional, copies;"
+                        + query("n", "LATEST(TABLE wide, DESCRIPTOR(ts), DESCRIPTOR(region, target, i))"),
+                PLANNER);
+        int most = cluster.topology.nodes().size() / 2;
+        assertThat(send("PUT priorities/q", "{\"priority\": \"normal\"}")).isEqualTo(200);
+        assertThat(send("PUT slices/q", "{\"stage\": 1, \"slices\": " + most + ", \"zone\": \"r0\"}"))
+                .isEqualTo(200);
+        await(this::isSplit, 60);
+        long keys = fillAndExpire();
+        assertThat(send("PUT retention", "{\"retention_s\": 86400}")).isEqualTo(200);
+        long usual = cluster.heapBytes;
+        cluster.heapBytes = 1;
+        List<Machine> hosts = tableReplicas().stream()
+                .filter(replica -> replica.partition().slice() == 0)
+                .map(replica -> cluster.machine(replica.node()))
+                .toList();
+        hosts.forEach(Machine::kill);
+        hosts.forEach(Machine::start);
+        world.runFor(Duration.ofSeconds(1));
+        cluster.heapBytes = usual;
+        await(() -> newest().pausedBecause() != null, 60);
+        assertThat(keysAfter(60)).isEqualTo(keys);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {TABLE, DERIVED_TABLE})
     void aStoppedQueryKeepsItsTableForLongerThanTheRetentionTime(String table) {

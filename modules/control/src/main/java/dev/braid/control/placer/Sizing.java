@@ -127,7 +127,7 @@ public final class Sizing {
         return outgrown.keySet();
     }
 
-    /** Those of them that serve, are paused for memory and will not be split, with what they held. A table is bound to its disks. */
+    /** Those of them that serve, are paused for memory and will not be split, with what they held. */
     Map<ReplicaId, Long> crowdedOut() {
         return crowdedOut;
     }
@@ -259,7 +259,8 @@ public final class Sizing {
             handovers.stop(state, draft, query.id(), failure.reason());
         else if (failure.isPause()
                 && !isOnProbation(query)
-                && !query.hasUnboundedHistory()
+                // Nodes of 0.3 can't take a table from a checkpoint.
+                && (!query.hasUnboundedHistory() || state.catalog().isUpgraded())
                 && draft.replicas.contains(copy.serving(true))) crowdedOut.put(copy, report.stateBytes());
         return null;
     }
