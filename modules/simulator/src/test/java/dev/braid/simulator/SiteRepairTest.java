@@ -270,6 +270,22 @@ class SiteRepairTest extends TableScenario {
     }
 
     @Test
+    void aStandbyFeedDoesNotWaitBehindAPlannedChangeOfSites() {
+        String rows = "HOP(TABLE measurements, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '60' SECOND)";
+        startScript(query("n", rows).replace(" q AS", " q WITH (regional_feeds = 'standby') AS"), PLANNER);
+        request("POST sites/s0/suspend", "");
+        await(() -> !newest().leftOutSites().isEmpty(), 30);
+        run(70);
+        request("POST sites/s0/resume", "");
+        await(() -> newest().leftOutSites().isEmpty(), 30);
+        site("s2").nodes().forEach(node -> cluster.machine(node.id()).kill());
+        run(20);
+        String name = newest().feedName(site("s1").region());
+        var feed = cluster.running(ASKED).member().results().feed(name);
+        assertThat(feed.nextWindow()).isGreaterThan(feed.oldestKept()).isGreaterThan(Windows.of(world.millis()) - 2);
+    }
+
+    @Test
     void aYoungTableHasASitesEarlierRowsAfterASuspensionThatSpansTheirExpiry() {
         start(DERIVED_TABLE);
         request("PUT retention", "{\"retention_s\": 180}");

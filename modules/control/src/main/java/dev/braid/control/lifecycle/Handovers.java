@@ -192,7 +192,7 @@ public final class Handovers {
     }
 
     /** The oldest of the running versions up to this one that differ from it only in their sites. */
-    private static Query firstWithItsText(ClusterState state, Query version) {
+    static Query firstWithItsText(ClusterState state, Query version) {
         Query first = version;
         for (Query earlier : state.chain(version.name()).reversed())
             if (earlier.endWindow() == first.firstWindow() && Successors.differOnlyInSites(earlier, first))

@@ -134,7 +134,7 @@ public final class RegionalFeeds {
 
     private void start(ClusterState state, Draft draft, Query parent, String name, QueryPlan plan) {
         long now = Windows.of(view.millis());
-        long first = Math.max(now, parent.firstWindow());
+        long first = Math.max(now, Handovers.firstWithItsText(state, parent).firstWindow());
         long inputFrom = parent.inputFromWindow();
         Query feed =
                 draft.newVersion(name, parent.sql(), plan, first, inputFrom).following(parent);
