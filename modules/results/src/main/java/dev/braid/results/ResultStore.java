@@ -20,6 +20,9 @@ final class ResultStore {
 
     private static final int READ_WINDOWS = 64;
 
+    /** A larger window doesn't wait for a quiet time to be written, since every query may have several. */
+    private static final int WAITING_BYTES = 32 << 10;
+
     /** Comes before the number of rows that were cut off, if any were. No JSON starts with it. */
     private static final int MORE_ROWS = 0;
 
@@ -31,12 +34,14 @@ final class ResultStore {
     private final List<String> leftOutSites;
     private final List<String> keptInTables;
     private final List<String> tablesLackSites;
-    private final WindowCache recent = new WindowCache(RECENT_WINDOWS);
+    private final WindowCache recent;
 
     /** History that found the disk full, on its way to a console. */
-    private final WindowCache passing = new WindowCache(2 * READ_WINDOWS);
+    private final WindowCache passing;
 
-    ResultStore(Platform platform, Query query, Topology topology) {
+    ResultStore(Platform platform, WindowCache.Room room, Query query, Topology topology) {
+        recent = new WindowCache(room, RECENT_WINDOWS);
+        passing = new WindowCache(room, 2 * READ_WINDOWS);
         store = new WindowStore(platform, directory(query));
         leftOutSites = query.leftOutSites();
         keptInTables = query.sitesKeptInTables(topology);
@@ -59,12 +64,17 @@ final class ResultStore {
 
     void addNewest(long window, byte[] stored) {
         recent.add(result(window, stored));
-        store.put(window, stored);
+        put(window, stored);
     }
 
     void addOld(long window, byte[] stored) {
         if (store.full()) passing.add(result(window, stored));
-        if (!store.has(window)) store.put(window, stored);
+        if (!store.has(window)) put(window, stored);
+    }
+
+    private void put(long window, byte[] stored) {
+        store.put(window, stored);
+        if (stored.length > WAITING_BYTES) store.flush();
     }
 
     /** Replies with consecutive windows below {@code end}, or with none if the first is not held. */
@@ -106,6 +116,7 @@ final class ResultStore {
     }
 
     void close() {
+        rest();
         store.close();
     }
 

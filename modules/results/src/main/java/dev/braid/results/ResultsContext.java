@@ -28,6 +28,7 @@ final class ResultsContext {
     final StatusPoller poller;
     final WorkMeter meter;
     final AnswerBudget answers = new AnswerBudget();
+    final WindowCache.Room cached = new WindowCache.Room();
 
     private final Messenger messenger;
     private final Gate gate;

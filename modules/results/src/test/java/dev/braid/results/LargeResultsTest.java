@@ -92,6 +92,31 @@ class LargeResultsTest {
         assertThat(answers).hasSize(1);
     }
 
+    @Test
+    void theNewestWindowsOfManyQueriesShareOneRoomAndTheRestComeFromDisk() {
+        var rig = new Rig(1);
+        for (int i = 0; i < 24; i++) rig.create("q" + i, ToyQuery.plan(0, 0), Rig.FIRST);
+        rig.consoles.clear();
+        rig.world.machines().forEach(Machine::start);
+        rig.run(4.9);
+        rig.knobs.get("a1-3").extraResultRows = 80_000;
+        rig.run(1);
+        rig.knobs.get("a1-3").extraResultRows = 0;
+
+        var sizes = new ArrayList<Integer>();
+        long[] inMemory = {0};
+        rig.world.machine("a1-3").run(() -> {
+            for (int i = 0; i < 24; i++) {
+                ResultFeed feed = rig.on("a1-3").results().feed("q" + i);
+                feed.read(feed.nextWindow() - 1, read -> sizes.add(read.getFirst().rowsJson().length), () -> {});
+            }
+            inMemory[0] = sizes.stream().mapToLong(size -> size).sum();
+        });
+        rig.run(0.1);
+        assertThat(sizes).hasSize(24).allMatch(size -> size > 2_000_000);
+        assertThat(inMemory[0]).isBetween(1L, 32L << 20);
+    }
+
     /** Its peers are silent, so it can't skip the windows that it fails to render. */
     @Test
     void aConsoleNodeThatCannotRenderForNowTakesBackWhatItAllowedWhileFramesWereSmall() {
