@@ -12,4 +12,5 @@ What the site saved after that checkpoint has expired and can't be counted, so w
 
 **Cost.** A retired region's checkpoint stays on two disks until the query is dropped. Parts are parked only once every node is upgraded.
 
-**What remains.** A table that was young at the suspension is rebuilt without the site, so there is no checkpoint to keep. After a late resume it lacks the site's earlier rows, and its windows say so.
+**What remains.** The region also lacks what it saved between that checkpoint and the suspension, as a tester saw: of 402 keys that had been shown, 392 came back. That input has expired, and the windows name the site. Nodes of 0.3 don't know that field.
+A table that was young at the suspension is rebuilt without the site, so there is no checkpoint to keep. After a late resume it lacks the site's earlier rows, and its windows say so.
