@@ -9,6 +9,7 @@ import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
 import dev.braid.cluster.Topology;
 import dev.braid.operators.plan.Stage;
+import dev.braid.simulator.check.ResultCheck;
 import dev.braid.simulator.client.Console;
 import dev.braid.simulator.cluster.DrawnGeography;
 import dev.braid.wire.Windows;
@@ -286,6 +287,26 @@ class SiteRepairTest extends TableScenario {
     }
 
     @Test
+    void aQueryThatIsStillToStartHoldsBackNoNewSiteAndNoGainedStream() {
+        start("measurements");
+        long starts = Windows.of(world.millis()) + 80;
+        request(
+                "POST queries?from=" + starts,
+                "CREATE QUERY later AS SELECT COUNT(*) + (SELECT COUNT(*) FROM route_changes) AS n FROM measurements");
+        Site added = DrawnGeography.newSite(cluster.topology, world.forkRandom());
+        cluster.startMachines(added);
+        request("POST sites", json(added, "\"measurements\""));
+        gainRouteChanges();
+        run(30);
+        assertThat(cluster.catalog().feeds()).allMatch(feed -> feed.firstWindow() < Windows.of(world.millis()));
+        assertThat(cluster.catalog().topology().site("s0").streams()).contains("route_changes");
+        feed(added.name());
+        var later = new Console(cluster, site("s0"), 0, "later", starts, deliveries);
+        await(() -> later.nextWindow() > starts + 3, 60);
+        new ResultCheck(cluster, sources, deliveries).run();
+    }
+
+    @Test
     void aYoungTableHasASitesEarlierRowsAfterASuspensionThatSpansTheirExpiry() {
         start(DERIVED_TABLE);
         request("PUT retention", "{\"retention_s\": 180}");
@@ -348,16 +369,19 @@ class SiteRepairTest extends TableScenario {
     }
 
     private void gainRouteChanges() {
-        var site = site("s0");
-        var nodes = site.nodes().stream().map(SiteRepairTest::json).toList();
-        request(
-                "POST sites",
-                "{\"name\": \"s0\", \"region\": \"%s\", \"consoles\": true, \"location\": [%s, %s], \"streams\": [\"measurements\", \"route_changes\"], \"nodes\": %s}"
-                        .formatted(
-                                site.region(),
-                                site.location().latitude(),
-                                site.location().longitude(),
-                                nodes));
+        request("POST sites", json(site("s0"), "\"measurements\", \"route_changes\""));
+    }
+
+    private static String json(Site site, String streams) {
+        return "{\"name\": \"%s\", \"region\": \"%s\", \"consoles\": %s, \"location\": [%s, %s], \"streams\": [%s], \"nodes\": %s}"
+                .formatted(
+                        site.name(),
+                        site.region(),
+                        site.consoles(),
+                        site.location().latitude(),
+                        site.location().longitude(),
+                        streams,
+                        site.nodes().stream().map(SiteRepairTest::json).toList());
     }
 
     private void loseAndReopen(String name) {

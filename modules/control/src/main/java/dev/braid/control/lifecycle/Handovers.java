@@ -23,7 +23,6 @@ import dev.braid.replica.flow.Horizons;
 import dev.braid.results.Results;
 import dev.braid.wire.Windows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -271,7 +270,7 @@ public final class Handovers {
             boolean ofScript = group.getFirst().partOfScript();
             long[] ends = agreedEnds(state, draft, group);
             if (ends.length < group.size()) abandonIfHopeless(state, draft, group, loop.nanos() - since);
-            else if (!admit(draft, group, Arrays.stream(ends).max().orElseThrow())
+            else if (!admit(draft, group, firstWindowOfNewcomers(state, group, ends))
                     || (ofScript && !scripts.canComplete(draft, group)))
                 group.forEach(handover -> release(draft, handover));
             else {
@@ -336,6 +335,15 @@ public final class Handovers {
             if (successors(state, draft, handover, ends[i]).obstacle() != null) return new long[0];
         }
         return ends;
+    }
+
+    /** From there on every query counts the group's new trios. One that is still to start counts them in all its windows. */
+    private long firstWindowOfNewcomers(ClusterState state, List<Handover> group, long[] ends) {
+        long first = Windows.of(view.millis());
+        for (int i = 0; i < ends.length; i++)
+            if (ends[i] > state.chain(group.get(i).name()).getFirst().inputFromWindow())
+                first = Math.max(first, ends[i]);
+        return first;
     }
 
     /** False if a query that reads the group's new trios has been created meanwhile, and is not part of it. */
