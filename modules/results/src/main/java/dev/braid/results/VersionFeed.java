@@ -61,7 +61,10 @@ final class VersionFeed implements FrameReceiver.Listener {
         this.code = code;
         this.changed = changed;
         results = new ResultStore(
-                context.platform, context.cached, query, context.dataflow().catalog().topology());
+                context.platform,
+                context.cached,
+                query,
+                context.dataflow().catalog().topology());
         expired = new ExpiryMark(context.platform.disk(), ResultStore.directory(query));
         backfill = new ResultBackfill(context, this, results, expired);
         next = Math.max(query.firstWindow(), results.store.end());

@@ -108,7 +108,8 @@ class LargeResultsTest {
         rig.world.machine("a1-3").run(() -> {
             for (int i = 0; i < 24; i++) {
                 ResultFeed feed = rig.on("a1-3").results().feed("q" + i);
-                feed.read(feed.nextWindow() - 1, read -> sizes.add(read.getFirst().rowsJson().length), () -> {});
+                feed.read(
+                        feed.nextWindow() - 1, read -> sizes.add(read.getFirst().rowsJson().length), () -> {});
             }
             inMemory[0] = sizes.stream().mapToLong(size -> size).sum();
         });

@@ -23,7 +23,9 @@ class OpenResultsBugsTest extends TableScenario {
         long shown = console.nextWindow();
         world.runUntil(() -> console.nextWindow() > shown, Duration.ofSeconds(3));
         world.machines().forEach(Machine::losePower);
-        world.machines().stream().filter(machine -> !machine.name().startsWith("s2-")).forEach(Machine::start);
+        world.machines().stream()
+                .filter(machine -> !machine.name().startsWith("s2-"))
+                .forEach(Machine::start);
         world.runFor(Duration.ofSeconds(25));
         Requests.ok(cluster, new NodeId("s0-1"), "POST sites/s2/suspend?force=true", "");
         var later = new Console(cluster, site("s1"), 0, "q", shown, deliveries);
@@ -37,7 +39,9 @@ class OpenResultsBugsTest extends TableScenario {
         start("measurements");
         feed("s2");
         keysAfter(10);
-        List<Machine> members = site("s2").trios().getFirst().members().stream().map(cluster::machine).toList();
+        List<Machine> members = site("s2").trios().getFirst().members().stream()
+                .map(cluster::machine)
+                .toList();
         Machine left = members.getLast();
         long cut = console.nextWindow();
         Runnable heal = world.network().cut(left::equals, machine -> !machine.equals(left));
@@ -48,7 +52,11 @@ class OpenResultsBugsTest extends TableScenario {
         heal.run();
         world.machines().stream().filter(machine -> !machine.isUp()).forEach(Machine::start);
         world.runFor(Duration.ofSeconds(20));
-        Requests.ok(cluster, new NodeId("s0-1"), "POST nodes/" + members.getFirst().name() + "/stop-waiting?force=true", "");
+        Requests.ok(
+                cluster,
+                new NodeId("s0-1"),
+                "POST nodes/" + members.getFirst().name() + "/stop-waiting?force=true",
+                "");
         var later = new Console(cluster, site("s1"), 0, "q", cut, deliveries);
         world.runUntil(() -> later.nextWindow() > cut + 2, Duration.ofMinutes(6));
         assertThat(later.nextWindow()).isGreaterThan(cut + 2);
