@@ -11,3 +11,5 @@
 **Test.** `SiteRepairTest.aQueryThatIsStillToStartHoldsBackNoNewSiteAndNoGainedStream`, which failed before the fix. It also checks a gained stream, which needed no change.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

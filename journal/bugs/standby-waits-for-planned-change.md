@@ -11,3 +11,5 @@
 **Test.** `SiteRepairTest.aStandbyFeedDoesNotWaitBehindAPlannedChangeOfSites`, which failed before the fix.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -6,7 +6,9 @@ import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.cluster.NodeId;
 import dev.braid.cluster.Site;
+import dev.braid.operators.plan.StageTable;
 import dev.braid.operators.plan.UserFunction;
+import dev.braid.replica.Replicas;
 import dev.braid.results.ResultFeed;
 import dev.braid.wire.Windows;
 import dev.braid.world.Machine;
@@ -17,7 +19,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A stopped query that is replaced goes on where it stopped, and that costs nothing else. */
 public class MendTest extends TableScenario {
@@ -109,6 +115,61 @@ public class MendTest extends TableScenario {
         assertThat(newest().stoppedBecause()).isNull();
         follow();
         keysAfter(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"measurements,false", "regional,false", "regional,true"})
+    void aTableKeepsItsSlicesUnderANewText(String rows, boolean stops) {
+        String table =
+                "LATEST((SELECT ts, region, target FROM " + rows + "), DESCRIPTOR(ts), DESCRIPTOR(region, target))";
+        start(table);
+        int stage = StageTable.all(newest().plan()).getFirst().stage();
+        Requests.ok(cluster, ASKED, "PUT slices/q", "{\"stage\": " + stage + ", \"slices\": 2}");
+        await(() -> slicesOfTable() == 2, 30);
+        long keys = fillAndExpire();
+        Requests.ok(cluster, ASKED, "PUT slices/q", "{\"stage\": " + stage + ", \"slices\": 1}");
+        if (stops) stopQuery();
+        Requests.ok(cluster, ASKED, "POST queries", query("m", table));
+        follow();
+        assertThat(keysAfter(15)).isEqualTo(keys);
+        assertThat(slicesOfTable()).isEqualTo(2);
+    }
+
+    @Test
+    void aMendWhoseInheritedTableDoesNotFitIsSplitThoughItIsNew() {
+        String copies = IntStream.range(0, 100).mapToObj(i -> "(" + i + ")").collect(Collectors.joining(", "));
+        String table = "LATEST(TABLE wide, DESCRIPTOR(ts), DESCRIPTOR(region, target, i))";
+        startScript(
+                "CREATE TABLE copies (i BIGINT NOT NULL) AS VALUES " + copies + ";"
+                        + "CREATE VIEW wide AS SELECT ts, region, target, i FROM measurements, copies;"
+                        + query("n", table),
+                PLANNER);
+        Requests.ok(cluster, ASKED, "PUT priorities/q", "{\"priority\": \"normal\"}");
+        long keys = fillAndExpire();
+        Requests.ok(cluster, ASKED, "PUT retention", "{\"retention_s\": 86400}");
+        cluster.heapBytes = 3
+                * cluster.topology.nodes().stream()
+                        .flatMap(node -> cluster.running(node.id()).member().replicas().reports().stream())
+                        .mapToLong(Replicas.Report::stateBytes)
+                        .max()
+                        .orElseThrow()
+                / 2;
+        stopQuery();
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        run(20);
+        Requests.ok(cluster, ASKED, "POST queries", query("m", table));
+        follow();
+        assertThat(keysAfter(60)).isEqualTo(keys);
+    }
+
+    private int slicesOfTable() {
+        int stage = StageTable.all(newest().plan()).getFirst().stage();
+        return cluster.catalog().placement().ofQuery(newest().id()).stream()
+                .filter(replica -> replica.partition().stage() == stage)
+                .mapToInt(replica -> replica.partition().slices())
+                .min()
+                .orElse(0);
     }
 
     private void watchReadiness(Set<NodeId> unready) {

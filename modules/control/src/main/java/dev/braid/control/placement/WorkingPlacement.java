@@ -5,6 +5,7 @@ import dev.braid.catalog.Partition;
 import dev.braid.catalog.Query;
 import dev.braid.catalog.Replica;
 import dev.braid.catalog.SharedJob;
+import dev.braid.catalog.TableOrigin;
 import dev.braid.catalog.Zones;
 import dev.braid.cluster.Node;
 import dev.braid.cluster.NodeId;
@@ -17,6 +18,7 @@ import dev.braid.control.catalog.Move;
 import dev.braid.control.catalog.ReplicaId;
 import dev.braid.control.catalog.StageZone;
 import dev.braid.operators.plan.Stage;
+import dev.braid.operators.plan.StageTable;
 import dev.braid.replica.flow.Dataflow;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -115,6 +117,7 @@ public final class WorkingPlacement {
         var placed = new ArrayList<Slot>();
         for (Query query : queries) {
             inheritSlices(query);
+            inheritSlicesOfTables(query);
             List<Slot> empty = slotsOf(query).stream()
                     .filter(slot -> nodesOf(slot.partition()).isEmpty())
                     .toList();
@@ -171,6 +174,37 @@ public final class WorkingPlacement {
                                     slot.partition().zone()),
                             slot.partition().slices());
         }
+    }
+
+    /** A table takes as much room under a new text, from its first window on. A stopped version's checkpoints tell its slices. */
+    private void inheritSlicesOfTables(Query query) {
+        Catalog catalog = facts.state().catalog();
+        if (query.tableOrigin() instanceof TableOrigin origin)
+            for (TableOrigin.Table table : origin.sources())
+                for (TableOrigin.Checkpoint checkpoint : table.checkpoints())
+                    sliceAtLeastLike(checkpoint.partition(), query, table.stage());
+        for (Query earlier : catalog.queries()) {
+            if (earlier.id() >= query.id() || !earlier.name().equals(query.name())) continue;
+            List<Partition> sliced = catalog.placement().ofQuery(earlier.id()).stream()
+                    .filter(Replica::serving)
+                    .map(Replica::partition)
+                    .filter(partition -> partition.slices() > 1)
+                    .toList();
+            if (sliced.isEmpty()) continue;
+            List<StageTable> tables = StageTable.all(query.plan());
+            for (StageTable former : StageTable.all(earlier.plan()))
+                for (StageTable table : tables)
+                    for (Partition slice : sliced)
+                        if (table.id().equals(former.id()) && slice.stage() == former.stage())
+                            sliceAtLeastLike(slice, query, table.stage());
+        }
+    }
+
+    private void sliceAtLeastLike(Partition former, Query query, int stage) {
+        boolean regional = query.plan().stages().get(stage).scope() == Stage.Scope.REGION;
+        for (String zone : Zones.of(topology(), query, stage))
+            if (!regional || former.zone().isEmpty() || former.zone().equals(zone))
+                sliceCounts.merge(new StageZone(query.id(), stage, zone), former.slices(), Math::max);
     }
 
     List<Slot> slotsOf(Query query) {

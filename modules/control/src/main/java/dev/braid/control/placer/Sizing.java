@@ -16,6 +16,7 @@ import dev.braid.control.health.Lag;
 import dev.braid.control.health.NodeReport;
 import dev.braid.control.lifecycle.Handovers;
 import dev.braid.control.messaging.Seconds;
+import dev.braid.operators.plan.LatestTable;
 import dev.braid.platform.Loop;
 import dev.braid.replica.Failure;
 import dev.braid.replica.Replicas;
@@ -248,9 +249,8 @@ public final class Sizing {
                 view.report(copy.node()) instanceof NodeReport node && report.stateBytes() > node.heapBytes() / 3;
         int slices = Math.min(
                 isProtected && fillsItsNode ? MOST_SLICES : mostSlices(state), URGENT_SPLIT_FACTOR * slice.slices());
-        if (slices > slice.slices()
-                && query.plan().stages().get(slice.stage()).canBeResliced()
-                && !isOnProbation(query))
+        boolean neverFitted = isOnProbation(query) && !inheritsTable(query, slice.stage());
+        if (slices > slice.slices() && query.plan().stages().get(slice.stage()).canBeResliced() && !neverFitted)
             return new Resize(query, firstSlice(slice), slices, Motive.OUTGROWN, 0, failure.reason());
         boolean splitting = draft.moves.stream().anyMatch(move -> move.splits(slice));
         // A shared job is dissolved instead, so that only the member that doesn't fit is paused.
@@ -258,11 +258,16 @@ public final class Sizing {
         if (!splitting && (isJob || (!failure.isPause() && !isProtected)))
             handovers.stop(state, draft, query.id(), failure.reason());
         else if (failure.isPause()
-                && !isOnProbation(query)
+                && !neverFitted
                 // Nodes of 0.3 can't take a table from a checkpoint.
                 && (!query.hasUnboundedHistory() || state.catalog().isUpgraded())
                 && draft.replicas.contains(copy.serving(true))) crowdedOut.put(copy, report.stateBytes());
         return null;
+    }
+
+    private static boolean inheritsTable(Query query, int stage) {
+        return LatestTable.of(query.plan()).stream()
+                .anyMatch(table -> table.stage() == stage && query.firstWindowOf(table) < query.inputFromWindow());
     }
 
     /** Any other joiner that doesn't fit says nothing about the replicas that serve, and its move is called off. */
