@@ -9,3 +9,5 @@
 **Test.** `OperationsTest.aFloodOfExplanationsIsRefusedAndLeavesNoBacklog`, which failed before.
 
 **Cost.** A client that asks for more than eight at once must retry.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -10,3 +10,5 @@ Choosing other nodes unasked would have made the catalog differ from the file, b
 **Tests.** `RetiredSiteTest.aNewSiteDoesNotBorrowItsNodes` and `aTrioThatHasNeverOpenedCanSwapItsDeadMembers`, which failed before.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

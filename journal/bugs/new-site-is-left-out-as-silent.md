@@ -10,3 +10,5 @@ By reading, the old measure can still start standby feeds for a minute when a si
 **Test.** `FeedsTest.anAddedSiteIsNotSilentBeforeItsFirstWindow`, which failed before.
 
 **Cost.** None known.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -12,3 +12,5 @@ A query can't be treated so. If the old site is only cut off, its consoles go on
 **Tests.** `RetiredSiteTest.itsRegionsFeedDoesNotKeepANewSiteThereShut` and `aQueryThatOnlyItFeedsKeepsANewSiteShutUntilItsConsolesAreGivenUp`, which failed before.
 
 **Cost.** If the suspended site was only cut off, its own consoles may have had windows of the dropped feed without the new site's rows.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

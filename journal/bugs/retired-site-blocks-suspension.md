@@ -10,3 +10,5 @@
 
 **Cost.** A new section of the catalog, written only after the upgrade, and two more versions for each long absence of a site.
 The note is out of date if the site comes back and goes again with no placer hearing it meanwhile. One placer could miss such a visit before, too.
+
+**The tester's script** was run once after the fix, on real processes, and passed.

@@ -12,3 +12,5 @@
 **Cost.** Batches sent straight to the lenders, for a site that is suspended and off, are refused while one of them restarts.
 
 **What is left.** After its restart, a sole lender shows `ingest-merging` for the retired trio.
+
+**The tester's script** was run once after the fix, on real processes, and passed.
