@@ -31,6 +31,7 @@ public final class Availability {
     private long requestAt;
     private long refusedAt = ReadThrough.NEVER;
     private long stoppedAt = ReadThrough.NEVER;
+    private long downAt = ReadThrough.NEVER;
     private long shutOutAt;
     private int shutOuts;
     private long troubledAt;
@@ -64,6 +65,11 @@ public final class Availability {
     /** Whether the member is still reading what came while its process stood still. */
     public boolean wasStoppedLately() {
         return nowAt() - stoppedAt < WAKING_MILLIS;
+    }
+
+    /** The last moment at which it could save nothing. It then misses copies, so it can't tell which requests matter. */
+    long downAt() {
+        return downAt;
     }
 
     long stoppedAt() {
@@ -108,6 +114,7 @@ public final class Availability {
 
     /** This member has been unable to save anything since then. */
     void wasDown(long sinceAt) {
+        downAt = nowAt();
         downtime.add(sinceAt, nowAt());
         wasBlind(sinceAt, nowAt());
         skip(sinceAt, nowAt());

@@ -163,7 +163,7 @@ public final class RequestWitness {
     private Fault faultSince(long at) {
         return availability.shutOutAt() > at
                 ? Fault.SHUT_OUT
-                : availability.failedAt() > at ? Fault.DROPPED : Fault.NONE;
+                : Math.max(availability.failedAt(), availability.downAt()) > at ? Fault.DROPPED : Fault.NONE;
     }
 
     private void declare(Source source, int failoverMillis, boolean forwarded) {

@@ -423,6 +423,7 @@ public final class Roster {
         long due = Windows.endMillis(Windows.of(progress));
         long grace = source.stream.graceMillis();
         source.idle.advance(lag, source.usualLagMillis, at(due, nowMillis), grace);
+        if (lag - source.usualLagMillis > grace - IdleTime.jitterMillis(grace)) source.renewUses(availability.nowAt());
         // Whatever was lost so long ago has been sent again since.
         source.upToDateAt = Math.max(source.upToDateAt, availability.nowAt() - source.stream.failoverGraceMillis());
         boolean asUsual = Math.abs(lag - source.usualLagMillis) < IdleTime.jitterMillis(grace);

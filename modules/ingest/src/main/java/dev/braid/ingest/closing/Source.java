@@ -173,6 +173,15 @@ final class Source {
         return used;
     }
 
+    /** Its batch was held up, perhaps at a failed node that it goes back to. Nobody else sees it use that one. */
+    void renewUses(long at) {
+        long sinceAt = latelyAt();
+        for (int member = 0; member < usedAt.length; member++)
+            if (usedAt[member] != ReadThrough.NEVER && usedAt[member] >= sinceAt) usedAt[member] = at;
+        if (wasLatelyForwarded()) forwardedAt = at;
+        forwarders.replaceAll((_, last) -> last >= sinceAt ? at : last);
+    }
+
     void forgetOldForwarders() {
         if (!forwarders.isEmpty()) forwarders.values().removeIf(at -> at < latelyAt());
     }

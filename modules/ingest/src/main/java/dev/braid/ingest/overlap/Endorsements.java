@@ -55,8 +55,9 @@ public final class Endorsements {
                     .list(ofWindow.getValue(), WireWriter::digest)
                     .toBytes();
             if (!keep(ofWindow.getKey(), bytes)) return false;
+            // A peer that is just back from a cut has confirmed the copy, and may still pass for silent.
             for (Peer peer : peers)
-                if (peer.isStoring())
+                if (peer.status().storing())
                     peer.send(Item.ENDORSE).varint(ofWindow.getKey()).bytes(bytes);
         }
         return true;
