@@ -21,3 +21,10 @@ With the fixes, 1,500 seeds of the sweep had no late row, once its declaring pro
 **Left.** A probe with one batch in flight that offers each to the failed node first, and waits longer than the batch spans, loses ground until it is given up on, whatever it declares.
 Waiting for it would hold all results further and further behind, for as long as the node is out. We tried no code. `aProbeThatLosesGroundByGoingBackToAFrozenNodeIsNeverLate` is expected to fail.
 The agent and the Java client move away from a failed node.
+
+## The two leads
+
+- **A late row for a declaring probe at a half-upgraded site with two trios,** seen once, where two members were of 0.3. The sweep's new nodes gave none before the upgrade gate, for a probe that could keep up.
+  Two members of 0.3 close a window by themselves, and have [a bug of that shape](turn-taking-probes-late-at-two-trios.md), so we put it down to them. We didn't repeat it with real ones.
+- **A late row when only a member's HTTP port was blocked.** That repeats, in 179 of 400 seeds. The nodes see nothing, so it is the fault on a source's own path that the guarantees except.
+  We tried taking it for a dropped request when two steady sources have left a member and no request has come since. That left 157 seeds, none of them for a declaring probe, so we didn't keep it.
