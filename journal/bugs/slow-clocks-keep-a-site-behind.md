@@ -42,6 +42,8 @@ The last slow clocks go just about then, so we set it to the promised 2 s. `aRig
 **Cost.** Nothing changes for a source that a member has seen within `grace` of the present. One that it hasn't, and whose lag stands still, is given up on like a slow clock.
 
 **What is left.** A member that restarts takes every source in its log for a right clock, since the backlog of an outage must not pass for a slow one. So a slow clock that is awaited when two members restart may stay so.
+That has since been shown in virtual time. With syncs of 40 ms, one slow clock was gone within 7 s, but was still there after 40 s if all three members had restarted. With syncs of 20 ms it went in both cases.
+A fix needs each source's least lag on disk, since the members that knew it have all forgotten; we tried no code. `aBusySiteGetsRidOfASlowClockThatWasAwaitedWhenItRestarted` is expected to fail.
 
 ## The checker's runs: no confirmation
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.braid.frame.Batch;
 import dev.braid.wire.Windows;
+import dev.braid.world.Machine;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source that is still sending is waited for if the site has put it behind, and not if it has fallen behind by itself. */
 class FallingBehindTest {
@@ -132,6 +134,28 @@ class FallingBehindTest {
                     .isLessThan(2000);
             assertThat(right).allMatch(probe -> probe.lateWindows().isEmpty());
         }
+    }
+
+    @Test
+    @ExpectedToFail("No log says how far behind a source has always been, so it passes for one with a backlog")
+    void aBusySiteGetsRidOfASlowClockThatWasAwaitedWhenItRestarted() {
+        var site = new TestSite(1).start();
+        site.addProbes(31, false).getLast().clockMillis = -4000;
+        for (Probe probe : site.probes) {
+            probe.lanes = 1;
+            probe.batchMillis = 200;
+        }
+        syncIn(site, 150);
+        syncIn(site.run(5000), 40);
+        site.world.machines().forEach(Machine::kill);
+        site.world.machines().forEach(Machine::start);
+        long window = site.window() + 20;
+        var random = new Random(1);
+        for (int turn = 0; turn < 300; turn++) {
+            for (Probe probe : site.probes) probe.queueMillis = random.nextInt(random.nextInt(5) == 0 ? 250 : 30);
+            site.run(100);
+        }
+        assertThat(site.worstDelayMillis(window)).isLessThan(2000);
     }
 
     /** Such a source has never been near the present, so only the course of its lag tells it from a slow clock. */
