@@ -65,6 +65,9 @@ and with batches of up to 1 s.
 | The same with heartbeats in a ring and asked for when missed | 14 of 4,000. At least three were the test's: it now allows for a held request. |
 | With the third member asked for a quiet peer's sources instead (chosen) | 0 of 4,000, and later 1 of 6,000: 0.9 s for 0.6, beside a cut between two members that never got a detour |
 
+A later sweep of 12,000 seeds found one such again: seed 10328 waits 0.9 s for 0.6. The two members that are cut from each other lack half of the sources' batches for 300 ms longer than the third does,
+and don't count that time. No deadline is missed, and shortening it would mean counting time in which half of the sources are missing, so we left it.
+
 | Seeds | Cause | Fix |
 | --- | --- | --- |
 | 1004208, 1018626, 2002772 | Brief alarms added up over 10 s. With batches that straddle windows, half of the sources are "missing" for 100 to 200 ms of most windows, and a member that had gone on took that off the older window's count. | Such a moment is a *doubt*. It stops the count for `grace`, which one lost segment can use up, and not for `failover_grace`. |
