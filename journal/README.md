@@ -82,7 +82,7 @@ Where a decision was made again, the newest file comes first, and the earlier on
 
 ## Bugs
 
-[bugs/](bugs) has a file for each bug that was found after 0.3: who found it, its cause, the fix, its test and its cost. [upgrade-gate](upgrade-gate.md) tells how the fixes wait for every node.
+[bugs/](bugs) has a file for each bug that was found after 0.3: who found it, its cause, the fix, its test and its cost. [upgrade-gate](upgrade-gate.md) tells how the fixes wait for every node, and [checker-runs](checker-runs.md) lists the outside checker's runs.
 
 ## How it was checked
 

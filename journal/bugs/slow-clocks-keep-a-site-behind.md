@@ -66,4 +66,4 @@ Machine 1's log did show the third cause on real nodes. `island` gave up under `
 
 **We don't know whose shortage it is.** The host withheld CPU in every such run of the new code, and not in the one of 0.3. We guessed that a machine's first run pays for untouched memory, but touching it first didn't help,
 and a second run did no better. It may be other tenants. It may also be that the new code needs more CPU or more wake-ups, or that waiting for more probes feeds the [hedging storm](../hedging-storm.md). Then a regression remains.
-The next step is to run the short form on 0.3 and on this code in turn, several times on one machine, with 0.3 first.
+[Later runs of both in turn](../checker-runs.md#is-the-new-code-slower-than-03) showed that `island` fills the machine on 0.3 too, and that the new code takes about 5% more CPU.
