@@ -131,7 +131,7 @@ class FallingBehindTest {
             }
             assertThat(site.worstDelayMillis(window))
                     .as("syncs of %d ms", syncMillis)
-                    .isLessThan(2000);
+                    .isLessThan(1000);
             assertThat(right).allMatch(probe -> probe.lateWindows().isEmpty());
         }
     }

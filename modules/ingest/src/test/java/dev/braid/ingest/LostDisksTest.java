@@ -148,6 +148,10 @@ class LostDisksTest {
         while ((site.window() + 3) % Page.WINDOWS != 0) site.run(1000);
         long window = saveWithoutTheThird("dead");
         site.run(3000).loseASecondDiskDuringTheRefill();
+        for (int node = 0; node < 3; node++) {
+            assertThat(site.tryExport(node, window, window)).isEmpty();
+            assertThat(site.tryExport(node, earlier, site.window())).isEmpty();
+        }
         site.goOnFromOneDisk(0);
         site.run(5000);
         for (int node = 0; node < 3; node++) {
@@ -235,6 +239,13 @@ class LostDisksTest {
             young.run(7000);
             for (int node = 0; node < 3; node++)
                 assertThat(young.warnings(node)).as("after %d ms", millis).isEmpty();
+            long window = young.window();
+            long now = young.world.millis();
+            assertThat(SavingTest.late(young.save(0, TestSite.batch("a", now, now + 1, true, 1))))
+                    .isEmpty();
+            young.run(3000);
+            for (int node = 0; node < 3; node++)
+                assertThat(young.export(node, window, window)).hasSize(1);
         }
         assertThat(begun).isPositive();
     }
