@@ -17,7 +17,7 @@ queries: {lanternet: [anomalies]}
 steps:
   - {at: 40, do: braid, run: query explain anomalies, never: 'europe +1/1|catching up', within: 20}
   - {at: 100, do: braid, run: query explain anomalies, prints: 'europe +1/(?<most>[23])', never: catching up, within: 10}
-  - {at: 440, do: braid, run: query explain anomalies, never: 'europe +\d/[${most}3]|catching up', within: 30}
+  - {at: 440, do: braid, run: query explain anomalies, never: 'europe +\d+/([${most}3-9]|\d\d)|catching up', within: 30}
 phases:
   all: {from: 0, until: 480, at_most: {max_ms: 1500}}
 expect: {on_time_pct: 100}

@@ -88,7 +88,6 @@ class RoomTest {
     void theLastResortGivesUpOnNoProbeThatIsStillAsking(boolean upgraded, boolean naive) {
         if (!upgraded) site.level = Level.OLDEST;
         Probe probe = fillOneDiskOfTwo(naive);
-        probe.rows = 3;
         site.run(800_000).machine(2).start();
         makeRoom();
         site.run(30_000);
