@@ -48,7 +48,38 @@ These scripts of the testers were mended. The copies are in `experiments/finding
 | Moved consoles | It repeats "consoles off" while that is refused for want of a copy | As strict: it checks the same windows at the first yes, and fails if none comes in 90 s. Read, not run. |
 | Removed consoles | It waits 240 s, not 60, for a yes from `ok-to-stop` | As strict on results, and looser on how long the copy takes. Judged from its author's note. |
 | An accepted loss beside a long query | The lost site may stay left out, and earlier windows must be readable | Right: a `HOP` of an hour can't count that site within 170 s. The control still demands its return. Read, not run. |
-| [A restored old query](bugs/restore-reorders-old-query.md) | A refusal that names the query and the remedy passes | Mended by the reviewer, so nobody else has judged it. It shows the bug on the commit before the fix. |
+| [A restored old query](bugs/restore-reorders-old-query.md) | A refusal that names the query and the remedy passes | Mended by the first reviewer, who saw it show the bug on the commit before the fix. A second finds it as strict: the old script also passed a query that was named, and the new one adds that the remedy is given and the control's is restored. It holds on real processes. |
+| [A woken node](bugs/woken-node-replays-abandoned-change.md) | Its two commands name the frozen node with `--at`. They must end with an open outcome, and the node must be ready before the verdict. | The old script had stopped reaching its trigger: since 2f797ea7 a command first asks a question, and passes over a node that doesn't answer. With `--at` the change waits in the frozen node's socket, as it did. It shows the bug on 0.3, and holds now. Mended by the second reviewer. |
+| [Sources that vanish](bugs/vanished-sources-end-the-trio.md) | A 429 counts as an announced source, if over 10,000 got receipts | Right, since the fix refuses the excess, and the verdict is unchanged. But **the control was eased too; restored.** Short names must still get 58,000 receipts. |
+
+## A second review
+
+Another reviewer (a model), who wrote none of these changes, read what the first had left, and each change from 6f9b2a5c to df4d7f4c. "Before" is the code without the fix.
+
+| Test | Change | Judgement |
+| --- | --- | --- |
+| `FallingBehindTest`, the busy site | Its limit went from 1 s to 2 s when a window took 1,373 ms | **Looser; restored.** It still failed before, with 4,347 ms. The worst window took 425 ms on f5f12ed9, so 1 s is back. Only 2 s is promised, and the last slow clocks go about when the measuring begins. |
+| `CallMarksTest` | Functions are suspected, not versions | As strict, now read as merged. It demands the exact list and counts. Its new case fails if one function's death clears the others' counts. |
+| `LimitsTest` | Two more limits, which changed the seed's draws | Stricter: both edges of each limit are always tried. The old draws hid nothing, since the old form passes too. The new binary batches are checked by status, and not in an export. |
+| `SiteRemovalTest`, two expected failures | Marked when their fix was undone, and unmarked with its return | As strict: the file is again as in 3c1a52ca. All four cases fail before. A case of `RepairTimeTest` that went with the fix is back too. |
+| `ResultCheck` and `MissingSourcesCheck` | [Tightened](#tightened-since) | Stricter: every source that is excused now was excused before. With `missing_sources` planted as 0, which the old check passed by construction, 17 of 20 small seeds fail. A source that is late in the second before its promise has no lower bound. |
+| `WaitCheck` | [Tightened](#tightened-since) | Stricter: no limit is longer, or starts later, than it did. With declared failover times ignored, 6 of 10 ordinary days fail, and none without that. **It still gives a forwarded probe 10 s,** though an upgraded cluster honours what it declares. |
+| `RoomTest`, the last resort | One test became two, for a probe that asks and one that is gone | The old test was wrong: it demanded late rows for a live probe. Its limits stay for the probe that is gone, and fail without the last resort. The other test fails before in both upgraded cases. But it **cut the load from 2,000 rows to 3; restored.** |
+| `LostDisksTest`, a second disk lost in a refill | It gives `stop-waiting` before its assertions | **Looser; restored.** Nothing showed any more that the exports fail with no command. It now asserts that first. The range beside the hole does need the command, which is [the fix's cost](bugs/backfill-lost-during-refill.md). |
+| The open bug of a young trio | Six seeds became 48 moments of a trio's start | Rightly replaced, and it fails before. But it **asked only for no warning,** where the seeds checked the promises. The trio must now also take a batch on time and export it at each member. The six seeds pass too. |
+| The open bug of a backfill | Moved to `LostDisksTest` | Stricter: each member must refuse the export, also after a power loss. It fails before. |
+| The open bug of a one-off | Moved to `OneOffTest`, with resends at other nodes | Wider, but **the resend at the same node was gone; restored** as `aOneOffCountsOnceIfItsNodeHearsOfTheUpgradeBeforeTheResend`. Both fail before. |
+| `FiringAlertsTest`, the limit | It waits 20 s, not 10, for leases to end | As strict: the least lease grew by those 10 s, and the wait ends within the manual's 75 s. The two new cases fail before. |
+| Control's `FeedsTest`, `DrainedSitesTest`, `SiteRepairTest`, `SinkTest`, `RefusalsTest`, `ClientTest`, `DataPath`, `Probe`, `scripted-site.js` | Helpers were split off, more assertions, or settings that are off by default | As strict. Read, not run. |
+| `RepairTimeTest` and ingest's `OpenBugsTest`, expected failures | New reasons for two | Their bodies are unchanged. No test that passed was marked. |
+
+No scenario had changed since 0.3, so the first review's doubts below stood. Two were followed up, each with one run on real processes.
+
+| Scenario | Result |
+| --- | --- |
+| `merge.yaml` | **Restored:** four or more slices no longer pass for a merge. It holds, with three slices merged into two, and no window over 915 ms. |
+| `overload.yaml`, unchanged | At a quarter of its rate, with every window checked, 115 answers and 10,824 exported batches were right, through delays of up to 9.3 s. The run broke its deadline in the seconds before the surge, on three cores that it shared with builds and simulations. It was not repeated. |
+| `scan`, `surge`, `slice-faults`, `full-relays`, `one-way` | Read, not run. They are still looser than their first forms, or untimed. That can hide delay. `scan`, `slice-faults` and `full-relays` also compare only their last two or three windows with DuckDB. |
 
 ## Eased before 0.3
 

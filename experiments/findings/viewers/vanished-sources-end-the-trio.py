@@ -26,7 +26,7 @@ def announce(node, numbers):
 senders = [threading.Thread(target=announce, args=(c.nodes[k % 3], range(k, SOURCES, 6))) for k in range(6)]
 [each.start() for each in senders], [each.join() for each in senders]
 say("replies:", dict(statuses))
-need(statuses[200] + statuses[429] > 58000 and statuses[200] > 10000, "too few sources were announced")
+need(statuses[200] + statuses[429] > 58000 and statuses[200] > (58000 if CONTROL else 10000), "too few sources were announced")
 deaths, live = 0, False
 while time.time() < now / 1000 + 165 and not live:
     for node in c.nodes:

@@ -151,7 +151,8 @@ class OneOffTest {
     void aOneOffCountsOnceIfItsNodeHearsOfTheUpgradeBeforeTheResend() {
         long now = site.world.millis();
         String rows = "{\"ts\":%d},{\"ts\":%d}".formatted(now + 1, now);
-        for (long fromWindow : new long[] {Long.MAX_VALUE, Windows.of(now)}) site.save(0, oneOff(rows, null, fromWindow));
+        for (long fromWindow : new long[] {Long.MAX_VALUE, Windows.of(now)})
+            site.save(0, oneOff(rows, null, fromWindow));
         assertThat(site.run(3000).export(0, Windows.of(now), site.window())).hasSize(1);
     }
 
