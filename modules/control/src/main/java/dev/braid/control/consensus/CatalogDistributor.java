@@ -13,8 +13,10 @@ import dev.braid.control.messaging.Seconds;
 import dev.braid.platform.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 
 /**
  * Brings agreed versions to every node. A new one is pushed down a tree, and a node that missed it fetches it from the
@@ -48,25 +50,57 @@ public final class CatalogDistributor {
         store.offer(encoded);
         ClusterState state = encoded.state();
         List<NodeId> members = state.catalog().members();
-        for (NodeId member : members) if (!member.equals(channel.self())) push(changes, List.of(member));
         var sites = new ArrayList<>(state.topology().sites());
         sites.sort(Comparator.comparing(Site::region));
         var others = new ArrayList<NodeId>();
         for (Site site : sites)
             for (Node node : site.nodes())
                 if (!members.contains(node.id()) && listens.test(node.id())) others.add(node.id());
+        if (changes.length >= Transfers.LARGE_BYTES) {
+            pushBySite(changes, state, others, listens);
+            return;
+        }
+        for (NodeId member : members) if (!member.equals(channel.self())) push(changes, List.of(member));
         push(changes, others);
+    }
+
+    /** A site's nodes share its link, so a copy for each would hold up the next change. Members' sites get theirs directly. */
+    private void pushBySite(byte[] changes, ClusterState state, List<NodeId> others, Predicate<NodeId> listens) {
+        List<NodeId> members = state.catalog().members().stream()
+                .filter(state.topology()::contains)
+                .toList();
+        var targets = new ArrayList<>(members);
+        targets.remove(channel.self());
+        targets.addAll(others);
+        // A silent member can't be trusted to pass anything on.
+        targets.sort(Comparator.comparing(node -> !listens.test(node)));
+        var bySite = new LinkedHashMap<String, List<NodeId>>();
+        for (NodeId node : targets) {
+            bySite.computeIfAbsent(state.topology().siteOf(node).name(), _ -> new ArrayList<>())
+                    .add(node);
+            transfers.began(node, state.catalog().version() - 1, changes.length);
+        }
+        for (NodeId member : members)
+            if (bySite.remove(state.topology().siteOf(member).name()) instanceof List<NodeId> nodes)
+                send(changes, nodes);
+        for (List<List<NodeId>> run : runs(List.copyOf(bySite.values())))
+            send(changes, run.stream().flatMap(List::stream).toList());
     }
 
     /** Each of a few nodes gets a run of its neighbours in the list to pass the changes on to. */
     private void push(byte[] changes, List<NodeId> targets) {
-        int share = Math.ceilDiv(targets.size(), FAN_OUT);
-        for (int first = 0; first < targets.size(); first += share) {
-            List<NodeId> rest = targets.subList(first + 1, Math.min(targets.size(), first + share));
-            channel.send(
-                    targets.get(first),
-                    channel.start(MessageKind.UPDATE).bytes(changes).list(rest, Fields::writeNode));
-        }
+        for (List<NodeId> run : runs(targets)) send(changes, run);
+    }
+
+    private static <T> List<List<T>> runs(List<T> all) {
+        int share = Math.max(1, Math.ceilDiv(all.size(), FAN_OUT));
+        return all.stream().gather(Gatherers.windowFixed(share)).toList();
+    }
+
+    private void send(byte[] changes, List<NodeId> run) {
+        List<NodeId> rest = run.subList(1, run.size());
+        channel.send(
+                run.getFirst(), channel.start(MessageKind.UPDATE).bytes(changes).list(rest, Fields::writeNode));
     }
 
     private void update(ControlChannel.Message received) {
