@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns one query's windows and statuses into server-sent events, once for all connections that are up to date. */
 final class EventEncoder {
     private final String query;
-    private @Nullable ResultWindow lastWindow;
+    private long lastWindow = Long.MIN_VALUE;
     private boolean lastLate;
     private byte[] windowHead = new byte[0];
     private @Nullable List<String> lastWaitingFor;
@@ -28,14 +28,18 @@ final class EventEncoder {
 
     /** The rows are never copied: every connection writes the same array. */
     void window(ResultWindow window, boolean late, ReplyStream out) {
-        if (lastWindow == null || lastWindow.window() != window.window() || lastLate != late) {
-            lastWindow = window;
+        out.write(sharedHead(window, late));
+        out.write(window.rowsJson());
+        out.write(WINDOW_TAIL);
+    }
+
+    byte[] sharedHead(ResultWindow window, boolean late) {
+        if (lastWindow != window.window() || lastLate != late) {
+            lastWindow = window.window();
             lastLate = late;
             windowHead = head(window, late);
         }
-        out.write(windowHead);
-        out.write(window.rowsJson());
-        out.write(WINDOW_TAIL);
+        return windowHead;
     }
 
     void status(boolean stale, List<String> waitingFor, @Nullable String pausedBecause, ReplyStream out) {

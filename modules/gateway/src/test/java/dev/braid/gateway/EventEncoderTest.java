@@ -1,0 +1,26 @@
+package dev.braid.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.braid.results.ResultWindow;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EventEncoderTest {
+    @Test
+    void keepsNoRowsOfTheLastWindow() {
+        var encoder = new EventEncoder("q");
+        var rows = new WeakReference<>(encode(encoder));
+        System.gc();
+        assertThat(rows.refersTo(null)).isTrue();
+        Reference.reachabilityFence(encoder);
+    }
+
+    private static byte[] encode(EventEncoder encoder) {
+        var window = new ResultWindow(7, 0, List.of(), new byte[1 << 20]);
+        assertThat(encoder.sharedHead(window, false)).asString().contains("id: 7");
+        return window.rowsJson();
+    }
+}
