@@ -13,4 +13,6 @@ A query can't be treated so. If the old site is only cut off, its consoles go on
 
 **Cost.** If the suspended site was only cut off, its own consoles may have had windows of the dropped feed without the new site's rows.
 
+**Undone for feeds.** A tester [showed that cost](new-site-splits-a-cut-off-feed.md) as a wrong answer, so a feed is now treated like a query.
+
 **The tester's script** was run once after the fix, on real processes, and passed.

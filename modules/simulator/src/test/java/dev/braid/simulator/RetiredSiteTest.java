@@ -74,13 +74,38 @@ class RetiredSiteTest extends TableScenario {
     }
 
     @Test
-    void itsRegionsFeedDoesNotKeepANewSiteThereShut() {
-        retire(3, COUNT.replace(" q AS", " q WITH (regional_feeds = 'always') AS"));
+    void aSiteThatIsOnlyCutOffKeepsItsFeedBesideANewSite() {
+        form(3, COUNT.replace(" q AS", " q WITH (regional_feeds = 'always') AS"));
+        keysAfter(15);
+        Requests.ok(cluster, ASKED, "POST sites/s2/suspend", "");
+        keysAfter(8);
+        Predicate<Machine> inside = machine -> machine.name().startsWith("s2");
+        Runnable heal = world.network().cut(inside, inside.negate());
+        keysAfter(20);
+        var feed = cluster.catalog().queries().stream()
+                .filter(query -> query.isOpen() && query.trios().equals(List.of("s2")))
+                .findFirst()
+                .orElseThrow();
         assertThat(add(3, "[]").status()).isEqualTo(200);
+        keysAfter(30);
+        // Its consoles are reading it, and would not know that it lacks s3.
+        assertThat(cluster.catalog().queries()).anyMatch(query -> query.id() == feed.id() && query.isOpen());
+        assertThat(cluster.catalog().queries()).noneMatch(query -> query.trios().contains("s3"));
+        heal.run();
+        await(() -> newest().trios().contains("s3"), 60);
+    }
+
+    @Test
+    void itsRegionsFeedKeepsANewSiteShutUntilItsConsolesAreGivenUp() {
+        retire(3, COUNT.replace(" q AS", " q WITH (regional_feeds = 'always') AS"));
+        assertThat(Requests.json(add(3, "[]")).toString()).contains("q.r2", "consoles");
+        Requests.ok(cluster, ASKED, "POST sites?force=true", json(site("s2"), "[]"));
         await(() -> newest().trios().contains("s3"), 30);
         await(
                 () -> cluster.catalog().queries().stream()
-                        .anyMatch(feed -> feed.isOpen() && feed.trios().equals(List.of("s3"))),
+                        .anyMatch(feed -> feed.isOpen()
+                                && feed.isRegionalFeed()
+                                && feed.trios().contains("s3")),
                 40);
         keysAfter(5);
     }

@@ -212,7 +212,7 @@ public final class QuerySites {
                 .toList();
     }
 
-    /** Why a query keeps a new site from opening, or null. A regional feed gives way by itself. */
+    /** Why a query or a regional feed keeps a new site from opening, or null. */
     public @Nullable String whyShut(ClusterState state, Site site) {
         var draft = new Draft(state);
         List<String> shut = site.trios().stream()
@@ -220,7 +220,7 @@ public final class QuerySites {
                 .filter(trio -> !draft.isOpened(trio))
                 .toList();
         for (Query query : draft.readersOf(shut))
-            if (!query.isRegionalFeed() && !handovers.canConfirmAhead(state, query))
+            if (!handovers.canConfirmAhead(state, query))
                 return query.name()
                         + " reads only sites that are silent, and silent consoles might go on with it and lack the rows of "
                         + site.name()

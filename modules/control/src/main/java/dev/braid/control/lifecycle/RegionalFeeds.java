@@ -73,7 +73,7 @@ public final class RegionalFeeds {
             for (String region : regions) {
                 String name = parent.feedName(region);
                 Query feed = feeds.get(name);
-                if (feed != null && feed.isOpen() && isRetired(state, draft, feed)) continue;
+                if (feed != null && feed.isOpen() && isRetired(state, feed)) continue;
                 kept.add(name);
                 if (Handovers.isChanging(state, draft, name) || !draft.queries.contains(parent)) continue;
                 QueryPlan plan = parent.plan().within(region);
@@ -103,16 +103,14 @@ public final class RegionalFeeds {
     }
 
     /**
-     * Whether a feed waits for suspended sites alone, and would soon keep the other sites' input from expiring, or a new site shut. Until then
+     * Whether a feed waits for suspended sites alone, and would soon keep the other sites' input from expiring. Until then
      * it stays, since those sites may only be cut off, and reading it.
      */
-    private boolean isRetired(ClusterState state, Draft draft, Query feed) {
+    private boolean isRetired(ClusterState state, Query feed) {
         List<Trio> trios = state.triosOf(feed);
         if (!trios.stream()
                 .allMatch(trio -> state.suspendedSites().contains(trio.site()) && !Lag.sealsOnTime(view, trio)))
             return false;
-        if (!handovers.canConfirmAhead(state, feed)
-                && draft.readersOf(QuerySites.newcomers(view, draft)).contains(feed)) return true;
         long behind = state.topology().sites().stream()
                 .filter(Site::consoles)
                 .flatMapToLong(site -> state.chain(feed.name()).stream()
