@@ -80,6 +80,15 @@ public class HandwrittenQueriesTest {
     }
 
     @Test
+    void aLimitBreaksTiesAsWhatItReadsDoes() throws SQLException {
+        String tied = "(SELECT tag, n FROM m ORDER BY n IS NULL)";
+        String first = " FROM ms(@, @) ORDER BY n IS NULL, tag, n LIMIT 4";
+        agree("SELECT n, tag FROM " + tied + " LIMIT 4", "SELECT n, tag" + first);
+        agree("SELECT n FROM " + tied + " LIMIT 4", "SELECT n" + first);
+        agree("SELECT * FROM (SELECT n FROM " + tied + " LIMIT 9) LIMIT 4", "SELECT n" + first);
+    }
+
+    @Test
     void aQueryInParenthesesCanBeOrderedAgain() throws SQLException {
         agree("(SELECT tag, n FROM m ORDER BY n DESC, tag LIMIT 5) ORDER BY tag, n LIMIT 2");
         agree("(SELECT tag, n FROM m ORDER BY n DESC, tag LIMIT 5) ORDER BY 1 DESC, 2");

@@ -80,7 +80,7 @@ final class SelectBinder {
         ExprBinder exprs = exprs();
         var columns = new ArrayList<>(Lists.map(items, exprs::bind));
         List<SortKey> sortKeys = order.isEmpty()
-                ? Lists.map(input.order(), key -> inherited(key, columns))
+                ? Lists.map(inputsOrder(), key -> inherited(key, columns))
                 : Lists.map(order, item -> item.by(sortColumn(item.value(), columns)));
         if (select.isDistinct() && columns.size() > items.size())
             throw SqlNodes.refuse(
@@ -89,6 +89,15 @@ final class SelectBinder {
         Rel rel = ranks.apply(new Calc(scope.rel(), qualify, List.copyOf(columns)));
         if (select.isDistinct()) rel = new Rel.Aggregate(rel, rel.columnRefs(), List.of());
         return new Relation(limit(rel, sortKeys), columnNames, sortKeys);
+    }
+
+    /** With its ties broken by its own columns, since those selected here may be others, or in another order. */
+    private List<SortKey> inputsOrder() {
+        var keys = new ArrayList<>(input.order());
+        if (keys.isEmpty()) return keys;
+        for (int column : Lists.upTo(input.names().size()))
+            if (keys.stream().noneMatch(key -> key.column() == column)) keys.add(new SortKey(column, false, false));
+        return keys;
     }
 
     private SortKey inherited(SortKey key, List<Expr> columns) {
