@@ -14,3 +14,5 @@
   A longer wait only moves the limit, and delays real losses.
 - In a run's first interval, a repeated target may be listed twice or begin the final summary. The lines can be the same.
 - A live feed doesn't repeat a withdrawal that it sent while the agent was away. Withdrawing all routes at each reconnection would remove the many that still hold, and the feed doesn't announce them again.
+
+`LiveSocketTest.aRouteThatIsWithdrawnBetweenTwoConnectionsDoesNotStay` shows the missed withdrawal, and is expected to fail. A fix needs a second source, such as a dump of the peer's table, which that test's mock would then have to serve.

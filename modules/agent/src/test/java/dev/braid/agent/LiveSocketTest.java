@@ -24,11 +24,13 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class LiveSocketTest {
@@ -79,6 +81,32 @@ class LiveSocketTest {
                 send(client, 0x88, "");
             }
         assertThat(log).anyMatch(line -> line.contains("skipped")).anyMatch(line -> line.contains("may be missed"));
+    }
+
+    @Test
+    @ExpectedToFail("A feed doesn't repeat what it sent while the agent was away, and the agent has no other source")
+    void aRouteThatIsWithdrawnBetweenTwoConnectionsDoesNotStay() throws Exception {
+        String announcement = """
+                {"type":"ris_message","data":{"timestamp":1799145600.5,"host":"rrc01","peer":"::1","type":"UPDATE",\
+                "path":[1],"announcements":[{"prefixes":["10.%d.0.0/16"]}]}}""";
+        followRis(null, Duration.ofMinutes(1));
+        var table = new HashSet<String>();
+        for (int connection = 1; connection <= 2; connection++)
+            // The peer withdraws the first route between the two, when nobody listens.
+            try (Socket client = server.accept()) {
+                greet(client);
+                String update = announcement.formatted(connection);
+                send(client, 0x01, update.substring(0, 100));
+                send(client, 0x80, update.substring(100));
+                while (!table.contains("10." + connection + ".0.0/16")) {
+                    List<?> row = rows.take();
+                    String prefix = NetText.formatPrefix((Net) row.get(1));
+                    if (row.contains("withdraw")) table.remove(prefix);
+                    else table.add(prefix);
+                }
+                send(client, 0x88, "");
+            }
+        assertThat(table).containsExactly("10.2.0.0/16");
     }
 
     @Test
