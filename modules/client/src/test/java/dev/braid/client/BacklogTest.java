@@ -86,9 +86,12 @@ class BacklogTest {
     void anEndDoesNotLeaveDuringAnOutage() throws Exception {
         try (var writer = site.writer(spool)) {
             site.saves = _ -> false;
-            site.await(() -> !site.refused.isEmpty());
+            // A refused hedge of a batch that was saved leaves nothing to wait for.
+            site.await(() -> site.refused.stream()
+                    .anyMatch(refused -> site.saved.stream().noneMatch(saved -> saved.from() == refused.from())));
+            int before = site.refused.size();
             writer.pause();
-            site.await(() -> site.refused.size() >= 6);
+            site.await(() -> site.refused.size() >= before + 5);
             site.saves = _ -> true;
         }
         assertThat(site.refused).noneMatch(Batch::last);
