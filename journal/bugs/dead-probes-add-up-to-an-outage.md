@@ -19,4 +19,4 @@ Both seeds pass with this change.
 **Left.** The tester's own case stays: two of four probes died 1.3 s apart, around a freeze. The first may then be alive and waiting for a frozen member when a cut takes both,
 which is `aProbeThatMayStillBeFailingOverCountsTowardsOne`. The nodes [can't tell those apart](known-k19-half-of-the-probes.md).
 
-**Cost.** None known.
+**Cost.** It [made a missed outage worse](outage-in-catch-up-is-missed.md), which is fixed.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.braid.wire.Windows;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A probe that fell silent by itself is no sign of a later outage, and hides none. */
 class DeadProbesTest {
@@ -12,7 +13,7 @@ class DeadProbesTest {
 
     @Test
     void probesThatDieOneAtATimeWhileTheSiteCatchesUpAreNoOutage() {
-        List<Probe> probes = fallBehind();
+        List<Probe> probes = fallBehind(6);
         for (Probe probe : probes.subList(1, 4)) {
             probe.die();
             site.run(12_000);
@@ -23,7 +24,7 @@ class DeadProbesTest {
 
     @Test
     void halfOfThoseThatRemainAreOne() {
-        List<Probe> probes = fallBehind();
+        List<Probe> probes = fallBehind(6);
         for (Probe probe : probes.subList(1, 3)) {
             probe.die();
             site.run(12_000);
@@ -63,9 +64,40 @@ class DeadProbesTest {
                 .isLessThan(3250);
     }
 
+    @Test
+    void jobsThatFinishedWhileTheSiteCatchesUpHideNoOutage() {
+        for (Probe probe : cutOffAfterJobs(2000))
+            assertThat(probe.lateWindows()).isEmpty();
+    }
+
+    /** The jobs still count at first, but have lapsed when the windows reach the outage. */
+    @Test
+    void probesThatFallSilentTogetherAreNotTakenForDead() {
+        for (Probe probe : cutOffAfterJobs(450).subList(1, 7))
+            assertThat(probe.lateWindows()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("Jobs that finish as the probes fall silent pass for proof that the site can be reached")
+    void jobsThatFinishAsAnOutageBeginsDoNotHideIt() {
+        for (Probe probe : cutOffAfterJobs(0)) assertThat(probe.lateWindows()).isEmpty();
+    }
+
+    /** Eight jobs each send a last batch during a catch-up. A little later, all seven probes are cut off for 35 s. */
+    private List<Probe> cutOffAfterJobs(long gapMillis) {
+        List<Probe> probes = fallBehind(7);
+        for (int job = 0; job < 8; job++) {
+            long now = site.world.millis();
+            site.save(job % 3, TestSite.batch("job-" + job, now - 100, now, true, 1));
+        }
+        site.run(gapMillis).probes.forEach(probe -> probe.fallSilent(35_000));
+        site.run(45_000);
+        return probes;
+    }
+
     /** After an outage, the first probe takes 80 s to send its backlog. */
-    private List<Probe> fallBehind() {
-        List<Probe> probes = site.addProbes(6, false);
+    private List<Probe> fallBehind(int count) {
+        List<Probe> probes = site.addProbes(count, false);
         site.run(3000).probes.forEach(probe -> probe.fallSilent(80_000));
         probes.getFirst().lanes = 1;
         probes.getFirst().queueMillis = 120;

@@ -76,4 +76,18 @@ class MovingProbesTest {
         site.run(9000).machine(0).resume();
         assertThat(site.run(3000).probes.getFirst().lateWindows()).isEmpty();
     }
+
+    @Test
+    @ExpectedToFail("Quick turns at a dead node leave no trace, so the probe passes for one that has moved away")
+    void aProbeWhoseTurnsAtADeadNodeBecomeSlowIsNeverLate() {
+        TestSite site = new TestSite(1).start();
+        Probe probe = site.addProbe(0, false);
+        probe.batchMillis = 1000;
+        probe.takesTurns = true;
+        site.addProbes(6, false);
+        site.run(13_000).machine(2).kill();
+        site.run(8000);
+        probe.hedgeMillis = 1000;
+        assertThat(site.run(9000).probes.getFirst().lateWindows()).isEmpty();
+    }
 }

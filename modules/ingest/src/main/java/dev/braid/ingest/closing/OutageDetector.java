@@ -19,6 +19,7 @@ public final class OutageDetector {
     private final BooleanSupplier indexIsFull;
     private long surveyedAt;
     private boolean halfMissing;
+    private boolean halfOfRunningSilent;
 
     public OutageDetector(Roster roster, BooleanSupplier indexIsFull) {
         this.roster = roster;
@@ -36,29 +37,36 @@ public final class OutageDetector {
         long at = availability.readThrough.at();
         long quiet = at - availability.requestAt();
         long heardAt = ReadThrough.NEVER, reachedMillis = Long.MAX_VALUE, longestPeriodMillis = 0;
+        long allSentAt = at;
         for (Source source : roster.awaited()) {
             heardAt = Math.max(heardAt, source.heardAt);
             longestPeriodMillis = Math.max(longestPeriodMillis, source.periodMillis);
-            if (source.stopsUntil == Source.UNENDING) reachedMillis = Math.min(reachedMillis, source.newestUntil);
+            if (source.stopsUntil != Source.UNENDING) continue;
+            reachedMillis = Math.min(reachedMillis, source.newestUntil);
+            if (!source.isGone()) allSentAt = Math.min(allSentAt, source.sentAt);
         }
         // Sources that are far ahead may then be silent because the wait for this window keeps their batches out.
         long admittedUntil = indexIsFull.getAsBoolean() ? Windows.startMillis(window + Page.WINDOWS) : Long.MAX_VALUE;
         int all = 0, missing = 0, behind = 0, heldUp = 0, silent = 0, own = 0, ownHeldUp = 0, ownShutOut = 0;
-        int unseen = 0, longSilent = 0;
+        int unseen = 0, longSilent = 0, running = 0;
         long unseenSinceAt = at;
         for (Source source : roster.awaited()) {
-            // A source that left before all the others fell silent says nothing about why they did.
-            if (source.stopsUntil <= reachedMillis && source.covers(window)) continue;
+            long grace = source.stream.graceMillis();
+            boolean runs = source.stopsUntil == Source.UNENDING;
+            // A source that left before all the others fell silent says nothing about why they did. One with a backlog
+            // has been sending for longer than its batches show.
+            boolean leftFirst = source.stopsUntil <= reachedMillis || (!runs && source.heardAt + grace < allSentAt);
+            if (leftFirst && source.covers(window)) continue;
             // Nor does one that has died by itself, or deaths would add up to an outage during a long wait.
-            if (!halfMissing) source.checkIfGone(at, longestPeriodMillis);
+            if (!halfMissing && !halfOfRunningSilent) source.checkIfGone(at, longestPeriodMillis);
             if (source.isGone()) continue;
             all++;
-            long grace = source.stream.graceMillis();
+            if (runs) running++;
             long overdue = source.newestUntil > admittedUntil
                     ? 0
                     : Math.min(source.overdueMillis(at), at - availability.refusedDueAt());
             long expectedAt = source.seenAt() + source.periodMillis;
-            if (source.stopsUntil == Source.UNENDING && at - expectedAt > source.stream.failoverGraceMillis() / 2) {
+            if (runs && at - expectedAt > source.stream.failoverGraceMillis() / 2) {
                 unseen++;
                 unseenSinceAt = Math.min(unseenSinceAt, expectedAt);
             }
@@ -90,6 +98,8 @@ public final class OutageDetector {
         // Refusals hide an outage from the tests above.
         if (isHalf(unseen, all)) availability.wasBlind(unseenSinceAt, at);
         halfMissing = isHalf(missing, all) || isHalf(silent, all);
+        // Sources that have finished may outnumber these now, and have lapsed when the windows reach the silence.
+        halfOfRunningSilent = isHalf(silent, running);
         surveyedAt = at;
     }
 
